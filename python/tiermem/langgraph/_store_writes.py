@@ -23,6 +23,7 @@ from .._types import NameRange, Object, ObjectRead, Put, RangeRead
 from . import _items as items
 from . import _tags as tags
 from . import _vector_index as vector_index
+from .migration._ledger import remove_expired_entries
 
 ITEMS_PER_COMMIT = MAX_COUNT // 2
 
@@ -190,6 +191,7 @@ def sweep_group(group: GroupBase, now: float, is_unmarked: bool) -> Operation[in
     expired_names = list(select_expired({stored.name: stored for stored in objects}))
     deleted_count = 0
     for names in split_list(expired_names, items.PAGE_LENGTH):
+        yield from remove_expired_entries(group, names, now)
         deleted_count += len((yield from update_items(group, names, select_expired)))
     if not objects:
         yield from _delete_if_empty(group)

@@ -21,8 +21,8 @@ from ..._client import Client
 from ._ledger import Ledger
 from ._serde import VerbatimSerializer
 from ._source import open_source
-from ._store_items import import_items, plan_item_deletions
-from ._threads import import_thread, plan_thread_deletions
+from ._store_items import import_items, list_unrecorded_items, plan_item_deletions
+from ._threads import import_thread, list_unrecorded_threads, plan_thread_deletions
 
 _NAMES_PER_REPORT = 1000
 
@@ -65,6 +65,17 @@ def _run_tasks(kind: str, action: str, tasks: Mapping[str, Callable[[], bool]], 
     return counts["failed"]
 
 
+def _report_unrecorded(kind: str, descriptions: Mapping[str, str], is_failure: bool) -> int:
+    """Name the data that the source may have deleted, and return the count of failures."""
+    for name, description in descriptions.items():
+        print(
+            f"{'error' if is_failure else 'warning'}: {kind} {name!r}: the source lacks "
+            f"{description}; delete in tiermem what is obsolete",
+            file=sys.stderr,
+        )
+    return len(descriptions) if is_failure else 0
+
+
 def _run_migration(arguments: argparse.Namespace) -> int:
     serde: SerializerProtocol = VerbatimSerializer()
     if arguments.encrypted:
@@ -78,13 +89,15 @@ def _run_migration(arguments: argparse.Namespace) -> int:
         # An unreachable cluster or a wrong token fails here, and not once for each thread.
         client.get_overrides(arguments.namespace)
         failure_count = 0
-        for kind, namespace, column, import_one, plan_deletions in [
+        reported: list[Ledger] = []
+        for kind, namespace, column, import_one, plan_deletions, list_unrecorded in [
             (
                 "thread",
                 arguments.namespace,
                 ("checkpoints", "thread_id"),
                 import_thread,
                 plan_thread_deletions,
+                list_unrecorded_threads,
             ),
             (
                 "store namespace",
@@ -92,6 +105,7 @@ def _run_migration(arguments: argparse.Namespace) -> int:
                 ("store", "prefix"),
                 import_items,
                 plan_item_deletions,
+                list_unrecorded_items,
             ),
         ]:
             ledger = Ledger(client, namespace, source.location)
@@ -99,8 +113,15 @@ def _run_migration(arguments: argparse.Namespace) -> int:
             copies = {name: functools.partial(import_one, source, ledger, name) for name in names}
             failure_count += _run_tasks(kind, "copied", copies, arguments.jobs)
             ledger.link_runs()
+            if ledger.deferred:
+                failure_count += _run_tasks(kind, "replaced", ledger.deferred, arguments.jobs)
             if deletions := plan_deletions(source, ledger):
                 failure_count += _run_tasks(kind, "deleted", deletions, arguments.jobs)
+            if is_failure := ledger.read_unrecorded_state() == "found":
+                reported.append(ledger)
+            failure_count += _report_unrecorded(kind, list_unrecorded(source, ledger), is_failure)
+        for ledger in reported:
+            ledger.mark_unrecorded_as_reported()
         return failure_count
 
 

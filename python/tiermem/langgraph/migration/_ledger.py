@@ -5,22 +5,31 @@ a digest, so the ledger keeps no ID or key that the application has deleted.
 
 Several sources may share a namespace, and even a location. Two runs are known to have had the same
 source if the later one has found something there that the earlier one copied.
+
+A copy without an entry is unrecorded: its run kept no ledger, or the ledger has lost it. Its source
+is unknown, so no run deletes it.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable, Collection, Iterable, Mapping
-from typing import NamedTuple
+from contextlib import suppress
+from typing import Literal, NamedTuple
 
-from ..._adapter import MAX_COUNT, read_ranges, select_prefix, split_list
+from ... import _group
+from ..._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix, split_list
 from ..._client import Client
 from ..._errors import ConflictError
-from ..._operation import run_blocking
+from ..._group import GroupBase
+from ..._operation import Operation, run_blocking
 from .. import _layout as layout
 from .. import _tags as tags
 
 GROUP_NAME = ".tiermem-migration"
-_PREFIX, _LINK_PREFIX = "m/", "r/"
+_PREFIX, _LINK_PREFIX, _UNRECORDED_PREFIX = "m/", "r/", "u/"
+_REPORTED_KEY = "reported"
+_RESTORE_VERSION_STEP = 1 << 40
+"""The least difference between a version from before a restore and one from after it."""
 
 
 class Entry(NamedTuple):
@@ -43,8 +52,31 @@ class Entry(NamedTuple):
     pending: str = ""
 
 
+def describe_restore_conflict(subject: str) -> str:
+    return (
+        f"a restore of the cluster may have lost {subject}; delete in the source what must stay "
+        f"deleted, and then delete the group {GROUP_NAME!r} to copy the rest again"
+    )
+
+
 def format_entry_name(group_name: str, item_name: str = "") -> str:
     return f"{_PREFIX}{layout.compute_digest(group_name)}/{layout.compute_digest(item_name)}"
+
+
+def remove_expired_entries(
+    group: GroupBase, item_names: Iterable[str], now: float
+) -> Operation[None]:
+    """Precede a sweep of `item_names`, so that no rerun takes it for a deletion of the items."""
+    ledger = GroupBase(group._client, group.namespace, GROUP_NAME)
+    names, backoff = [format_entry_name(group.name, name) for name in item_names], Backoff(ledger)
+    while True:
+        objects = (yield from _group.read(ledger, names, touch=False)).objects.values()
+        versions = {s.name: s.version for s in objects if float(s.metadata["expires"]) <= now}
+        with suppress(ConflictError):
+            if versions:
+                yield from _group.commit(ledger, deletes=[*versions], if_object_versions=versions)
+            return
+        yield from backoff.wait()
 
 
 class Ledger:
@@ -60,6 +92,9 @@ class Ledger:
         self._run_id = layout.create_random_id()
         self._linked_run_ids: set[str] = set()
         self._has_written = False
+        self._entry_versions: dict[str, int] = {}
+        self._current_version = 0
+        self._unrecorded_name, self._has_marked_unrecorded = _UNRECORDED_PREFIX + location, False
         self.deferred: dict[str, Callable[[], bool]] = {}
 
     def read_entries(self, names: Iterable[str] | None = None) -> dict[str, Entry]:
@@ -69,19 +104,57 @@ class Ledger:
             _, (objects,) = run_blocking(read_ranges(self._group, ranges, touch=False))
         else:
             objects = list(self._group.read(list(names), touch=False).objects.values())
+        self._entry_versions.update({stored.name: stored.version for stored in objects})
         markers = {stored.name: layout.decode_marker(stored) for stored in objects}
         return {
             name: Entry(**{key: fields[key] for key in Entry._fields if key in fields})
             for name, fields in markers.items()
         }
 
-    def write_entries(self, entries: Mapping[str, Entry | None]) -> None:
-        """Store `entries`, and delete those that are `None`."""
-        for batch in split_list(list(entries.items()), MAX_COUNT - 1):
+    def write_entries(
+        self, entries: Mapping[str, Entry | None], if_unchanged: Collection[str] = ()
+    ) -> None:
+        """Store `entries`, and delete those that are `None`.
+
+        Raises:
+            ConflictError: One of them is in `if_unchanged`, and has changed since `read_entries`.
+        """
+        for batch in split_list(list(entries.items()), MAX_COUNT // 2 - 1):
             puts = {name: layout.encode_marker(entry._asdict()) for name, entry in batch if entry}
             deletes = [name for name, entry in batch if not entry]
             self._has_written = True
-            self._group.commit(puts | tags.encode_tags([tags.MARKER]), deletes=deletes)
+            versions = {n: self._entry_versions[n] for n, _ in batch if n in if_unchanged}
+            puts |= tags.encode_tags([tags.MARKER])
+            self._group.commit(puts, deletes=deletes, if_object_versions=versions)
+
+    def precedes_restore(self, name: str) -> bool:
+        """Return whether the cluster was restored since the entry `name`, which was read.
+
+        Shards are restored from different times, so the entry may then have outlived its copy.
+        """
+        if not self._current_version:
+            self._current_version = self._group.commit(tags.encode_tags([tags.MARKER])).version
+        return self._current_version - self._entry_versions[name] >= _RESTORE_VERSION_STEP
+
+    def mark_unrecorded(self) -> None:
+        """Store that this source has an unrecorded copy, before that copy gets an entry."""
+        if not self._has_marked_unrecorded:
+            self._write_unrecorded_marker({})
+            self._has_marked_unrecorded = True
+
+    def mark_unrecorded_as_reported(self) -> None:
+        self._write_unrecorded_marker({_REPORTED_KEY: "true"})
+
+    def _write_unrecorded_marker(self, fields: Mapping[str, str]) -> None:
+        puts = {self._unrecorded_name: layout.encode_marker(fields)}
+        self._group.commit(puts | tags.encode_tags([tags.MARKER]))
+
+    def read_unrecorded_state(self) -> Literal["none", "found", "reported"]:
+        """Return whether a run has found unrecorded copies of this source, and reported them."""
+        snapshot = self._group.read([self._unrecorded_name], touch=False)
+        if marker := snapshot.objects.get(self._unrecorded_name):
+            return "reported" if _REPORTED_KEY in marker.metadata else "found"
+        return "none"
 
     def create_entry(
         self, matched: Entry | None, identity: str, content: str, expires: str = "inf"
@@ -113,9 +186,11 @@ class Ledger:
         return {
             name: entry
             for name, entry in entries.items()
-            if name not in source_names
-            and (entry.location == self.location or entry.run_id in self._linked_run_ids)
+            if name not in source_names and self.may_be_same_source(entry)
         }
+
+    def may_be_same_source(self, entry: Entry) -> bool:
+        return entry.location == self.location or entry.run_id in self._linked_run_ids
 
     def is_same_source(self, entry: Entry) -> bool:
         return entry.location == self.location and entry.run_id in self._linked_run_ids

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import json
 import sqlite3
 import threading
@@ -83,6 +84,7 @@ def open_source(location: str, serde: SerializerProtocol) -> Iterator[Source]:
 
         uri = f"{Path(location).resolve().as_uri()}?mode=ro"
         with closing(sqlite3.connect(uri, uri=True, check_same_thread=False)) as database:
+            database.create_function("sha256", 1, lambda data: hashlib.sha256(data or b"").digest())
             saver = SqliteSaver(database, serde=serde)
             source = Source(
                 saver, "?", "SELECT name FROM pragma_table_info(?)", compute_digest(uri)

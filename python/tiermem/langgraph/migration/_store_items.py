@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import json
 import math
 from collections.abc import Callable, Iterator, Mapping
@@ -16,7 +17,7 @@ from ..._operation import run_blocking
 from ..._types import Object, Put
 from .. import _items as items
 from .._store_writes import Changes, update_items
-from ._ledger import Entry, Ledger, format_entry_name
+from ._ledger import Entry, Ledger, describe_restore_conflict, format_entry_name
 from ._serde import compute_digest
 from ._source import Source, decode_embedding, decode_time
 
@@ -43,6 +44,20 @@ class _Version(NamedTuple):
         return self.updated >= stored.updated
 
 
+class _SkippedItems(NamedTuple):
+    """The keys of the items that were not copied.
+
+    Attributes:
+        deleted: Deleted in tiermem, and changed in the source.
+        lost: Absent in tiermem after a restore of the cluster.
+        older: Older than their unchanged copy, which may come from the same source.
+    """
+
+    deleted: list[str]
+    lost: list[str]
+    older: list[str]
+
+
 def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
     """Copy the items whose labels, joined by periods, are `prefix`. Return whether any changed."""
     (row,) = source.fetch_rows("SELECT max(updated_at) AS time FROM store WHERE prefix = ?", prefix)
@@ -51,12 +66,20 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
     group = ledger.client.group(ledger.namespace, items.format_group_name(prefix.split(".")))
     target = preserve_age(group, last_access_time=decode_time(row["time"]))
     now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
-    conflicts: list[str] = []
-    counts = [_import_page(target, ledger, p, now, conflicts) for p in _read_pages(source, prefix)]
-    if conflicts:
-        raise ConflictError(
-            f"the items {conflicts} were deleted in tiermem, but have changed in the source"
-        )
+    skipped, is_linked = _SkippedItems([], [], []), prefix in ledger.deferred
+    pages = _read_pages(source, prefix)
+    counts = [_import_page(target, ledger, page, now, skipped, is_linked) for page in pages]
+    if skipped.older and not is_linked:
+        ledger.deferred[prefix] = functools.partial(import_items, source, ledger, prefix)
+        return any(counts)
+    messages = [
+        f"the items {skipped.deleted} were deleted in tiermem, but have changed in the source",
+        describe_restore_conflict(f"the items {skipped.lost}"),
+        f"the items {skipped.older} are older than their copies, which may come from another "
+        "source; put the valid values again on either side",
+    ]
+    if any(skipped):
+        raise ConflictError("; ".join(itertools.compress(messages, skipped)))
     return any(counts)
 
 
@@ -101,9 +124,18 @@ def _apply_changes(group: GroupBase, found: Mapping[str, Object], changes: Chang
 
 
 def _import_page(
-    group: GroupBase, ledger: Ledger, puts: dict[str, Put], now: float, conflicts: list[str]
+    group: GroupBase,
+    ledger: Ledger,
+    puts: dict[str, Put],
+    now: float,
+    skipped: _SkippedItems,
+    is_linked: bool,
 ) -> int:
-    """Change the items that are new or older in `group`, and return their count."""
+    """Change the items that are absent or outdated in `group`, and return their count.
+
+    Args:
+        is_linked: `Ledger.link_runs` has determined which entries come from this source.
+    """
     versions = {name: _Version.compute(put) for name, put in puts.items()}
     entry_names = {name: format_entry_name(group.name, name) for name in puts}
     old_entries = ledger.read_entries(entry_names.values())
@@ -116,18 +148,31 @@ def _import_page(
         old_entry = old_entries.get(entry_names[name])
         matched = old_entry if old_entry and old_entry.identity == created else None
         entry = ledger.create_entry(matched, created, version.content, repr(version.expires))
+        key = name.removeprefix(items.NAME_PREFIX)
         if name in found:
-            if version.replaces(_Version.compute(found[name])):
+            stored = _Version.compute(found[name])
+            if not old_entry and found[name].metadata["created"] == created:
+                ledger.mark_unrecorded()
+            is_outdated = version.replaces(stored)
+            is_older = not is_outdated and version.content != stored.content
+            if is_older and old_entry and stored.content in (old_entry.content, old_entry.pending):
+                # Either the source was restored, or another source has the same key.
+                is_outdated = is_linked and ledger.is_same_source(old_entry)
+                if not is_outdated:
+                    if not is_linked or ledger.may_be_same_source(old_entry):
+                        skipped.older.append(key)
+                    continue
+            if is_outdated:
                 changes[name] = None if items.has_expired(version.expires, now) else puts[name]
         elif items.has_expired(version.expires, now):
             continue
-        elif (
-            old_entry and old_entry.content and not items.has_expired(float(old_entry.expires), now)
-        ):
-            # The copy cannot have expired, so the application has deleted it.
-            if entry.content not in (old_entry.content, old_entry.pending):
-                conflicts.append(name.removeprefix(items.NAME_PREFIX))
-            entry = old_entry._replace(expires=entry.expires)
+        elif old_entry and old_entry.content:
+            # A sweep would have removed the entry.
+            if ledger.precedes_restore(entry_names[name]):
+                skipped.lost.append(key)
+            elif entry.content not in (old_entry.content, old_entry.pending):
+                skipped.deleted.append(key)
+            continue
         else:
             changes[name] = puts[name]
         if entry != old_entry:
@@ -136,13 +181,23 @@ def _import_page(
             provisional = _create_provisional_entry(entry, old_entry, found.get(name))
             provisional_entries[entry_names[name]] = provisional
             entries[entry_names[name]] = entry
+        elif name in changes:
+            # The source can still refresh an expired item, which must then be copied again.
+            entry = entry._replace(content="", pending=stored.content)
+            provisional_entries[entry_names[name]] = entries[entry_names[name]] = entry
     if changes:
-        ledger.write_entries(provisional_entries)
+        ledger.write_entries(provisional_entries, if_unchanged=old_entries)
         _apply_changes(group, found, changes)
-        found = run_blocking(_group.read(group, changes)).objects
-    for name, put in changes.items():
-        if versions[name].replaces(_Version.compute(found[name])) if name in found else put:
-            raise TiermemError(f"the item {name!r} differs after the copy")
+        copies = run_blocking(_group.read(group, changes)).objects
+        for name, put in changes.items():
+            is_outdated = bool(put)
+            if name in copies:
+                version, stored = versions[name], _Version.compute(copies[name])
+                old_content = _Version.compute(found[name]).content if name in found else None
+                is_unchanged = old_content == stored.content != version.content
+                is_outdated = is_unchanged or version.replaces(stored)
+            if is_outdated:
+                raise TiermemError(f"the item {name!r} differs after the copy")
     ledger.write_entries(entries)
     return len(changes)
 
@@ -160,13 +215,38 @@ def _create_provisional_entry(
     return entry._replace(content=content, expires=old_entry.expires, pending=entry.content)
 
 
-def plan_item_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[[], bool]]:
-    """Return a deletion for each store namespace with copied items that the source has lost."""
-    entries = ledger.read_entries()
+def _list_source_names(source: Source) -> set[str]:
+    """Return the entry names of all items of `source`."""
     rows = (
         source.fetch_rows("SELECT prefix, key FROM store") if source.list_columns("store") else []
     )
-    names = {format_entry_name(f"{r['prefix']}.", items.format_item_name(r["key"])) for r in rows}
+    return {format_entry_name(f"{r['prefix']}.", items.format_item_name(r["key"])) for r in rows}
+
+
+def list_unrecorded_items(source: Source, ledger: Ledger) -> dict[str, str]:
+    """Describe for each store namespace the items that have no entry and that the source lacks.
+
+    The application may have put them, so they matter only if the source has had unrecorded copies.
+    """
+    if ledger.read_unrecorded_state() == "none":
+        return {}
+    names, descriptions = ledger.read_entries().keys() | _list_source_names(source), {}
+    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
+    for group_name in ledger.client.list_groups(ledger.namespace):
+        group = ledger.client.group(ledger.namespace, group_name)
+        if keys := [
+            stored.name.removeprefix(items.NAME_PREFIX)
+            for stored in run_blocking(items.list_descriptions(group))
+            if format_entry_name(group_name, stored.name) not in names
+            and items.is_live(stored, now)
+        ]:
+            descriptions[group_name[:-1]] = f"the items {keys}, which a run may have copied"
+    return descriptions
+
+
+def plan_item_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[[], bool]]:
+    """Return a deletion for each store namespace with copied items that the source has lost."""
+    entries, names = ledger.read_entries(), _list_source_names(source)
     missing_by_group: dict[str, dict[str, Entry]] = {}
     for name, entry in ledger.select_missing(entries, names).items():
         missing_by_group.setdefault(name[: name.rindex("/") + 1], {})[name] = entry

@@ -1,8 +1,9 @@
 """Copies one thread with all its checkpoints and pending writes, and verifies the copy.
 
 The object `import` of the thread exists from the start of the copy. After the verification, it gets
-a digest of the keys in the source, by which a later run recognizes an unchanged thread. The fence
-shows whether anything but the migration has written to the thread.
+a digest of the keys in the source followed by one of the rows, by which a later run recognizes an
+unchanged thread. Earlier versions stored only the first. The fence shows whether anything but the
+migration has written to the thread.
 """
 
 from __future__ import annotations
@@ -17,11 +18,11 @@ from langgraph.checkpoint.base import CheckpointTuple
 from langgraph.checkpoint.serde.types import RESUME
 
 from ... import _group
-from ..._adapter import Namespace, preserve_age, read_ranges, select_prefix
+from ..._adapter import Namespace, preserve_age, read_ranges, select_prefix, split_list
 from ..._client import Client
 from ..._errors import ConflictError, TiermemError
 from ..._group import GroupBase
-from ..._operation import run_blocking
+from ..._operation import run_blocking, run_concurrently
 from ..._types import TAG_PREFIX, NameRange, Object
 from .. import _layout as layout
 from .. import _tags as tags
@@ -30,11 +31,22 @@ from .._pending_writes import decode_writes
 from .._reads import create_config
 from .._saver import TiermemSaver, _resolve_config
 from .._writers import Origin, WriterRegistry
-from ._ledger import GROUP_NAME, Entry, Ledger, format_entry_name
+from ._ledger import GROUP_NAME, Entry, Ledger, describe_restore_conflict, format_entry_name
 from ._serde import compute_digest, create_plain_serializer, restore_floats
 from ._source import Source, decode_time
 
 _MARKER_NAME, _DIGEST_KEY = "import", "source"
+_SQLITE_ROW_COLUMNS = {
+    "checkpoints": "checkpoint_id, parent_checkpoint_id, type, "
+    "sha256(CAST(checkpoint AS BLOB)), sha256(CAST(metadata AS BLOB))",
+    "writes": "checkpoint_id, task_id, idx, channel, type, sha256(CAST(value AS BLOB))",
+}
+_POSTGRESQL_ROW_COLUMNS = {
+    "checkpoints": "checkpoint_id, parent_checkpoint_id, "
+    "sha256(convert_to(checkpoint::text || metadata::text, 'UTF8'))",
+    "checkpoint_blobs": "channel, version, type, sha256(blob)",
+    "checkpoint_writes": "checkpoint_id, task_id, idx, channel, type, sha256(blob)",
+}
 
 
 class _ImportNamespace(Namespace):
@@ -104,12 +116,29 @@ def plan_thread_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[
         ledger.write_entries({format_entry_name(thread_id): None})
         return True
 
-    deletions = dict(ledger.deferred)
+    deletions: dict[str, Callable[[], bool]] = {}
     for thread_id in ledger.client.list_groups(ledger.namespace) if missing else ():
         if entry := missing.pop(format_entry_name(thread_id), None):
             deletions[thread_id] = functools.partial(delete_thread, thread_id, entry)
     ledger.remove_obsolete(missing)
     return deletions
+
+
+def list_unrecorded_threads(source: Source, ledger: Ledger) -> dict[str, str]:
+    """Describe each migrated thread that has no entry and that the source lacks."""
+    names = set(ledger.read_entries())
+    names.update(map(format_entry_name, source.list_distinct_values("checkpoints", "thread_id")))
+    groups = [
+        ledger.client.group(ledger.namespace, thread_id)
+        for thread_id in ledger.client.list_groups(ledger.namespace)
+        if format_entry_name(thread_id) not in names
+    ]
+    thread_ids = []
+    for batch in split_list(groups, tags.CONCURRENT_CALL_COUNT):
+        reads = [_group.read(group, [_MARKER_NAME], touch=False) for group in batch]
+        snapshots = run_blocking(run_concurrently(reads))
+        thread_ids += [group.name for group, s in zip(batch, snapshots, strict=True) if s.objects]
+    return dict.fromkeys(thread_ids, "it, and an earlier run copied it from an unknown source")
 
 
 def import_thread(source: Source, ledger: Ledger, thread_id: str) -> bool:
@@ -146,23 +175,31 @@ class ThreadImport:
         latest = {key[1]: key for key in self._keys}
         written = {key[:2] for key in self._write_keys}
         pending = [_summarize(self._read_source(key)) for key in latest.values() if key in written]
-        digest = compute_digest([self._keys, self._write_keys, pending]).hex()
+        key_digest = compute_digest([self._keys, self._write_keys, pending]).hex()
+        digest = key_digest + self._compute_row_digest()
         name = format_entry_name(self._thread_id)
         old_entry = self._ledger.read_entries([name]).get(name)
         identities = [layout.compute_digest(key[0]) for key in self._keys]
         matched = old_entry if old_entry and old_entry.identity in identities else None
         entry = self._ledger.create_entry(matched, identities[-1], digest)
         fence, marker = _read_import_state(self._group, self._has_own_data)
+        if old_entry and not marker and self._ledger.precedes_restore(name):
+            raise ConflictError(describe_restore_conflict("its copy"))
         if old_entry and not fence.group_version:
             if not old_entry.content:
                 raise ConflictError(
                     "it was deleted in tiermem before its copy was complete; delete it in the "
                     f"source too, or delete the group {GROUP_NAME!r} to copy it again"
                 )
-            if old_entry.content != digest:
+            if old_entry.content not in (digest, key_digest):
                 raise ConflictError("it was deleted in tiermem, but has changed in the source")
             return False
-        is_copied = marker and layout.decode_marker(marker).get(_DIGEST_KEY) == digest
+        if marker and not old_entry and self._list_stored_names() & self._format_record_names():
+            self._ledger.mark_unrecorded()
+        copied_digest = layout.decode_marker(marker).get(_DIGEST_KEY) if marker else None
+        is_copied = copied_digest == digest
+        if copied_digest == key_digest and not fence.is_import:
+            is_copied = entry == old_entry or not self._has_different_checkpoint()
         # The verification of format 2 was weaker, so such a copy is verified again.
         if is_copied and (fence.object_version or not fence.is_import):
             if entry != old_entry:
@@ -179,7 +216,7 @@ class ThreadImport:
                 return False
             is_replaceable = old_entry is not None and self._ledger.is_same_source(old_entry)
         if fence.group_version and not is_replaceable:
-            if old_entry and old_entry.content == digest:
+            if old_entry and old_entry.content in ([digest] if marker else [digest, key_digest]):
                 return False
             if old_entry:
                 self._ledger.write_entries({name: None})
@@ -197,6 +234,29 @@ class ThreadImport:
         self._report_pending_answers(written.intersection(latest.values()))
         return True
 
+    def _compute_row_digest(self) -> str:
+        """Hash all rows of the thread, since a put can replace a checkpoint under its ID."""
+        tables = _POSTGRESQL_ROW_COLUMNS if self._is_postgresql else _SQLITE_ROW_COLUMNS
+        digests = []
+        for table, columns in tables.items():
+            query = f"SELECT checkpoint_ns, {columns} FROM {table} WHERE thread_id = ?"
+            rows = self._source.fetch_rows(query, self._thread_id)
+            digests += [compute_digest(list(row.values())) for row in rows]
+        return compute_digest(sorted(digests)).hex()
+
+    def _has_different_checkpoint(self) -> bool:
+        """Compare the checkpoints that both sides have, without their pending writes."""
+        saver = self._create_saver(self._read_last_access_time())
+        for key in self._keys:
+            if saved := saver.get_tuple(create_config(self._thread_id, key[1], key[0])):
+                actual, expected = (
+                    _summarize(side._replace(pending_writes=[]))
+                    for side in (saved, self._read_source(key))
+                )
+                if actual != expected:
+                    return True
+        return False
+
     def _report_pending_answers(self, keys: Iterable[tuple[str, ...]]) -> None:
         """A run that has only answered an interrupt has left its ID nowhere in the source."""
         if any(write[3] == RESUME for key in keys for write in self._read_source_writes(key)):
@@ -208,13 +268,16 @@ class ThreadImport:
     def _format_record_names(self) -> set[str]:
         return {layout.format_record_name(key[1], key[0]) for key in self._keys}
 
+    def _list_stored_names(self) -> set[str]:
+        return {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
+
     def _has_unrelated_copy(self) -> bool:
-        stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
+        stored_names = self._list_stored_names()
         return bool(stored_names) and stored_names.isdisjoint(self._format_record_names())
 
     def _has_own_data(self) -> bool:
         """Return whether the copy has a checkpoint or a pending write that the source lacks."""
-        stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
+        stored_names = self._list_stored_names()
         if stored_names - self._format_record_names():
             return True
         saver = self._create_saver(self._read_last_access_time())
@@ -292,7 +355,7 @@ class ThreadImport:
 
     def _copy_checkpoints(self, saver: TiermemSaver) -> dict[tuple[str, ...], _Summary]:
         """Copy what is missing, and return the summary of each checkpoint of the source."""
-        stored_names = {stored.name for stored in _list_objects(self._group, layout.RECORDS)}
+        stored_names = self._list_stored_names()
         if stored_names - self._format_record_names():
             raise VerificationError("it has checkpoints in tiermem that the source lacks")
         summaries: dict[tuple[str, ...], _Summary] = {}

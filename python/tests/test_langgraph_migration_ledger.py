@@ -1,0 +1,260 @@
+"""Reruns of a migration after rewrites, restores, sweeps, and a release that kept no ledger."""
+
+import time
+from datetime import datetime, timedelta, timezone
+from unittest import mock
+
+import pytest
+from chat_graphs import CONFIG, create_chat, read_questions, run_turn
+from cluster_time import replace_cluster_time
+from langgraph.store.sqlite import SqliteStore
+from test_langgraph_migration import OLD_TIME, backend
+from test_langgraph_migration_reruns import list_values, only_sqlite, saver, store
+
+from tiermem import Put, RangeRead, UnavailableError, _group
+from tiermem.langgraph.migration import __main__ as command
+from tiermem.langgraph.migration import _store_items
+from tiermem.langgraph.migration.__main__ import main
+
+__all__ = ["backend", "saver", "store"]
+
+LEDGER_NAME = ".tiermem-migration"
+
+
+def rewrite_source(backend, part):
+    """Change a part of the thread, and none of its keys."""
+    connection, is_sqlite = backend.store.conn, isinstance(backend.store, SqliteStore)
+    placeholder, data = "?" if is_sqlite else "%s", backend.saver.serde.dumps_typed(["redacted"])[1]
+    saved = backend.saver.get_tuple(CONFIG)
+    if part == "write":
+        table, column = ("writes", "value") if is_sqlite else ("checkpoint_writes", "blob")
+        query = f"UPDATE {table} SET {column} = {placeholder} WHERE channel = 'messages'"
+        connection.execute(query, [data])
+    elif part == "metadata":
+        backend.saver.put(saved.parent_config, saved.checkpoint, saved.metadata | {"n": 1}, {})
+    elif is_sqlite:
+        saved.checkpoint["channel_values"]["messages"] = ["redacted"]
+        backend.saver.put(saved.parent_config, saved.checkpoint, saved.metadata, {})
+    else:
+        query = "UPDATE checkpoint_blobs SET blob = %s WHERE channel = 'messages'"
+        connection.execute(query, [data])
+
+
+def remove_row_digests(client, namespace):
+    """Keep only the digests of the keys, as earlier versions stored them."""
+    for name, prefix, key in [("thread", "import", "source"), (LEDGER_NAME, "m/", "content")]:
+        group = client.group(namespace, name)
+        for stored in group.read(ranges=[RangeRead(prefix)]).ranges[0].objects:
+            metadata = stored.metadata | {key: stored.metadata[key][:32]}
+            group.commit({stored.name: Put(b"", metadata=metadata)})
+
+
+def delete_ledgers(client, namespace):
+    for name in (namespace, f"{namespace}-store"):
+        client.group(name, LEDGER_NAME).commit(delete_group=True)
+
+
+@pytest.mark.parametrize("part", ["metadata", "value", "write"])
+def test_rerun_copies_a_rewritten_checkpoint(backend, saver, part):
+    run_turn(create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    rewrite_source(backend, part)
+    assert main(backend.arguments) == 0
+    assert list(saver.list(CONFIG)) == list(backend.saver.list(CONFIG))
+
+
+@only_sqlite
+@pytest.mark.parametrize("rerun_count", [0, 1])
+@pytest.mark.parametrize("has_ledger", [False, True])
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_digest_of_keys_hides_no_rewrite(
+    backend, saver, client, namespace, is_continued, has_ledger, rerun_count
+):
+    run_turn(create_chat(backend.saver), "a")
+    config = backend.saver.get_tuple(CONFIG).config
+    assert main(backend.arguments) == 0
+    remove_row_digests(client, namespace)
+    if not has_ledger:
+        delete_ledgers(client, namespace)
+    if is_continued:
+        run_turn(create_chat(saver), "b")
+    for _ in range(rerun_count):
+        assert main(backend.arguments) == 0
+    rewrite_source(backend, "metadata")
+    assert [main(backend.arguments), main(backend.arguments)] == [is_continued] * 2
+    assert read_questions(create_chat(saver)) == ("ab" if is_continued else "a")
+    assert ("n" in saver.get_tuple(config).metadata) != is_continued
+
+
+@only_sqlite
+def test_digest_of_keys_keeps_a_thread_deleted(backend, saver, client, namespace):
+    run_turn(create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    remove_row_digests(client, namespace)
+    saver.delete_thread("thread")
+    assert (main(backend.arguments), saver.get_tuple(CONFIG)) == (0, None)
+
+
+def put_old_item(source_store, number):
+    source_store.put(("user",), "key", {"n": number})
+    times = f"created_at = '{OLD_TIME}', updated_at = '{OLD_TIME}'"
+    source_store.conn.execute(f"UPDATE store SET {times} WHERE key = 'key'")
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_rerun_follows_a_restore_of_the_source(backend, store, is_changed):
+    for label, key in [("user", "key"), ("user", "later"), ("zone", "kept")]:
+        backend.store.put((label,), key, {"n": 2})
+    assert main(backend.arguments) == 0
+    put_old_item(backend.store, 1)
+    backend.store.delete(("user",), "later")
+    if is_changed:
+        store.put(("user",), "key", {"n": 3})
+    assert main([*backend.arguments, "--jobs=1"]) == 0
+    assert list_values(store) == {"key": 3 if is_changed else 1, "kept": 2}
+
+
+@only_sqlite
+def test_refresh_during_the_copy_of_an_older_item_is_a_failure(backend, store):
+    for key in ("key", "kept"):
+        backend.store.put(("user",), key, {"n": 2}, ttl=60)
+    assert main(backend.arguments) == 0
+    put_old_item(backend.store, 1)
+    apply_changes = _store_items._apply_changes
+
+    def refresh_and_apply(*arguments):
+        store.get(("user",), "key", refresh_ttl=True)
+        apply_changes(*arguments)
+
+    with mock.patch.object(_store_items, "_apply_changes", refresh_and_apply):
+        assert main(backend.arguments) == 1
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 1, "kept": 2})
+
+
+def test_older_item_of_an_unproven_source_is_a_failure(backend, store, capsys):
+    backend.store.put(("user",), "key", {"n": 2})
+    assert main(backend.arguments) == 0
+    put_old_item(backend.store, 1)
+    assert [main(backend.arguments), main(backend.arguments)] == [1, 1]
+    assert ("['key']" in capsys.readouterr().err, list_values(store)) == (True, {"key": 2})
+    backend.store.put(("user",), "key", {"n": 1})
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 1})
+
+
+@only_sqlite
+def test_older_item_of_another_source_leaves_the_entry(backend, store, tmp_path):
+    for key in ("key", "kept"):
+        backend.store.put(("user",), key, {"n": 2})
+    with SqliteStore.from_conn_string(path := str(tmp_path / "other.db")) as other:
+        other.setup()
+        put_old_item(other, 1)
+    assert [main(backend.arguments), main([path, *backend.arguments[1:]])] == [0, 0]
+    assert list_values(store) == {"key": 2, "kept": 2}
+    backend.store.delete(("user",), "key")
+    assert (main(backend.arguments), list_values(store)) == (0, {"kept": 2})
+
+
+def test_copy_that_is_absent_after_a_restore_is_a_failure(
+    backend, saver, store, client, namespace, capsys
+):
+    for name in ("kept", "lost"):
+        run_turn(create_chat(backend.saver), "a", thread_id=name)
+        backend.store.put((name,), name, {"n": 1})
+    assert main(backend.arguments) == 0
+    saver.delete_thread("lost")
+    store.delete(("lost",), "lost")
+    commit = _group.Group.commit
+
+    def commit_after_restore(*arguments, **options):
+        return mock.Mock(version=commit(*arguments, **options).version + 2**40)
+
+    with mock.patch.object(_group.Group, "commit", commit_after_restore):
+        for _ in range(2):
+            assert main(backend.arguments) == 1
+            lines = capsys.readouterr().err.splitlines()
+            names = [line.split(": ")[1] for line in lines if "restore" in line]
+            assert names == ["thread 'lost'", "store namespace 'lost'"]
+    delete_ledgers(client, namespace)
+    assert (main(backend.arguments), list_values(store)) == (0, {"kept": 1, "lost": 1})
+    assert read_questions(create_chat(saver), "lost") == "a"
+
+
+@pytest.mark.parametrize("interrupted_step", [None, "plan_thread_deletions", "plan_item_deletions"])
+def test_copy_without_an_entry_that_the_source_lacks_is_named(
+    backend, saver, store, client, namespace, capsys, interrupted_step
+):
+    for name in ("kept", "deleted"):
+        run_turn(create_chat(backend.saver), "a", thread_id=name)
+        backend.store.put((name,), name, {"n": 1})
+    assert main(backend.arguments) == 0
+    delete_ledgers(client, namespace)
+    run_turn(create_chat(saver), "a", thread_id="native")
+    backend.saver.delete_thread("deleted")
+    backend.store.delete(("deleted",), "deleted")
+    if interrupted_step:
+        with mock.patch.object(command, interrupted_step, side_effect=UnavailableError("injected")):
+            assert main(backend.arguments) == 1
+    capsys.readouterr()
+    for exit_code, level in [(1, "error"), (0, "warning")]:
+        assert main(backend.arguments) == exit_code
+        lines = capsys.readouterr().err.splitlines()
+        actual = [line.split(": ")[:2] for line in lines if "the source lacks" in line]
+        assert actual == [[level, "thread 'deleted'"], [level, "store namespace 'deleted'"]]
+    assert read_questions(create_chat(saver), "deleted") == "a"
+    assert list_values(store) == {"kept": 1, "deleted": 1}
+
+
+@only_sqlite
+def test_native_data_is_not_named(backend, saver, store, capsys):
+    for name, checkpointer, items in [("a", backend.saver, backend.store), ("b", saver, store)]:
+        run_turn(create_chat(checkpointer), "a", thread_id=name)
+        items.put(("user",), name, {"n": 1})
+    assert [main(backend.arguments), main(backend.arguments)] == [0, 0]
+    assert "warning" not in capsys.readouterr().err
+
+
+def refresh_source(backend, monkeypatch):
+    """Advance the cluster time beyond a TTL of 60 minutes that the source has refreshed."""
+    expiry_time = datetime.now(timezone.utc) + timedelta(minutes=110)
+    backend.store.conn.execute(f"UPDATE store SET expires_at = '{expiry_time}'")
+    replace_cluster_time(monkeypatch, lambda: time.time() + 80 * 60)
+
+
+def test_refresh_in_the_source_restores_a_swept_item_but_no_deleted_one(
+    backend, store, monkeypatch
+):
+    for key in ("deleted", "swept"):
+        backend.store.put(("user",), key, {"n": 1}, ttl=60)
+    assert main(backend.arguments) == 0
+    store.delete(("user",), "deleted")
+    refresh_source(backend, monkeypatch)
+    assert store.sweep_ttl() == 1
+    assert (main(backend.arguments), list_values(store)) == (0, {"swept": 1})
+
+
+@only_sqlite
+@pytest.mark.parametrize("step", ["_create_provisional_entry", "_apply_changes"])
+def test_sweep_during_a_rerun_is_no_deletion(backend, store, monkeypatch, step):
+    backend.store.put(("user",), "key", {"n": 1}, ttl=60)
+    assert main(backend.arguments) == 0
+    refresh_source(backend, monkeypatch)
+    run_step, swept_counts = getattr(_store_items, step), []
+
+    def sweep_before_step(*arguments):
+        swept_counts.append(store.sweep_ttl())
+        return run_step(*arguments)
+
+    with mock.patch.object(_store_items, step, sweep_before_step):
+        assert (main(backend.arguments), swept_counts) == (1, [1])
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 1})
+
+
+@only_sqlite
+def test_expiry_that_a_rerun_has_applied_is_no_deletion(backend, store, monkeypatch):
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    backend.store.put(("user",), "key", {"n": 2}, ttl=60)
+    backend.store.conn.execute(f"UPDATE store SET expires_at = '{OLD_TIME}'")
+    assert (main(backend.arguments), list_values(store)) == (0, {})
+    refresh_source(backend, monkeypatch)
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
