@@ -10,8 +10,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | STATUS | `healthy` may be true while a learner that holds copies is dead. |
-| CLIENT | A pipe at 500 B/s once made `tiermem put` fail after 600 s, because it sends whole chunks of 1 MiB. |
-| CLIENT | A Rust client that alternated between two runtimes once took 8 s for each call. |
 | COPY | A running client may follow a drill on block snapshots without a device identifier, at the addresses of its stopped original. |
 | PLACEMENT | Once, a failover with a `policy set` discarded the measured archive latency. Once, an idle shard promoted nothing for 100 s after it had adopted one. |
 | NAMESPACE | Any override call on the same address may end the pending pin of another call. |

@@ -8,12 +8,16 @@ import signal
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from unittest import mock
 
 import pytest
 from cluster import REPOSITORY, run_cluster, run_command
 
 import tiermem
+from tiermem import _group
+from tiermem._operation import run_blocking
 
 
 @contextmanager
@@ -219,3 +223,15 @@ def test_get_to_a_closed_named_pipe_fails(cluster, group, tmp_path):
 
 def test_deletion_of_an_empty_range_creates_no_group(group):
     assert group.commit(delete_ranges=[tiermem.NameRange(start="k", end="k")]).version == 0
+
+
+def test_upload_does_not_wait_for_a_whole_chunk_of_a_pipe():
+    read_descriptor, write_descriptor = os.pipe()
+    upload = mock.Mock()
+    upload.send_chunk.side_effect = EOFError
+    with open(read_descriptor, "rb") as reader, ThreadPoolExecutor(1) as executor:
+        future = executor.submit(run_blocking, _group._feed_uploads([(upload, reader)]))
+        with open(write_descriptor, "wb", buffering=0) as writer:
+            writer.write(b"first")
+            assert isinstance(future.exception(timeout=20), EOFError)
+    upload.send_chunk.assert_called_once_with(b"first")

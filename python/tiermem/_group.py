@@ -166,7 +166,11 @@ def _feed_uploads(uploads: list[tuple[_native.Upload, Readable]]) -> Operation[N
     """Copy the files into a running commit, until they or the commit end."""
     for upload, file in uploads:
         while True:
-            result = yield MethodCall(file.read, _UPLOAD_CHUNK_BYTES)
+            result = None
+            if type(file) is io.BufferedReader:
+                # `read` waits for a whole chunk of a pipe. `read1` is also empty if it would block.
+                result = yield MethodCall(file.read1, _UPLOAD_CHUNK_BYTES)
+            result = result or (yield MethodCall(file.read, _UPLOAD_CHUNK_BYTES))
             chunk = arguments.convert_bytes("the result of read() of a put", result)
             if not (yield from run_call(upload.send_chunk(chunk))):
                 return

@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::{Instant, timeout_at};
 
 use crate::api::commit_part::{End, Part, PutData};
 use crate::api::commit_request::Imported;
@@ -15,6 +16,20 @@ use crate::api::trim::Bound;
 use crate::api::{self, Append, CommitRequest, Condition};
 use crate::upload::PART_BYTES;
 use crate::{Bytes, Client, Error, Kind, NameRange, RequestId, Result};
+
+/// How long the start of a part waits for the rest. A node ends an upload that sends nothing.
+const PART_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Reads up to `PART_BYTES`. The result is empty only at the end of `reader`.
+async fn read_chunk(reader: impl AsyncRead + Unpin) -> std::io::Result<Vec<u8>> {
+    let (mut reader, mut chunk) = (reader.take(PART_BYTES as u64), Vec::with_capacity(PART_BYTES));
+    let mut length = reader.read_buf(&mut chunk).await?;
+    let deadline = Instant::now() + PART_TIMEOUT;
+    while length > 0 && chunk.len() < PART_BYTES {
+        length = timeout_at(deadline, reader.read_buf(&mut chunk)).await.unwrap_or(Ok(0))?;
+    }
+    Ok(chunk)
+}
 
 /// A value to store, with its options.
 pub struct Put {
@@ -32,10 +47,9 @@ impl Put {
     /// A read error fails the commit with `InvalidArgument` and no effect.
     pub fn from_reader(reader: impl AsyncRead + Send + 'static) -> Self {
         Self::from_stream(stream::try_unfold(Box::pin(reader), |mut reader| async {
-            let mut chunk = Vec::with_capacity(PART_BYTES);
-            match (&mut reader).take(PART_BYTES as u64).read_to_end(&mut chunk).await {
-                Ok(0) => Ok(None),
-                Ok(_) => Ok(Some((chunk.into(), reader))),
+            match read_chunk(&mut reader).await {
+                Ok(chunk) if chunk.is_empty() => Ok(None),
+                Ok(chunk) => Ok(Some((chunk.into(), reader))),
                 Err(error) => Err(Error::invalid_argument(format!(
                     "cannot read the source of a put: {error}"
                 ))),
@@ -245,4 +259,24 @@ fn concatenate_sources(
 
 fn to_microseconds(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn slow_reader_yields_partial_chunks() {
+        let (mut writer, reader) = tokio::io::duplex(100);
+        let mut source = Put::from_reader(reader).source.unwrap();
+        for data in ["first", "second"] {
+            writer.write_all(data.as_bytes()).await.unwrap();
+            let chunk = tokio::time::timeout(Duration::from_secs(20), source.next()).await;
+            assert_eq!(chunk.unwrap().unwrap().unwrap(), data);
+        }
+        drop(writer);
+        assert!(source.next().await.is_none());
+    }
 }
