@@ -6,6 +6,6 @@
 
 **Fix.** A node whose log write has waited 5 s reports the problem `log_stalled`, which makes `healthy` false.
 
-**Not covered.** A disk to which nothing is written shows no stall.
+**Not covered.** A disk to which nothing is written showed no stall; see STATUS-15.
 
 **Test.** `voter_that_cannot_write_its_log_is_a_problem`.

@@ -11,6 +11,7 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_storage::log::LogWrite;
 use tiermem_storage::{Result, StorageError};
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, timeout_at};
 
 use crate::host::ReplicaHost;
 use crate::input::Input;
@@ -24,6 +25,8 @@ const LARGE_INDEX_BYTES: u64 = 16 << 20;
 const MAX_UNFLUSHED_LOG_BYTES: u64 = 48 << 20;
 /// A log write that takes longer keeps the node out of all quorums.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
+/// An idle node syncs an empty batch this often, because only a write reveals a stalled disk.
+const IDLE_SYNC_INTERVAL: Duration = Duration::from_secs(5);
 const STALL_CODE: &str = "log_stalled";
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -91,12 +94,30 @@ async fn report_stall(host: &ReplicaHost, write: impl Future<Output = Result<()>
     result
 }
 
+/// Awaits `write`, and tells the segment store whether the log lacks space.
+async fn report_full_log(
+    host: &ReplicaHost,
+    write: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let result = write.await;
+    host.segments.set_log_full(matches!(result, Err(StorageError::Full(_))));
+    result
+}
+
 /// Writes all batches that have queued up with one fsync.
 pub(crate) async fn run_log_writer(
     host: Arc<ReplicaHost>,
     mut batches: UnboundedReceiver<LogBatch>,
 ) -> Result<()> {
-    while let Some(mut batch) = batches.recv().await {
+    let mut sync_deadline = Instant::now() + IDLE_SYNC_INTERVAL;
+    loop {
+        let Ok(batch) = timeout_at(sync_deadline, batches.recv()).await else {
+            let sync_log = || report_full_log(&host, host.member.environment.log.write(&[], true));
+            report_stall(&host, retry_while_full(sync_log)).await?;
+            sync_deadline = Instant::now() + IDLE_SYNC_INTERVAL;
+            continue;
+        };
+        let Some(mut batch) = batch else { return Ok(()) };
         while let Ok(next) = batches.try_recv() {
             batch.writes.extend(next.writes);
             batch.tokens.extend(next.tokens);
@@ -108,18 +129,18 @@ pub(crate) async fn run_log_writer(
         let sync = !batch.tokens.is_empty();
         reach_failpoint(host.member.id, "Log.before_write").await;
         let write_batch = || async {
-            let write = host.member.environment.log.write(&batch.writes, sync);
-            let result =
-                if sync { host.member.slowness.measure_log_sync(write).await } else { write.await };
-            host.segments.set_log_full(matches!(result, Err(StorageError::Full(_))));
-            result
+            let write =
+                report_full_log(&host, host.member.environment.log.write(&batch.writes, sync));
+            if sync { host.member.slowness.measure_log_sync(write).await } else { write.await }
         };
         report_stall(&host, retry_while_full(write_batch)).await?;
+        if sync {
+            sync_deadline = Instant::now() + IDLE_SYNC_INTERVAL;
+        }
         host.unflushed_log_bytes.fetch_add(batch.measure_entries(), Ordering::Relaxed);
         reach_failpoint(host.member.id, "Log.after_write").await;
         let _ = host.inbox.send(Input::Persisted(batch.tokens));
     }
-    Ok(())
 }
 
 /// Flushes the index regularly, and reports how far each log may be truncated.

@@ -1,5 +1,7 @@
 //! The warnings about the archive and the disks: each names its cause, and ends by itself.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use tiermem_proto::Tier;
@@ -99,5 +101,23 @@ fn voter_that_cannot_write_its_log_is_a_problem() -> Result<()> {
         ensure!(scenario.wait_for_condition("log_stalled").await?.is_problem);
         storage.set_full(false);
         scenario.wait_for_no_conditions().await
+    })
+}
+
+#[test]
+fn idle_voter_that_cannot_write_its_log_is_a_problem() -> Result<()> {
+    run_script(async |scenario| {
+        let storage = scenario.cluster.get_machine(scenario.list_followers()?[0]).get_storage();
+        // Some periods have entries of background tasks.
+        for _ in 0..3 {
+            tokio::time::sleep(Duration::from_secs(70)).await;
+            storage.set_full(true);
+            tokio::time::sleep(Duration::from_secs(11)).await;
+            let conditions = scenario.list_conditions();
+            ensure!(conditions.iter().any(|c| c.code == "log_stalled"), "{conditions:?}");
+            storage.set_full(false);
+            scenario.wait_for_no_conditions().await?;
+        }
+        Ok(())
     })
 }
