@@ -83,6 +83,6 @@ pub use description::{create_absent_group_error, describe_group, get_serving_tie
 pub use leadership::Leadership;
 pub use migrator::Migrator;
 pub use ownership::ClaimManager;
-pub use pending_pins::PendingPinGuard;
+pub use pending_pins::{PendingPinGuard, PendingPinId};
 pub use prefetch::PrefetchCandidates;
 pub use resources::Counters;

@@ -13,15 +13,17 @@ use tiermem_shard::{GroupRecord, NVME_LATENCY, OverrideAddress, Target, parts, q
 
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
+use crate::pending_pins::PendingPinId;
 
 /// A pin to the archive uploads up to this much first, which shows whether the archive is full.
 const PROBE_BYTES: u64 = 2 * PACK_BYTES;
 
 impl Leadership {
     /// Runs `propose`, which sets `target` at `address`, unless that is a pin to a full tier. The
-    /// caller holds a [`crate::PendingPinGuard`].
+    /// caller holds the [`crate::PendingPinGuard`] of `pin_id`.
     pub async fn admit_target(
         &self,
+        pin_id: PendingPinId,
         address: &OverrideAddress,
         target: Option<Target>,
         propose: impl Future<Output = Result<()>>,
@@ -33,7 +35,7 @@ impl Leadership {
                 Some(Target::PinDram) => Some(engine.dram_targets.lock().await),
                 _ => None,
             };
-            reservation = loaded.zip(Some(engine.check_space(address, target, 0).await?.0));
+            reservation = loaded.zip(Some(engine.check_space(pin_id, address, target, 0).await?.0));
             Ok(())
         };
         self.tasks.bind(check).await.unwrap_or_else(|| Err(Error::not_leader(None)))?;
@@ -49,11 +51,13 @@ impl Leadership {
     /// need `planned_bytes` of DRAM for it. Returns the DRAM that this shard needs.
     pub async fn check_target(
         &self,
+        pin_id: PendingPinId,
         address: &OverrideAddress,
         target: Target,
         planned_bytes: u64,
     ) -> Result<u64> {
-        let check = self.tasks.bind(self.engine.check_space(address, Some(target), planned_bytes));
+        let check =
+            self.tasks.bind(self.engine.check_space(pin_id, address, Some(target), planned_bytes));
         Ok(check.await.unwrap_or_else(|| Err(Error::not_leader(None)))?.1)
     }
 }
@@ -115,6 +119,7 @@ impl Engine {
     /// Returns the groups to load into DRAM, and the bytes that they add there.
     async fn check_space(
         &self,
+        pin_id: PendingPinId,
         address: &OverrideAddress,
         target: Option<Target>,
         planned_bytes: u64,
@@ -122,7 +127,7 @@ impl Engine {
         let mut loads = Default::default();
         match target {
             Some(Target::PinDram) => {
-                loads = self.check_dram_space(address, planned_bytes).await?;
+                loads = self.check_dram_space(pin_id, address, planned_bytes).await?;
                 self.check_nvme_space(address, false).await?;
             }
             Some(Target::PinNvme) => self.check_nvme_space(address, true).await?,
@@ -134,6 +139,7 @@ impl Engine {
 
     async fn check_dram_space(
         &self,
+        pin_id: PendingPinId,
         address: &OverrideAddress,
         planned_bytes: u64,
     ) -> Result<(Vec<GroupKey>, u64)> {
@@ -168,7 +174,7 @@ impl Engine {
             );
             return Err(create_full_error("DRAM", detail));
         }
-        pending_pins.add_groups(address, groups.clone());
+        pending_pins.add_groups(pin_id, address, groups.clone());
         Ok((groups.into_keys().collect(), required_bytes))
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_migration::PendingPinGuard;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
@@ -86,10 +85,11 @@ pub(crate) async fn set_overrides(
         propose_write(node, &shard, id, &command).await.map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;
-    let (_pin_guard, mut leaders) = (PendingPinGuard(&node.migrator, &address), BTreeSet::new());
+    let (pin, mut leaders) = (node.migrator.begin_pending_pin(), BTreeSet::new());
     let admit = async {
-        node.check_pin_in_all_shards(&shard, &address, target.flatten(), &mut leaders).await?;
-        leadership.admit_target(&address, target.flatten(), propose).await
+        node.check_pin_in_all_shards(&shard, pin.id, &address, target.flatten(), &mut leaders)
+            .await?;
+        leadership.admit_target(pin.id, &address, target.flatten(), propose).await
     };
     let mut result =
         admit.await.or_else(|error| resolve_failure(node, &shard, key, guard, error).map(drop));
@@ -97,7 +97,7 @@ pub(crate) async fn set_overrides(
         let write = node.write_to_later_shards(&shard, &prefix, &command);
         result = write.await.map_err(|error| error.with_request_id(id));
     }
-    node.end_pending_pins(&address, leaders).await;
+    node.end_pending_pins(pin.id, leaders).await;
     result.map(|()| api::SetOverridesResponse {})
 }
 

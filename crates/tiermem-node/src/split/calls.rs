@@ -134,8 +134,8 @@ impl Node {
         match command {
             Command::SetOverridesAt { change, .. } => {
                 let leadership = self.migrator.get_leadership(shard)?;
-                let _guard = tiermem_migration::PendingPinGuard(&self.migrator, &change.address);
-                leadership.admit_target(&change.address, change.target.flatten(), propose).await?;
+                let (pin, target) = (self.migrator.begin_pending_pin(), change.target.flatten());
+                leadership.admit_target(pin.id, &change.address, target, propose).await?;
             }
             _ => propose.await?,
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tiermem_migration::PendingPinId;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{NodeId, Result};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
@@ -16,6 +17,7 @@ use crate::node::Node;
 /// Fails with `TierFull`, or replies with the leader and the DRAM that the shard needs there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct CheckPin {
+    pin_id: PendingPinId,
     address: OverrideAddress,
     target: Target,
     /// The DRAM that the earlier shards need, by their leader.
@@ -29,7 +31,7 @@ impl PeerCall for CheckPin {
 
 /// Frees the DRAM that [`CheckPin`] has set aside on the recipient.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct EndPendingPin(OverrideAddress);
+struct EndPendingPin(PendingPinId);
 
 impl PeerCall for EndPendingPin {
     const NAME: &str = "EndPendingPin";
@@ -37,14 +39,15 @@ impl PeerCall for EndPendingPin {
 }
 
 pub(super) fn register_calls(node: &Arc<Node>) {
-    node.member.calls.register(&node.migrator, |migrator, EndPendingPin(address)| async move {
-        migrator.end_pending_pin(&address);
+    node.member.calls.register(&node.migrator, |migrator, EndPendingPin(pin_id)| async move {
+        migrator.end_pending_pin(pin_id);
         Ok(())
     });
     node.replicas.register_owner_call(node, |node, shard, call: CheckPin| async move {
         let planned_bytes = call.planned_bytes.get(&node.member.id).copied().unwrap_or(0);
         let leadership = node.migrator.get_leadership(&shard)?;
-        let bytes = leadership.check_target(&call.address, call.target, planned_bytes).await?;
+        let bytes =
+            leadership.check_target(call.pin_id, &call.address, call.target, planned_bytes).await?;
         Ok((node.member.id, bytes))
     });
 }
@@ -55,6 +58,7 @@ impl Node {
     pub(crate) async fn check_pin_in_all_shards(
         &self,
         first_shard: &Shard,
+        pin_id: PendingPinId,
         address: &OverrideAddress,
         target: Option<Target>,
         leaders: &mut BTreeSet<NodeId>,
@@ -70,7 +74,7 @@ impl Node {
             return Ok(());
         }
         let mut call =
-            CheckPin { address: address.clone(), target, planned_bytes: BTreeMap::new() };
+            CheckPin { pin_id, address: address.clone(), target, planned_bytes: BTreeMap::new() };
         let mut next_key = Some(prefix.clone().into());
         while let Some(key) = next_key {
             let reply = self.replicas.call_owner(&key, call.clone(), SCAN_TIMEOUT).await?;
@@ -82,13 +86,9 @@ impl Node {
         Ok(())
     }
 
-    /// Ends the pending pin at `address` on `leaders`. After a failed call, it ends by its timeout.
-    pub(crate) async fn end_pending_pins(
-        &self,
-        address: &OverrideAddress,
-        leaders: BTreeSet<NodeId>,
-    ) {
-        let call = |leader| self.member.call(leader, EndPendingPin(address.clone()), CALL_TIMEOUT);
+    /// Ends the pending pin `pin_id` on `leaders`. After a failed call, it ends by its timeout.
+    pub(crate) async fn end_pending_pins(&self, pin_id: PendingPinId, leaders: BTreeSet<NodeId>) {
+        let call = |leader| self.member.call(leader, EndPendingPin(pin_id), CALL_TIMEOUT);
         futures::future::join_all(leaders.into_iter().map(call)).await;
     }
 }

@@ -292,7 +292,14 @@ fn concurrent_pins_do_not_share_the_space_of_a_later_shard() -> Result<()> {
             put_value(scenario, group, 150_000).await?;
         }
         set_target(Some("z"), Tier::Nvme).await?;
+        let expired_call = api::SetOverridesRequest {
+            request_id: Some(api::RequestId { issue_time_us: 1, ..Default::default() }),
+            target: Some(api::Target::from_pin(Tier::Dram)),
+            ..Default::default()
+        };
         let pin_group = async {
+            // The end of another call for the namespace does not end its pending pin.
+            set_overrides(scenario, expired_call).await.expect_err("the request ID has expired");
             let result = set_target(Some("z"), Tier::Dram).await;
             let kind = result.as_ref().err().and_then(|e| e.downcast_ref().map(Error::kind));
             ensure!(kind == Some(ErrorKind::TierFull), "the second pin yielded {result:?}");
