@@ -9,7 +9,7 @@ use tiermem_proto::NodeId;
 const MIN_FREE_SPACE_RATIO: f64 = 0.8;
 /// Holders whose capacities differ by less than this factor count as equal.
 const MAX_EQUAL_CAPACITY_RATIO: f64 = 1.25;
-/// The utilization by which a holder may exceed that of all holders together, if they are unequal.
+/// The utilization by which a holder above its share may exceed the emptiest one, if they are unequal.
 const UTILIZATION_TOLERANCE: f64 = 0.05;
 
 /// The NVMe tier of one node.
@@ -49,7 +49,10 @@ pub fn find_overfilled_holders(holders: &BTreeMap<NodeId, HolderSpace>) -> BTree
     if max_bytes <= MAX_EQUAL_CAPACITY_RATIO * min_bytes {
         return BTreeSet::new();
     }
-    let limit = compute_total_utilization(holders) + UTILIZATION_TOLERANCE;
+    let total_utilization = compute_total_utilization(holders);
+    let min_utilization =
+        holders.values().map(HolderSpace::compute_utilization).fold(1.0, f64::min);
+    let limit = total_utilization.max(min_utilization + UTILIZATION_TOLERANCE);
     let overfilled = holders.iter().filter(|(_, space)| space.compute_utilization() > limit);
     overfilled.map(|(node, _)| *node).collect()
 }
@@ -73,12 +76,14 @@ mod tests {
     #[test]
     fn holders_are_compared_by_utilization() {
         // (name, used bytes and capacity of nodes 0.., overfilled nodes, node 0 keeps warm copies)
-        let cases: [(_, _, &[u32], _); 6] = [
+        let cases: [(_, _, &[u32], _); 8] = [
             ("equal", [(30, 100), (20, 100), (20, 100)], &[], true),
             ("equal, one large shard", [(60, 100), (10, 100), (10, 100)], &[], false),
             ("small leader with its share", [(50, 100), (200, 400), (200, 400)], &[], true),
             ("small leader above its share", [(20, 100), (20, 400), (20, 400)], &[0], false),
             ("small follower", [(80, 400), (80, 400), (80, 100)], &[2], true),
+            ("one is far below its share", [(53, 100), (212, 400), (39, 100)], &[0, 1], false),
+            ("one is a little below it", [(53, 100), (212, 400), (49, 100)], &[], true),
             ("no space at all", [(0, 0), (10, 100), (10, 100)], &[0], false),
         ];
         for (case_name, spaces, overfilled, is_warm_holder) in cases {

@@ -13,10 +13,10 @@ use crate::placement::{build_put, create_options};
 /// With some seeds, the leaderships alone balance the nodes.
 #[test]
 fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
-    (0..3).try_for_each(|seed| check_utilizations(seed, 16))
+    (0..3).try_for_each(|seed| check_utilizations(seed, 14))
 }
 
-/// No rule prefers a holder that has less than its share.
+/// The reserve and the copies that await their upload take a larger share of a small node.
 #[test]
 #[should_panic(expected = "the spread exceeds 10 points")]
 fn utilizations_of_unequal_nodes_differ_by_at_most_ten_points() {
@@ -63,8 +63,12 @@ fn check_utilizations(seed: u64, max_spread_points: u64) -> Result<()> {
             percentages[4] - percentages[0] <= max_spread_points,
             "the spread exceeds {max_spread_points} points: percentages={percentages:?}"
         );
-        // A holder is avoided from an excess of 0.05, and one file is 0.018 of a small node.
+        // A holder is avoided from 0.05 above the emptiest, and one file is 0.018 of a small node.
         ensure!(cold_bytes == 0 && max_excess <= 0.07, "{result}");
+        for equal_nodes in [&utilizations[..2], &utilizations[2..]] {
+            let is_even = equal_nodes.iter().all(|a| equal_nodes.iter().all(|b| a - b <= 0.08));
+            ensure!(is_even, "nodes of one capacity differ: {result}");
+        }
         Ok(())
     })
 }

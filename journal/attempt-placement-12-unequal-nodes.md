@@ -1,0 +1,18 @@
+# PLACEMENT-12: one of several unequal nodes stays emptier than the others
+
+**Cause.** A holder was avoided only from 5 points above the utilization of all holders together, so nothing limited how far another stayed below it.
+
+**Partial fix.** A holder above that utilization is avoided once it is 5 points above the emptiest one. With 12 seeds of the workload in `unequal_nodes.rs`:
+
+| Difference in points | Before | After |
+|---|---|---|
+| Between nodes of one capacity | Up to 14 | Up to 6 |
+| Between any nodes, of `nvme.capacity` | Over 10 with 9 seeds | 11 with 4 seeds, otherwise up to 10 |
+
+`warm_files_fill_nodes_in_proportion_to_their_capacity` now bounds the first by 8 points; that bound was not run without the fix.
+
+**Cost.** Among unequal nodes, a leader above its share stops keeping new warm copies sooner, so more reads take one further hop. Equal nodes are not affected.
+
+**Open.** `utilizations_of_unequal_nodes_differ_by_at_most_ten_points` still fails, now because the nodes of 32 MiB stay emptier than those of 128 MiB. About three points
+are their larger reserve, which is an eighth of the capacity instead of a sixteenth. Copies that await their upload or a compaction probably explain the rest. A tolerance of 3 points
+failed with 3 seeds, and one of 8 with 6.
