@@ -52,6 +52,8 @@ impl PeerCall for Evacuate {
 pub(crate) struct Compactor {
     /// When each running compaction was requested.
     request_times: BTreeMap<SegmentId, Instant>,
+    /// The applied term of each shard in the last round. A leader drops its requests with its term.
+    terms: BTreeMap<ShardId, u64>,
     /// The segments whose directory has been read.
     layouts: BTreeMap<SegmentId, Layout>,
     /// The live bytes of each sealed segment after their latest notable decrease, and its time.
@@ -94,8 +96,7 @@ impl Compactor {
     ) {
         self.layouts.retain(|id, _| references.contains_key(id));
         self.stable_levels.retain(|id, _| references.contains_key(id));
-        self.request_times
-            .retain(|id, time| references.contains_key(id) && time.elapsed() < RETRY_INTERVAL);
+        self.remove_ended_requests(store, references);
         let sealed: BTreeMap<_, _> =
             segments.iter().filter(|segment| is_settled(segment)).map(|s| (s.id, s)).collect();
         let candidates: Vec<_> = sealed
@@ -116,7 +117,7 @@ impl Compactor {
                 false => store.member.config.nvme.capacity.as_u64(),
             },
             available_bytes,
-            pending_bytes: running.iter().map(|segment| segment.garbage_bytes).sum(),
+            pending_bytes: 0,
         };
         store.segments.scheduler().set_space_urgency(space.compute_urgency());
         // The directories are read in sequence, so when space is short they must not each wait
@@ -126,8 +127,17 @@ impl Compactor {
         let mut backlog_bytes: u64 = running.iter().map(estimate_charge_bytes).sum();
         let free_count = MAX_RUNNING_COUNT.saturating_sub(self.request_times.len());
         let mut requests = Vec::new();
-        for Candidate { id, .. } in select_segments(candidates, space).into_iter().take(free_count)
-        {
+        // An admitted evacuation keeps others from starting, so its request is repeated first.
+        let (mut selected, mut candidates): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|candidate| {
+                store.segments.is_evacuating(candidate.id) && candidate.is_worth_compacting(space)
+            });
+        // The copies of a compaction that cannot finish would take the space of one that can.
+        let max_rewritten_bytes = store.segments.get_max_evacuation_bytes();
+        candidates.retain(|c| c.physical_bytes - c.garbage_bytes <= max_rewritten_bytes);
+        let pending_bytes = running.iter().chain(&selected).map(|c| c.garbage_bytes).sum();
+        selected.extend(select_segments(candidates, HolderSpace { pending_bytes, ..space }));
+        for Candidate { id, .. } in selected.into_iter().take(free_count) {
             if backlog_bytes > rate * MAX_BACKLOG_SECONDS {
                 break;
             }
@@ -158,6 +168,17 @@ impl Compactor {
             }
         }
         join_all(requests).await;
+    }
+
+    fn remove_ended_requests(&mut self, store: &PayloadStore, references: &References) {
+        let shards = store.replicas.list_data_shards();
+        let terms = shards.iter().map(|shard| (shard.id, shard.get_view().applied.term)).collect();
+        let old_terms = std::mem::replace(&mut self.terms, terms);
+        let has_same_term = |shard| old_terms.get(shard) == self.terms.get(shard);
+        self.request_times.retain(|id, time| {
+            time.elapsed() < RETRY_INTERVAL
+                && references.get(id).is_some_and(|shards| shards.keys().all(has_same_term))
+        });
     }
 
     /// Returns `None` for a segment without references.

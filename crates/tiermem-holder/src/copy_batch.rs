@@ -91,8 +91,9 @@ impl PayloadStore {
             () if !has_space(self.segments.used_bytes() / 8) => ReportedSpace::Low,
             () => ReportedSpace::Ample,
         };
+        let leadership_end = shard.wait_for_leadership_end();
         self.space_waiters
-            .retry_while_full(write, can_free_space, get_space, before_space_wait)
+            .retry_while_full(write, can_free_space, get_space, before_space_wait, leadership_end)
             .await
     }
 

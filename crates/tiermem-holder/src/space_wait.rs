@@ -53,12 +53,16 @@ impl SpaceWaiters {
     /// Runs `write`. While that fails with `TierFull` and relief `can_free_space`, it runs again as
     /// soon as `get_space` permits. A blind retry would fill the freed space with orphaned copies.
     /// The argument of `write` says whether the call is a retry.
+    ///
+    /// The wait fails with `NotLeader` at `leadership_end`. A client abandons an attempt once it knows
+    /// the next leader, and without an answer it must assume that the commit may be applied.
     pub async fn retry_while_full<T, F: Future<Output = Result<T>>>(
         &self,
         write: impl Fn(bool) -> F,
         can_free_space: impl Fn() -> bool,
         get_space: impl Fn() -> ReportedSpace,
         before_wait: impl FnOnce(),
+        leadership_end: impl Future<Output = ()>,
     ) -> Result<T> {
         let mut result = write(false).await;
         if is_full(&result) && !self.has_timed_out.load(Relaxed) && can_free_space() {
@@ -73,16 +77,24 @@ impl SpaceWaiters {
             let remaining_time = tiermem_admission::get_deadline().map(|time| time - start_time);
             let limit = remaining_time.map_or(MAX_WAIT, |time| MAX_WAIT.min(time * 4 / 5));
             let mut is_shortage_reported = false;
+            let mut leadership_end = std::pin::pin!(leadership_end);
             while is_full(&result)
                 && start_time.elapsed() + POLL_INTERVAL <= limit
                 && (is_shortage_reported || start_time.elapsed() < MAX_REPORT_DELAY)
                 && can_free_space()
             {
-                tokio::time::sleep(POLL_INTERVAL).await;
-                let space = get_space();
-                is_shortage_reported |= space != ReportedSpace::Ample;
-                if space != ReportedSpace::Insufficient {
-                    result = Box::pin(write(true)).await;
+                let retry = async {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                    let space = get_space();
+                    is_shortage_reported |= space != ReportedSpace::Ample;
+                    if space != ReportedSpace::Insufficient {
+                        result = Box::pin(write(true)).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = &mut leadership_end => return Err(Error::not_leader(None)),
+                    () = retry => {}
                 }
             }
             if is_full(&result) && start_time.elapsed() + POLL_INTERVAL > MAX_WAIT {
@@ -110,8 +122,15 @@ mod tests {
         let has_space = || start_time.elapsed().as_secs() >= full_seconds;
         let write =
             |_| async { has_space().then_some(()).ok_or(Error::new(ErrorKind::TierFull, "full")) };
-        let result =
-            waiters.retry_while_full(write, || can_free_space, || ReportedSpace::Low, || ()).await;
+        let result = waiters
+            .retry_while_full(
+                write,
+                || can_free_space,
+                || ReportedSpace::Low,
+                || (),
+                std::future::pending(),
+            )
+            .await;
         (result.is_ok(), start_time.elapsed())
     }
 

@@ -83,6 +83,7 @@ impl HostedReplica {
             inline: Default::default(),
             halt: Default::default(),
             key_log: Default::default(),
+            leadership_end_signal: Default::default(),
         });
         host.shards.write().insert(id, shard.clone());
         observer.record_membership_change();
@@ -279,6 +280,7 @@ impl HostedReplica {
     fn end_leadership(&self) -> bool {
         let was_leading = std::mem::take(&mut self.shard.view.write().is_leading);
         if was_leading {
+            self.shard.leadership_end_signal.notify_waiters();
             self.observer.stop_leading(&self.shard);
         }
         was_leading

@@ -58,6 +58,7 @@ pub struct Shard {
     pub(crate) inbox: Inbox,
     pub(crate) index: Arc<dyn Index>,
     pub(crate) view: RwLock<ShardView>,
+    pub(crate) leadership_end_signal: tokio::sync::Notify,
     /// The last state of a removed replica, for tasks that still have this handle.
     pub(crate) final_snapshot: OnceLock<ShardSnapshot>,
     /// The limits and signals of its inline payloads.
@@ -113,6 +114,14 @@ impl Shard {
     /// Whether this replica leads a data shard, and has applied an entry of its term.
     pub fn is_leading(&self) -> bool {
         self.view.read().is_leading
+    }
+
+    /// Returns as soon as [`Shard::is_leading`] is false.
+    pub async fn wait_for_leadership_end(&self) {
+        let leadership_end = self.leadership_end_signal.notified();
+        if self.is_leading() {
+            leadership_end.await;
+        }
     }
 
     /// The applied state. It includes every command whose outcome this node has returned.

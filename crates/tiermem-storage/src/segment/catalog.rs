@@ -48,6 +48,8 @@ pub(super) struct Catalog {
     freed_bytes: u64,
     last_sequence: u64,
     used_bytes: u64,
+    /// The size of the largest segment, which may have been written under a larger capacity.
+    max_segment_bytes: u64,
     /// The space of admitted writes that are not yet part of a segment.
     reserved_bytes: u64,
     evacuations: BTreeMap<SegmentId, evacuations::Evacuation>,
@@ -68,6 +70,7 @@ impl Catalog {
             freed_bytes: 0,
             last_sequence: 0,
             used_bytes: 0,
+            max_segment_bytes: 0,
             reserved_bytes: 0,
             evacuations: BTreeMap::new(),
             overdraft: None,
@@ -89,6 +92,7 @@ impl Catalog {
         let state = SegmentState { physical_bytes, is_open, last_use: Instant::now() };
         let old_bytes = self.segments.insert(id, state).map_or(0, |old| old.physical_bytes);
         self.used_bytes = self.used_bytes + physical_bytes - old_bytes;
+        self.update_max_segment_bytes(old_bytes, physical_bytes);
         let growth_bytes = physical_bytes.saturating_sub(old_bytes);
         self.device_free_bytes = self.device_free_bytes.saturating_sub(growth_bytes);
     }
@@ -96,16 +100,20 @@ impl Catalog {
     /// Marks a segment as closed, with its final size. Its idle time continues.
     pub fn close_segment(&mut self, id: SegmentId, physical_bytes: u64) {
         let state = self.segments.get_mut(&id).expect("an open segment cannot be deleted");
-        self.used_bytes = self.used_bytes + physical_bytes - state.physical_bytes;
-        state.physical_bytes = physical_bytes;
+        let old_bytes = std::mem::replace(&mut state.physical_bytes, physical_bytes);
         state.is_open = false;
+        self.used_bytes = self.used_bytes + physical_bytes - old_bytes;
+        self.update_max_segment_bytes(old_bytes, physical_bytes);
     }
 
     pub fn remove_segment(&mut self, id: SegmentId) {
-        self.used_bytes -= self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
+        let old_bytes = self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
+        self.used_bytes -= old_bytes;
+        self.update_max_segment_bytes(old_bytes, 0);
+        self.evacuations.remove(&id);
         self.overdraft = self
             .overdraft
-            .map(|overdraft| overdraft.lower_base(self.used_bytes, self.find_max_segment_bytes()));
+            .map(|overdraft| overdraft.lower_base(self.used_bytes, self.max_segment_bytes));
         if self.get_limit_bytes(Priority::SpaceRelief) == self.options.capacity_bytes {
             self.overdraft = None;
         }
@@ -222,8 +230,7 @@ impl Catalog {
     pub fn reserve_bytes(&mut self, required_bytes: u64, priority: Priority) -> Result<()> {
         if required_bytes > self.get_available_bytes(priority) {
             if priority == Priority::SpaceRelief && self.overdraft.is_none() {
-                self.overdraft =
-                    Some(Overdraft::new(self.used_bytes, self.find_max_segment_bytes()));
+                self.overdraft = Some(Overdraft::new(self.used_bytes, self.max_segment_bytes));
             }
             return Err(self.create_full_error(required_bytes, priority, ""));
         }
@@ -252,8 +259,13 @@ impl Catalog {
         ))
     }
 
-    fn find_max_segment_bytes(&self) -> u64 {
-        self.segments.values().map(|state| state.physical_bytes).max().unwrap_or(0)
+    /// Follows a change of one segment from `old_bytes` to `new_bytes`.
+    fn update_max_segment_bytes(&mut self, old_bytes: u64, new_bytes: u64) {
+        self.max_segment_bytes = match old_bytes == self.max_segment_bytes && new_bytes < old_bytes
+        {
+            true => self.segments.values().map(|state| state.physical_bytes).max().unwrap_or(0),
+            false => self.max_segment_bytes.max(new_bytes),
+        };
     }
 
     fn get_reserve_bytes(&self) -> u64 {
@@ -290,7 +302,13 @@ impl Catalog {
             if priority == Priority::Promotion { capacity_bytes / 20 } else { 0 };
         let withheld_bytes =
             self.reserved_bytes + reserve_bytes * quarter_count / 4 + commit_margin_bytes;
-        let device_withheld_bytes = self.reserved_bytes + headroom_bytes * (4 + quarter_count) / 4;
+        let device_reserve_bytes =
+            headroom_bytes.max(self.max_segment_bytes.min(SegmentOptions::MAX_SEGMENT_BYTES));
+        let min_free_bytes = match priority {
+            Priority::SpaceRelief => headroom_bytes.min(self.get_evacuation_headroom_bytes()),
+            _ => headroom_bytes + device_reserve_bytes * quarter_count / 4,
+        };
+        let device_withheld_bytes = self.reserved_bytes + min_free_bytes;
         (
             self.get_limit_bytes(priority).saturating_sub(self.used_bytes + withheld_bytes),
             if self.is_log_full {

@@ -91,9 +91,11 @@ pub struct SegmentOptions {
 }
 
 impl SegmentOptions {
+    const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+
     /// Small tiers have small segments, so that they can reclaim space too.
     fn compute_segment_bytes(&self) -> u64 {
-        (self.capacity_bytes / 64).clamp(256 << 10, 64 << 20)
+        (self.capacity_bytes / 64).clamp(256 << 10, Self::MAX_SEGMENT_BYTES)
     }
 }
 

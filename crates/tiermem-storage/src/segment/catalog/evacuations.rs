@@ -2,22 +2,69 @@
 //!
 //! A shard empties all requested segments together, so none is free before all copies are written.
 //! Once the tier is half full, those copies must fit into the reserve, which commits cannot take.
+//! If other files have taken the reserve of the device, the copies may use a part of its headroom,
+//! but only if that lets them finish, and so return the space.
 
 use std::time::Duration;
 
 use tiermem_proto::SegmentId;
 use tokio::time::Instant;
 
+use super::{Catalog, MIB};
 use crate::scheduler::Priority;
 use crate::segment::SegmentStore;
 
-/// An evacuation that has not been requested again for this long has ended.
+/// An evacuation has ended after this time without a request, and has stalled after this time
+/// without progress.
 const EVACUATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The free space of the device that evacuations always leave to the index and the Raft log.
+const MIN_HEADROOM_BYTES: u64 = 16 * MIB;
 
 pub(super) struct Evacuation {
     /// What its copies will still take.
     remaining_bytes: u64,
+    /// The free space of the device that remains after its copies and the concurrent ones;
+    /// `u64::MAX` if they do not fit.
+    headroom_bytes: u64,
     request_time: Instant,
+    progress_time: Instant,
+}
+
+impl Evacuation {
+    fn is_running(&self) -> bool {
+        self.request_time.elapsed() < EVACUATION_TIMEOUT
+    }
+}
+
+impl Catalog {
+    /// The largest headroom of the device with which the running evacuations can finish.
+    pub(super) fn get_evacuation_headroom_bytes(&self) -> u64 {
+        let running = self.evacuations.values().filter(|evacuation| evacuation.is_running());
+        running.map(|evacuation| evacuation.headroom_bytes).min().unwrap_or(u64::MAX)
+    }
+
+    fn sum_evacuation_bytes(&self) -> u64 {
+        self.evacuations.values().map(|evacuation| evacuation.remaining_bytes).sum()
+    }
+
+    fn get_max_evacuation_bytes(&self) -> u64 {
+        self.device_free_bytes.saturating_sub(MIN_HEADROOM_BYTES)
+    }
+
+    fn has_space_for_evacuation(&self, remaining_bytes: u64) -> bool {
+        let running_bytes = self.sum_evacuation_bytes();
+        let free_bytes = self.get_available_bytes(Priority::Foreground);
+        let reserve_bytes = self.get_available_bytes(Priority::SpaceRelief) - free_bytes;
+        // The last quarter of the reserve is for padding, for the repairs that share it, and for
+        // stalled evacuations, such as those with an unreadable payload.
+        let limit_bytes = reserve_bytes / 4 * 3 + free_bytes.saturating_sub(self.used_bytes) / 4;
+        let is_inactive = |evacuation: &Evacuation| {
+            evacuation.remaining_bytes == 0
+                || evacuation.progress_time.elapsed() >= EVACUATION_TIMEOUT
+        };
+        running_bytes + remaining_bytes <= limit_bytes
+            || running_bytes <= reserve_bytes / 4 && self.evacuations.values().all(is_inactive)
+    }
 }
 
 impl SegmentStore {
@@ -26,32 +73,48 @@ impl SegmentStore {
     pub fn admit_evacuation(&self, segment: SegmentId, rewritten_bytes: Option<u64>) -> bool {
         let catalog = &mut *self.files.catalog.lock();
         let Some(summary) = catalog.get_summary(segment) else { return false };
-        catalog.evacuations.retain(|id, evacuation| {
-            catalog.segments.contains_key(id)
-                && evacuation.request_time.elapsed() < EVACUATION_TIMEOUT
-        });
-        let request_time = Instant::now();
-        if let Some(evacuation) = catalog.evacuations.get_mut(&segment) {
-            evacuation.request_time = request_time;
-            return true;
+        catalog.evacuations.retain(|_, evacuation| evacuation.is_running());
+        let (now, remaining_bytes) =
+            (Instant::now(), rewritten_bytes.unwrap_or(summary.physical_bytes));
+        let mut evacuation = match catalog.evacuations.remove(&segment) {
+            Some(evacuation) => Evacuation { request_time: now, ..evacuation },
+            None if catalog.has_space_for_evacuation(remaining_bytes) => Evacuation {
+                remaining_bytes,
+                headroom_bytes: u64::MAX,
+                request_time: now,
+                progress_time: now,
+            },
+            None => return false,
+        };
+        let total_bytes = catalog.sum_evacuation_bytes() + evacuation.remaining_bytes;
+        if total_bytes <= catalog.get_max_evacuation_bytes() {
+            let padded_bytes = total_bytes + total_bytes / 16 + MIB;
+            let free_bytes = catalog.device_free_bytes.saturating_sub(padded_bytes);
+            evacuation.headroom_bytes =
+                free_bytes.clamp(MIN_HEADROOM_BYTES, evacuation.headroom_bytes);
         }
-        let running_bytes: u64 = catalog.evacuations.values().map(|e| e.remaining_bytes).sum();
-        let remaining_bytes = rewritten_bytes.unwrap_or(summary.physical_bytes);
-        let free_bytes = catalog.get_available_bytes(Priority::Foreground);
-        let reserve_bytes = catalog.get_available_bytes(Priority::SpaceRelief) - free_bytes;
-        // The last quarter of the reserve is for padding, and for the repairs that share it.
-        let limit_bytes = reserve_bytes / 4 * 3 + free_bytes.saturating_sub(catalog.used_bytes) / 4;
-        let is_admitted = running_bytes == 0 || running_bytes + remaining_bytes <= limit_bytes;
-        if is_admitted {
-            catalog.evacuations.insert(segment, Evacuation { remaining_bytes, request_time });
-        }
-        is_admitted
+        catalog.evacuations.insert(segment, evacuation);
+        true
+    }
+
+    /// Whether the evacuation of `segment` has been admitted, and has not ended.
+    pub fn is_evacuating(&self, segment: SegmentId) -> bool {
+        self.files.catalog.lock().evacuations.get(&segment).is_some_and(Evacuation::is_running)
+    }
+
+    /// An evacuation that rewrites more bytes cannot finish with the free space of the device.
+    pub fn get_max_evacuation_bytes(&self) -> u64 {
+        self.files.catalog.lock().get_max_evacuation_bytes()
     }
 
     /// Lowers the space of each running evacuation to what `get_remaining_bytes` knows of it.
     pub fn update_evacuations(&self, get_remaining_bytes: impl Fn(SegmentId) -> Option<u64>) {
-        for (id, Evacuation { remaining_bytes, .. }) in &mut self.files.catalog.lock().evacuations {
-            *remaining_bytes = get_remaining_bytes(*id).unwrap_or(u64::MAX).min(*remaining_bytes);
+        for (id, evacuation) in &mut self.files.catalog.lock().evacuations {
+            if let Some(bytes) = get_remaining_bytes(*id)
+                && bytes < evacuation.remaining_bytes
+            {
+                (evacuation.remaining_bytes, evacuation.progress_time) = (bytes, Instant::now());
+            }
         }
     }
 }

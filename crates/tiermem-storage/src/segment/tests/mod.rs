@@ -1,5 +1,6 @@
 //! Fixtures of the segment store tests.
 
+mod evacuations;
 mod faults;
 mod operations;
 mod padding;
