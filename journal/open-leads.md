@@ -6,13 +6,10 @@ Model testers and the authors of the fixes reported these from reading the code,
 |---|---|
 | QUORUM | `prepare_removal` may discard the keys of a child that the map of the node lacks, which leaves one empty voter. A simulated partition did not show it; the heartbeats of that node have yet to be delayed. |
 | ERASE | On a busy machine, a model tester saw `erase` miss limits of 60 s and 90 s with 90 idle shards, and a deadline of 90 s missed with 20 to 41 shards under faults. |
-| SPACE | One stuck evacuation may keep others from being admitted. A write-back does not pin its copies. |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | STATUS | `healthy` may be true while a learner that holds copies is dead. |
 | COPY | A running client may follow a drill on block snapshots without a device identifier, at the addresses of its stopped original. |
-| PLACEMENT | Once, a failover with a `policy set` discarded the measured archive latency. Once, an idle shard promoted nothing for 100 s after it had adopted one. |
-| NAMESPACE | Any override call on the same address may end the pending pin of another call. |
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | QUORUM | Once, `upgrade finalize` was refused for a lost node just after `status` was healthy. |
 | QUORUM | QUORUM-50 may remain if the archive is full, and QUORUM-52 with three survivors, of which one is paused and two are rolled back. |

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tiermem_member::Warning;
 use tiermem_placement::ArchiveLatencyFilter;
 use tiermem_placement::Policy;
-use tiermem_placement::reconciler::TaskReport;
+use tiermem_placement::reconciler::{Task, TaskReport};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Epoch, Result};
 use tiermem_shard::{Command, ShardRecord, query};
@@ -69,7 +69,11 @@ impl Engine {
     fn follow_archive_latency(&self, state: &mut HousekeepingState) -> Option<Duration> {
         let (measured, mut policy) = (self.store.packs.get_latency_p99(), self.policy.lock());
         let elapsed = state.disagreement_time.take().map(|time| time.elapsed()).unwrap_or_default();
+        let old_policy = policy.clone();
         policy.set_archive_p99(state.latency_filter.record_measurement(measured, elapsed));
+        if *policy != old_policy {
+            self.trigger.request_task(Task::DueGroups);
+        }
         let disagrees = state.latency_filter.is_contradicted_by(measured?);
         state.disagreement_time = disagrees.then(Instant::now);
         disagrees.then_some(LATENCY_CHECK_INTERVAL)

@@ -9,6 +9,7 @@ use tiermem_placement::planner::Topology;
 use tiermem_placement::reconciler::{TaskReport, compute_fingerprint};
 use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
 use tiermem_placement::{Context, Policy};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, FileId, NodeId, Result};
 use tiermem_shard::{ShardRecord, query};
 use tiermem_storage::index::Keyspace;
@@ -24,12 +25,19 @@ pub(crate) struct View {
     /// The bytes of all local copies of the shard.
     pub local_bytes: u64,
     pub now: AgingTime,
+    cluster_version: ClusterVersion,
 }
 
 impl View {
     pub fn get_context(&self) -> Context<'_> {
         let pressure = self.get_pressure();
-        Context { policy: &self.policy, topology: &self.topology, pressure, now: self.now }
+        Context {
+            policy: &self.policy,
+            topology: &self.topology,
+            pressure,
+            now: self.now,
+            cluster_version: self.cluster_version,
+        }
     }
 
     pub fn get_pressure(&self) -> Pressure {
@@ -85,7 +93,9 @@ impl Engine {
             unresponsive,
             migrator.member.policy.get_config().cluster.failure_timeout,
         );
+        let extension = self.member.check_index(query::get_shard_extension(&snapshot.rows))?;
         Ok(View {
+            cluster_version: extension.cluster_version,
             rows: snapshot.rows,
             policy,
             topology,

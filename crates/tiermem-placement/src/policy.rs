@@ -23,6 +23,8 @@ const LATENCY_STEPS_US: [u64; 21] = [
 /// The archive p99 that a fingerprint with only the result of [`classify_latency`] stands for.
 const CLASS_LATENCIES: [Duration; 3] =
     [Duration::from_millis(5), Policy::DEFAULT_ARCHIVE_P99, Duration::from_secs(2)];
+/// The bits of a fingerprint that store an archive p99 other than the default, in microseconds.
+const LATENCY_MASK: u64 = u32::MAX as u64;
 /// A slower archive counts as overloaded. Promotions for slower targets would add to its load.
 const MAX_REGULAR_ARCHIVE_P99: Duration = Duration::from_millis(979);
 /// A lower archive p99 is adopted from this share of the current one on.
@@ -95,13 +97,15 @@ impl Policy {
     }
 
     /// Adopts the archive p99 with which an earlier leader computed `fingerprint`, so
-    /// that a change of leader moves no group.
+    /// that a change of leader moves no group. Its other thresholds may have differed.
     pub fn recover_archive_p99(&mut self, fingerprint: u64) {
-        for archive_p99 in list_latency_steps() {
-            if (Self { archive_p99, ..self.clone() }).compute_fingerprint() == fingerprint {
-                self.archive_p99 = archive_p99;
-            }
-        }
+        let is_class = |&archive_p99: &Duration| {
+            Self { archive_p99, ..self.clone() }.compute_default_fingerprint() == fingerprint
+        };
+        let stored_p99 = Duration::from_micros(fingerprint & LATENCY_MASK);
+        self.archive_p99 = (CLASS_LATENCIES.into_iter().find(is_class))
+            .or(list_latency_steps().find(|step| *step == stored_p99))
+            .unwrap_or(self.archive_p99);
     }
 
     /// Whether an archive copy may replace local copies.
@@ -141,20 +145,17 @@ impl Policy {
 
     /// Identifies the thresholds. Due times must be recomputed when it changes.
     pub fn compute_fingerprint(&self) -> u64 {
-        match CLASS_LATENCIES.contains(&self.archive_p99) {
-            true => self.compute_default_fingerprint(),
-            false => self.hash_thresholds(self.archive_p99.as_micros() as usize),
+        let fingerprint = self.compute_default_fingerprint();
+        match self.archive_p99 == Self::DEFAULT_ARCHIVE_P99 {
+            true => fingerprint,
+            false => fingerprint & !LATENCY_MASK | self.archive_p99.as_micros() as u64,
         }
     }
 
     /// Identifies the thresholds for data without a latency target of its own.
     pub(crate) fn compute_default_fingerprint(&self) -> u64 {
-        self.hash_thresholds(classify_latency(self.archive_p99))
-    }
-
-    fn hash_thresholds(&self, archive_latency_id: usize) -> u64 {
         let windows = (self.hot_window, self.recall_window, self.upload_delay);
-        let archive = (archive_latency_id, self.is_archive_durable);
+        let archive = (classify_latency(self.archive_p99), self.is_archive_durable);
         let inputs = (
             RULES_VERSION,
             windows,
@@ -292,7 +293,8 @@ fn round_up_latency(latency: Duration) -> Duration {
 }
 
 /// Adopts a measured archive p99 only after it has contradicted the current value for ten minutes,
-/// so that a load spike or a short outage changes no threshold.
+/// so that a load spike or a short outage changes no threshold. A higher value that meets the same
+/// default targets is adopted at once: it moves only the data whose own target it misses.
 #[derive(Clone, Copy, Debug)]
 pub struct ArchiveLatencyFilter {
     archive_p99: Duration,
@@ -328,9 +330,13 @@ impl ArchiveLatencyFilter {
         measured: Option<Duration>,
         elapsed: Duration,
     ) -> Duration {
+        let is_urgent = |p99| {
+            p99 > self.archive_p99
+                && classify_latency(round_up_latency(p99)) == classify_latency(self.archive_p99)
+        };
         match measured.filter(|p99| self.is_contradicted_by(*p99)) {
             None => self.disagreement_time = Duration::ZERO,
-            Some(_) if self.disagreement_time < Self::ADOPTION_DELAY => {
+            Some(p99) if !is_urgent(p99) && self.disagreement_time < Self::ADOPTION_DELAY => {
                 self.disagreement_time += elapsed;
             }
             Some(p99) => *self = Self { archive_p99: round_up_latency(p99), ..Self::default() },
@@ -402,6 +408,21 @@ mod tests {
             let measured = Some(Duration::from_millis(measured_ms));
             filter.record_measurement(measured, delay);
             assert_eq!(filter.record_measurement(measured, delay).as_millis(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn latency_filter_adopts_a_higher_value_at_once_if_it_meets_the_same_default_targets() {
+        for (current_ms, measured_ms, expected_ms) in
+            [(200, 700, 710), (710, 200, 710), (200, 1000, 200), (5, 20, 20), (5, 40, 5)]
+        {
+            let archive_p99 = Duration::from_millis(current_ms);
+            let mut filter = ArchiveLatencyFilter { archive_p99, ..Default::default() };
+            let measured = Some(Duration::from_millis(measured_ms));
+            assert_eq!(
+                filter.record_measurement(measured, Duration::ZERO).as_millis(),
+                expected_ms
+            );
         }
     }
 

@@ -86,6 +86,7 @@ impl Writer<'_> {
         let deletion_budget = DeletionBudget::new(&operations, self.extension.cluster_version);
         let has_prompt_scheduling = self.extension.has_prompt_scheduling;
         let is_out_of_order = has_prompt_scheduling && due_time < record.placement.last_access_time;
+        let ignores_load = commit.extension.is_import && time < record.extension.parts.load_time;
         let mut editor = GroupEditor {
             writer: self,
             group: &group,
@@ -93,6 +94,7 @@ impl Writer<'_> {
             time,
             ttl_time: time,
             is_out_of_order,
+            ignores_load,
             next_ordinal: 0,
             put_count: 0,
             deletion_budget,
@@ -200,6 +202,8 @@ struct GroupEditor<'w, 'a> {
     ttl_time: AgingTime,
     /// Earlier payloads may be much younger, and would keep the cursor from reaching the new ones.
     is_out_of_order: bool,
+    /// The commit imports payloads whose last access precedes the latest load of the group.
+    ignores_load: bool,
     next_ordinal: u32,
     put_count: u32,
     deletion_budget: DeletionBudget,
@@ -407,7 +411,11 @@ impl GroupEditor<'_, '_> {
     ) -> Result<PayloadRun> {
         let target = target.filter(|_| self.copies_targets);
         let mut extension = PayloadExtension::for_new_payload(target, self.time);
-        if self.is_out_of_order && target.is_none() {
+        if self.ignores_load {
+            extension.ignored_load_time = self.record.extension.parts.load_time;
+            self.record.extension.parts.has_later_imports = true;
+        }
+        if (self.is_out_of_order || self.ignores_load) && target.is_none() {
             extension.due_time = Some(self.time);
         }
         self.record.extension.parts.has_due_times |= extension.due_time.is_some();

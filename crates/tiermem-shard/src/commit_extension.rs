@@ -18,6 +18,9 @@ pub struct CommitExtension {
     /// The bytes of each payload without locations, in the order of the operations.
     #[serde(rename = "i", skip_serializing_if = "is_default")]
     pub inline_data: Vec<bytes::Bytes>,
+    /// An earlier load of the group is no access to the payloads. It needs cluster version 5.
+    #[serde(rename = "m", skip_serializing_if = "is_default")]
+    pub is_import: bool,
 }
 
 /// What apply checks before it executes a write of a client.

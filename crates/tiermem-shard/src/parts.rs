@@ -46,6 +46,9 @@ pub struct PayloadExtension {
     /// A single read after a long time has promoted it, as in a scan, so relief evicts it first.
     #[serde(rename = "p", skip_serializing_if = "is_default")]
     pub is_on_probation: bool,
+    /// The [`PartState::load_time`] before its import, which is therefore no access to it.
+    #[serde(rename = "i", skip_serializing_if = "is_default")]
+    pub ignored_load_time: AgingTime,
 }
 
 /// What the group row stores about the placement of its payloads.
@@ -55,7 +58,7 @@ pub struct PartState {
     /// The version and ordinal of the first payload that the placement loop has not passed.
     #[serde(rename = "c", skip_serializing_if = "is_default")]
     cursor: (u64, u32),
-    /// The latest promotion, move or prefetch of the whole group. It is an access to each payload.
+    /// The latest promotion, move or prefetch of the whole group.
     #[serde(rename = "l", skip_serializing_if = "is_default")]
     pub load_time: AgingTime,
     /// Identifies the policy and the targets with which the cursor has advanced. While it is 0, no
@@ -72,6 +75,9 @@ pub struct PartState {
     /// a target are from format 3, and their payload rows lack it.
     #[serde(rename = "t", skip_serializing_if = "is_default")]
     pub target_change_count: u64,
+    /// Payloads have been imported since `load_time`.
+    #[serde(rename = "i", skip_serializing_if = "is_default")]
+    pub has_later_imports: bool,
 }
 
 impl PartState {
@@ -83,10 +89,21 @@ impl PartState {
     /// Applies the fields of `update` that do not depend on the payloads.
     pub fn apply_update(&mut self, update: &PartUpdate) {
         self.set_cursor(update.cursor.unwrap_or(self.cursor()));
-        self.load_time = self.load_time.max(update.load_time);
+        self.record_load(update.load_time);
         self.rules_fingerprint = update.rules_fingerprint.unwrap_or(self.rules_fingerprint);
         self.restoration_request_count =
             self.restoration_request_count.saturating_sub(update.served_request_count);
+    }
+
+    /// The latest load of the group that is an access to `payload`; time 0 if there is none.
+    pub fn get_load_time(&self, payload: &PayloadExtension) -> AgingTime {
+        if payload.ignored_load_time == self.load_time { AgingTime(0) } else { self.load_time }
+    }
+
+    fn record_load(&mut self, time: AgingTime) {
+        if time > self.load_time {
+            (self.load_time, self.has_later_imports) = (time, false);
+        }
     }
 
     fn set_cursor(&mut self, slot: Slot) {
@@ -269,8 +286,17 @@ pub fn list_retained_payloads(
     record: &GroupRecord,
     limit: usize,
 ) -> Result<Vec<(Slot, PayloadRecord)>> {
+    scan_retained_payloads(index, group, record).take(limit).collect()
+}
+
+/// Lazily reads the payloads that have a due time, the latest first.
+pub fn scan_retained_payloads<'a>(
+    index: &'a dyn IndexRead,
+    group: &'a GroupKey,
+    record: &GroupRecord,
+) -> impl Iterator<Item = Result<(Slot, PayloadRecord)>> {
     let entries = select_due_entries(group, AgingTime::NEVER).scan_reverse(index);
-    resolve_entries(index, group, record.created_version, entries).take(limit).collect()
+    resolve_entries(index, group, record.created_version, entries)
 }
 
 /// Reads up to `limit` payloads whose own target is at most `max_latency`. Of those with one
@@ -345,7 +371,7 @@ impl Writer<'_> {
         let (indexed, created_version) = (record.get_index_entries(), record.created_version);
         let mut has_request = false;
         if slots.is_none() {
-            record.extension.parts.load_time = record.extension.parts.load_time.max(time);
+            record.extension.parts.record_load(time);
             has_request = requests_promotion && record.usage.cold_bytes > 0;
             if has_request {
                 record.request_restoration();
@@ -356,7 +382,8 @@ impl Writer<'_> {
                 let use_time = payload.write_time.max(payload.extension.access_time);
                 payload.extension.is_on_probation = requests_promotion
                     && payload.is_cold()
-                    && use_time.max(record.extension.parts.load_time) < probation_cutoff;
+                    && use_time.max(record.extension.parts.get_load_time(&payload.extension))
+                        < probation_cutoff;
                 payload.extension.access_time = payload.extension.access_time.max(time);
                 if requests_promotion && payload.is_cold() {
                     (payload.extension.is_requested, has_request) = (true, true);

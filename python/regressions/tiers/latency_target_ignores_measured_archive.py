@@ -1,12 +1,11 @@
 """A group goes to an archive whose measured latency misses its latency target.
 
 Promises: B7 (the cheapest tier that meets the latency target) and P4; placement.md: with a target
-"from 2 ms to the archive p99" the group stays on NVMe, and a measured p99 that misses other targets
-is adopted after ten minutes.
+"from 2 ms to the archive p99" the group stays on NVMe.
 
-Trigger: the archive answers in 600 to 700 ms. After 14 minutes of measurements, a new group gets a
+Trigger: the archive answers in 600 to 700 ms. After 12 minutes of measurements, a new group gets a
 target of 300 ms. With `--control` the archive has its default latency of 100 to 200 ms, and there
-is no wait. A leader needs three minutes for its estimate, and adopts it after ten more.
+is no wait. A leader needs three minutes for its estimate.
 
 Expected: the median read of the group takes less than its target.
 """
@@ -34,7 +33,7 @@ def check_target(is_control):
         probe = cluster.client.group("app", "probe")
         probe.commit({"file": b"value"})
         probe.move("archive")
-        end_time = time.monotonic() + (0 if is_control else 840)
+        end_time = time.monotonic() + (0 if is_control else 720)
         while time.monotonic() < end_time:
             measure_read(probe)
 

@@ -9,6 +9,7 @@ use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count};
 use tiermem_proto::api::commit_request::Imported;
 use tiermem_proto::api::condition::Expected;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::tags::TAG_PREFIX;
@@ -193,6 +194,11 @@ impl PreparedCommit {
         commit.extension.has_tags = has_tags;
         commit.extension.inline_data = inline_data;
         commit.extension.guard = scope.create_guard(digest);
+        if import_time.is_some() {
+            let extension = query::get_shard_extension(&shard.take_snapshot().rows);
+            commit.extension.is_import =
+                node.member.check_index(extension)?.cluster_version >= ClusterVersion::V5;
+        }
         let needs_long_scan = has_ranges
             && node
                 .member

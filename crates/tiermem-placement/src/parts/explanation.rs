@@ -106,7 +106,8 @@ fn explain_payload(
         Rule::Unchanged => None,
         Rule::Idle { .. } if demotion_time <= *now => Some(Reason::MinimumResidency),
         Rule::Idle { .. } => {
-            let read_time = state.access_time.max(planner.record.extension.parts.load_time);
+            let read_time =
+                state.access_time.max(planner.record.extension.parts.get_load_time(state));
             Some(if read_time > payload.write_time {
                 Reason::RecentlyRead
             } else {

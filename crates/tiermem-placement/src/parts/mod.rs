@@ -4,8 +4,8 @@
 //! demotion threshold. A payload that has been read meanwhile stays, and gets a due time of its own.
 //!
 //! Invariants:
-//! - An evaluation reads the payloads that are due, and one further row at the cursor and in the
-//!   due-time index. Only a change of the rules, a prefetch or a repair scans a whole group.
+//! - An evaluation reads the payloads that are due, and one further row at the cursor and at each end
+//!   of the due-time index. Only a change of the rules, a prefetch or a repair scans a whole group.
 //! - A promoted payload stays for the residency of its group, so it crosses between NVMe and the
 //!   archive at most twice a day.
 
@@ -22,7 +22,10 @@ pub(crate) use rules::{
     OUTDATED_FINGERPRINT, PartRules, Rule, Step, list_untargeted_kinds, resolve_target,
 };
 use tiermem_proto::{AgingTime, GroupKey};
-use tiermem_shard::parts::{DUE_IMMEDIATELY, list_due_payloads, list_retained_payloads};
+use tiermem_shard::parts::{
+    DUE_IMMEDIATELY, PayloadSchedule, list_due_payloads, list_retained_payloads,
+    scan_retained_payloads,
+};
 use tiermem_shard::{DurableTier, GroupRecord, PayloadRecord, Slot, query};
 use tiermem_storage::{Result, index::IndexRead};
 pub use touches::{needs_payload_touch, plan_payload_touch, plan_prefetch};
@@ -132,6 +135,13 @@ impl<'a> PartPlanner<'a> {
         if record.placement.hold_time.is_some() || record.placement.tier != DurableTier::Nvme {
             return Ok(None);
         }
+        let schedules = self.plan_earlier_schedules()?;
+        if !schedules.is_empty() {
+            // This job copies nothing, so it cannot fail and block the later ones.
+            let mut job = self.plan_selection(Purpose::Demotion, &[]);
+            (job.part_update.schedules, job.rules_fingerprint) = (schedules, None);
+            return Ok(Some(job));
+        }
         if are_rules_outdated(record, rules) {
             let mut job = self.plan_selection(Purpose::Demotion, &[]);
             job.part_update.cursor = Some(Slot::default());
@@ -145,6 +155,29 @@ impl<'a> PartPlanner<'a> {
             return Ok(Some(self.plan_selection(Purpose::Promotion, &rows)));
         }
         Ok((!rows.is_empty()).then(|| self.plan_selection(Purpose::Demotion, &rows)))
+    }
+
+    /// Lowers up to `JOB_PAYLOAD_COUNT` due times that other rules have set too late.
+    fn plan_earlier_schedules(&self) -> Result<Vec<PayloadSchedule>> {
+        let Self { index, group, record, rules, .. } = self;
+        let mut schedules = Vec::new();
+        if !record.extension.parts.has_due_times {
+            return Ok(schedules);
+        }
+        let scans_all = are_rules_outdated(record, rules);
+        for row in scan_retained_payloads(*index, group, record) {
+            let (slot, payload) = row?;
+            let observed = *payload.extension;
+            // A suspension also ends by a change of the group's size, which no fingerprint covers.
+            let is_suspended = observed.due_time == Some(rules::SUSPENDED_DUE_TIME);
+            let due_time =
+                rules.plan_earlier_due_time(&payload).filter(|_| scans_all || is_suspended);
+            schedules.extend(due_time.map(|_| PayloadSchedule { slot, observed, due_time }));
+            if schedules.len() == JOB_PAYLOAD_COUNT || !scans_all && due_time.is_none() {
+                break;
+            }
+        }
+        Ok(schedules)
     }
 
     /// Reads up to `limit` payloads from the cursor on while `is_passed`, and returns them with the
@@ -196,7 +229,10 @@ impl<'a> PartPlanner<'a> {
         }
         let has_request =
             record.extension.parts.restoration_request_count > 0 && record.usage.cold_bytes > 0;
-        if are_rules_outdated(record, rules) || has_request && rules.admits_promotions() {
+        if are_rules_outdated(record, rules)
+            || has_request && rules.admits_promotions()
+            || !self.plan_earlier_schedules()?.is_empty()
+        {
             return Ok(*now);
         }
         let check_time = has_request.then(|| *now + SPACE_CHECK_INTERVAL);

@@ -7,7 +7,9 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, codec};
+use tiermem_shard::parts::PayloadExtension;
 use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord, Requirement, Target, TargetScope};
 
 use crate::evaluation::SPACE_CHECK_INTERVAL;
@@ -22,6 +24,10 @@ const KINDS: [ObjectKind; 4] =
 /// Matches no rules, so the cursor starts again. An attempt stores it if the rules have changed since
 /// its evaluation, because they may change back before the next one.
 pub(crate) const OUTDATED_FINGERPRINT: u32 = 1;
+
+/// The due time of a payload that the rules keep on NVMe. Its index entry lets other rules find it,
+/// which the cursor does not if the payload follows a younger one.
+pub(super) const SUSPENDED_DUE_TIME: AgingTime = AgingTime::NEVER;
 
 /// What the target of a payload demands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +76,7 @@ pub(crate) struct PartRules<'a> {
     record: &'a GroupRecord,
     context: Context<'a>,
     /// Every payload counts as accessed at this time.
-    min_access_time: AgingTime,
+    untracked_time: AgingTime,
     /// The time for which a promoted payload stays on NVMe.
     residency: Duration,
     /// The cost model runs once for each distinct target.
@@ -87,7 +93,7 @@ impl<'a> PartRules<'a> {
         Self {
             record,
             context: *context,
-            min_access_time: untracked_time.max(record.extension.parts.load_time),
+            untracked_time,
             residency,
             cached_rules: RefCell::default(),
         }
@@ -154,25 +160,29 @@ impl<'a> PartRules<'a> {
 
     /// The time from which `payload` belongs in the archive alone, without its residency.
     pub fn get_demotion_time(&self, payload: &PayloadRecord) -> AgingTime {
-        let access_time = payload.extension.access_time;
-        self.compute_demotion_time(self.get_rule(payload), payload.write_time, access_time)
+        self.compute_demotion_time(self.get_rule(payload), payload.write_time, &payload.extension)
+    }
+
+    fn get_read_time(&self, state: &PayloadExtension) -> AgingTime {
+        let load_time = self.record.extension.parts.get_load_time(state);
+        state.access_time.max(self.untracked_time).max(load_time)
     }
 
     fn compute_demotion_time(
         &self,
         rule: Rule,
         write_time: AgingTime,
-        access_time: AgingTime,
+        state: &PayloadExtension,
     ) -> AgingTime {
         match rule {
             Rule::Local(_) | Rule::Unchanged => AgingTime::NEVER,
             Rule::Archive => AgingTime(0),
             Rule::Idle { threshold, granularity } => {
                 // A read may be later than the stored one by up to the granularity.
-                let latest_read_time =
-                    write_time.max(access_time).max(self.min_access_time) + granularity;
+                let latest_read_time = write_time.max(self.get_read_time(state)) + granularity;
                 let upload_time = write_time + self.context.policy.get_write_delay();
-                let residency_end = self.record.extension.parts.load_time + self.residency;
+                let residency_end =
+                    self.record.extension.parts.get_load_time(state) + self.residency;
                 let time = (latest_read_time + threshold).max(upload_time).max(residency_end);
                 round_up(time, granularity / 2)
             }
@@ -190,7 +200,7 @@ impl<'a> PartRules<'a> {
             Rule::Archive if rules.iter().any(|other| other != rule) => {
                 round_up(write_time + write_delay, write_delay / 8)
             }
-            _ => self.compute_demotion_time(*rule, write_time, AgingTime(0)),
+            _ => self.compute_demotion_time(*rule, write_time, &PayloadExtension::default()),
         };
         rules.iter().map(compute_time).min().unwrap_or(AgingTime::NEVER)
     }
@@ -206,8 +216,7 @@ impl<'a> PartRules<'a> {
             },
             rule => rule,
         };
-        let access_time = payload.extension.access_time;
-        self.compute_demotion_time(rule, payload.write_time, access_time) > self.context.now
+        self.compute_demotion_time(rule, payload.write_time, &payload.extension) > self.context.now
     }
 
     /// The change that `payload` needs now, if there is space for it.
@@ -228,7 +237,7 @@ impl<'a> PartRules<'a> {
     /// The position of `payload` in the order of eviction; `None` if a lack of space may not demote it.
     pub fn get_eviction_rank(&self, payload: &PayloadRecord) -> Option<EvictionRank> {
         let (state, policy) = (&payload.extension, self.context.policy);
-        let read_time = state.access_time.max(self.min_access_time);
+        let read_time = self.get_read_time(state);
         // The row does not tell whether that read has promoted the payload.
         let lacks_budget = policy.damping().nvme_residency
             && read_time >= payload.write_time
@@ -249,6 +258,17 @@ impl<'a> PartRules<'a> {
         self.get_eviction_rank(payload).is_some_and(|rank| rank <= cutoff)
     }
 
+    /// The due time of `payload`, if other rules have stored a later one that has not come yet.
+    pub fn plan_earlier_due_time(&self, payload: &PayloadRecord) -> Option<AgingTime> {
+        let now = self.context.now;
+        let stored_time = payload.extension.due_time.filter(|time| *time > now)?;
+        match self.plan_due_time(payload, false) {
+            // The job for the due payloads removes the due time.
+            None => (stored_time == SUSPENDED_DUE_TIME).then_some(now),
+            Some(time) => (time < stored_time).then_some(time),
+        }
+    }
+
     /// The next due time of `payload`, which has its new locations.
     pub fn plan_due_time(&self, payload: &PayloadRecord, was_cold: bool) -> Option<AgingTime> {
         let (state, now) = (*payload.extension, self.context.now);
@@ -256,7 +276,13 @@ impl<'a> PartRules<'a> {
         let check_time = now + self.context.policy.get_part_granularity(None);
         let awaits_faster_archive =
             state.target.is_some_and(|target| target.get_latency() > Policy::DEFAULT_ARCHIVE_P99);
+        let is_suspendable = self.context.cluster_version >= ClusterVersion::V5
+            && state.target.is_none()
+            && !payload.is_cold();
         match self.get_rule(payload) {
+            Rule::Local(_) | Rule::Unchanged if is_suspendable => {
+                state.due_time.map(|_| SUSPENDED_DUE_TIME)
+            }
             Rule::Local(_) if !payload.is_cold() => awaits_faster_archive.then_some(check_time),
             Rule::Local(_) if self.admits_promotions() => Some(now),
             Rule::Local(_) => Some(now + SPACE_CHECK_INTERVAL),
@@ -264,9 +290,10 @@ impl<'a> PartRules<'a> {
             _ if payload.is_cold() => None,
             Rule::Archive => Some(now),
             Rule::Idle { .. } => {
+                let due_time = state.due_time.filter(|time| *time != SUSPENDED_DUE_TIME);
                 let residency_end = match was_cold || state.is_requested {
                     true => now + self.residency,
-                    false => state.due_time.unwrap_or_default().min(now + self.residency),
+                    false => due_time.unwrap_or_default().min(now + self.residency),
                 };
                 Some(self.get_demotion_time(payload).max(residency_end))
             }

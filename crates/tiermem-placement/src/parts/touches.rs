@@ -38,7 +38,7 @@ pub fn needs_payload_touch(
         return time.duration_since(state.access_time) > delay;
     }
     let access_time =
-        payload.write_time.max(state.access_time).max(record.extension.parts.load_time);
+        payload.write_time.max(state.access_time).max(record.extension.parts.get_load_time(state));
     payload.is_cold() || time.duration_since(access_time) > policy.get_part_granularity(target)
 }
 
@@ -122,7 +122,8 @@ pub fn plan_prefetch(
     policy: &Policy,
 ) -> Option<PayloadTouch> {
     let granularity = policy.get_part_granularity(record.get_shared_target());
-    let is_stale = time.duration_since(record.extension.parts.load_time) > granularity;
+    let parts = &record.extension.parts;
+    let is_stale = parts.has_later_imports || time.duration_since(parts.load_time) > granularity;
     let is_needed = !returns_whole(record) && (is_stale || record.usage.cold_bytes > 0);
     is_needed.then(|| PayloadTouch {
         group: group.clone(),

@@ -11,6 +11,7 @@ use tiermem_placement::{
     Action, Attempt, Context, CopyReport, CopyTask, Decision, Job, JobOutcome, Policy,
     evaluate_group, plan_touch,
 };
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{
     AgingTime, BootId, Epoch, FileId, GroupKey, KeyRange, Location, Member, Membership, NodeId,
     PackId, PayloadId, SegmentId, ShardId,
@@ -31,6 +32,9 @@ pub struct TestShard {
     pub now: AgingTime,
     /// The kind of new objects.
     pub object_kind: ObjectKind,
+    pub cluster_version: ClusterVersion,
+    /// Whether commits are imports.
+    pub is_importing: bool,
     pub is_archive_down: bool,
     pub uploaded_bytes: u64,
     /// The bytes that promotions have read from the archive.
@@ -59,6 +63,8 @@ impl TestShard {
             pressure: Pressure::Low,
             now: AgingTime(1 << 50),
             object_kind: ObjectKind::State,
+            cluster_version: ClusterVersion::V5,
+            is_importing: false,
             is_archive_down: false,
             uploaded_bytes: 0,
             downloaded_bytes: 0,
@@ -75,6 +81,7 @@ impl TestShard {
             topology: &self.topology,
             pressure: self.pressure,
             now: self.now,
+            cluster_version: self.cluster_version,
         }
     }
 
@@ -118,7 +125,7 @@ impl TestShard {
             }
         };
         let operations = (0..count).map(&mut build_put).collect();
-        let outcome = self.apply_command(Command::Commit(Commit {
+        let mut commit = Commit {
             request: RequestKey { issue_time_us: self.sequence, nonce: [0; 16] },
             group: group.clone(),
             conditions: Vec::new(),
@@ -126,7 +133,9 @@ impl TestShard {
             time: self.now,
             due_time: self.policy.compute_due_time_after_write(self.now),
             extension: Default::default(),
-        }));
+        };
+        commit.extension.is_import = self.is_importing;
+        let outcome = self.apply_command(Command::Commit(commit));
         assert!(matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. })), "{outcome:?}");
         names
     }

@@ -157,3 +157,28 @@ fn move_to_slow_archive_never_delays_a_continuous_writer() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn idle_shard_promotes_a_group_once_it_has_adopted_a_higher_archive_latency() -> Result<()> {
+    let mut options = create_options(3600);
+    options.config.nvme.scrub_interval = Duration::from_secs(24 * 3600);
+    crate::fixture::run_script_once(options, async |scenario| {
+        scenario.cluster.skip_deletion_audits();
+        import_group(scenario, "trip", 1000, 400 * 24 * 3600).await?;
+        let request = api::SetOverridesRequest {
+            namespace: NAMESPACE.into(),
+            group: Some("trip".into()),
+            target: Some(tiermem_shard::Target::Latency(Duration::from_millis(300)).into()),
+            ..Default::default()
+        };
+        let leader = scenario.get_service(scenario.find_leader()?)?;
+        leader.set_overrides(DEFAULT_TENANT, &request).await?;
+        scenario.cluster.archive.set_latency(600..700);
+        wait_for_placement(scenario, "trip", Tier::Archive, "idle").await?;
+        let is_adopted =
+            async || explain_group(scenario, "trip").await.is_ok_and(|e| e.reason != "idle");
+        // The estimate needs 250 probes, and an idle node sends one in 2 s to such an archive.
+        wait_until("the leader has adopted the latency", 600, is_adopted).await?;
+        wait_for_placement(scenario, "trip", Tier::Nvme, "latency_target").await
+    })
+}

@@ -26,6 +26,7 @@ const TARGETS: [Option<Target>; 7] = [
 struct Simulation {
     fixture: Fixture,
     random_state: u64,
+    has_imports: bool,
     objects: BTreeMap<String, (ObjectKind, Option<Target>)>,
 }
 
@@ -39,7 +40,12 @@ impl Simulation {
         let kind = self.choose(&[ObjectKind::State, ObjectKind::Blob]);
         let count = self.choose(&[1, 2, 6]);
         self.fixture.shard.object_kind = kind;
+        let (now, is_import) =
+            (self.fixture.shard.now, self.has_imports && self.choose(&[true, false]));
+        self.fixture.shard.is_importing = is_import;
+        self.fixture.shard.now = now - 200 * DAY * u32::from(is_import);
         let names = self.fixture.put_objects(count, MEGABYTE);
+        self.fixture.shard.now = now;
         self.objects.extend(names.into_iter().map(|name| (name, (kind, None))));
     }
 
@@ -74,12 +80,13 @@ impl Simulation {
 
 #[test]
 fn placement_converges_after_random_interleavings() {
-    for seed in 0..150 {
+    for seed in 0..300 {
         let mut config = Config::default();
         config.policy.targets.blob = (seed % 4 == 0).then_some(PlacementTarget::Archive);
         let mut simulation = Simulation {
             fixture: Fixture::new(&config),
             random_state: seed,
+            has_imports: seed >= 150,
             objects: BTreeMap::new(),
         };
         simulation.put_objects();

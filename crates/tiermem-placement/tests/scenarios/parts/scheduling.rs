@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use tiermem_config::Config;
+use tiermem_placement::parts::plan_prefetch;
 use tiermem_placement::reconciler::upload_batching::UploadBatcher;
 use tiermem_placement::{ArchiveLatencyFilter, Policy};
+use tiermem_proto::AgingTime;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_shard::{Command, DurableTier, OverrideAddress, Target};
 
 use super::{Fixture, MEGABYTE};
@@ -21,10 +24,16 @@ impl Fixture {
 
     fn import_object(&mut self, idle_time: Duration) -> Vec<String> {
         let now = self.shard.now;
-        self.shard.now = now - idle_time;
+        (self.shard.now, self.shard.is_importing) = (now - idle_time, true);
         let names = self.put_objects(1, MEGABYTE);
-        self.shard.now = now;
+        (self.shard.now, self.shard.is_importing) = (now, false);
         names
+    }
+
+    fn prefetch_group(&mut self) {
+        let Self { shard, group, .. } = self;
+        let touch = plan_prefetch(group, &shard.get_group(group), shard.now, &shard.policy);
+        shard.apply_command(Command::TouchPayloads(Vec::from_iter(touch)));
     }
 
     /// Measures `archive_p99` for 15 minutes, and lets a new leader evaluate the group.
@@ -169,4 +178,101 @@ fn import_that_relief_has_uploaded_follows_a_later_target() {
     fixture.set_target(None, Some(Target::Latency(50 * MILLISECOND)));
     fixture.advance_time(SECOND);
     assert_eq!(fixture.count_cold(&file), 0);
+}
+
+#[test]
+fn import_under_a_target_is_demoted_when_that_is_removed() {
+    for target in [Target::PinNvme, Target::Latency(50 * MILLISECOND)] {
+        let mut fixture = Fixture::new(&Config::default());
+        let state = fixture.put_objects(1, MEGABYTE);
+        fixture.set_target(None, Some(target));
+        // The payloads exceed one job.
+        fixture.shard.now = fixture.shard.now - 200 * DAY;
+        let files = [600; 2].map(|count| fixture.put_objects(count, 1000));
+        fixture.advance_time(200 * DAY + SECOND);
+        assert_eq!(fixture.count_cold(&files[0]), 0);
+        fixture.set_target(None, None);
+        fixture.advance_time(SECOND);
+        assert_eq!(files.map(|names| fixture.count_cold(&names)), [600; 2], "{target:?}");
+        assert_eq!(fixture.count_cold(&state), 0);
+    }
+}
+
+#[test]
+fn due_time_is_suspended_only_from_cluster_version_5() {
+    for (version, expected) in
+        [(ClusterVersion::default(), None), (ClusterVersion::V5, Some(AgingTime::NEVER))]
+    {
+        let mut fixture = Fixture::new(&Config::default());
+        fixture.shard.cluster_version = version;
+        let file = fixture.put_objects(1, MEGABYTE);
+        fixture.set_target(None, Some(Target::PinNvme));
+        for target in [Some(Target::PinNvme), None] {
+            fixture.set_target(Some(&file[0]), target);
+        }
+        fixture.advance_time(SECOND);
+        assert_eq!(fixture.list_slices(&file)[0].payload.extension.due_time, expected);
+    }
+}
+
+#[test]
+fn object_pin_applies_when_the_archive_becomes_durable() {
+    let mut config = Config::default();
+    config.archive.durable = false.into();
+    let mut fixture = Fixture::new(&config);
+    let [state, file] = [1, 1].map(|count| fixture.put_objects(count, MEGABYTE));
+    fixture.set_target(Some(&file[0]), Some(Target::PinArchive));
+    fixture.advance_time(SECOND);
+    assert_eq!(fixture.count_cold(&file), 0);
+    fixture.shard.policy = Policy::new(&Config::default());
+    fixture.evaluate_group();
+    assert_eq!([state, file].map(|names| fixture.count_cold(&names)), [0, 1]);
+}
+
+#[test]
+fn promotion_of_a_group_is_no_access_to_a_later_import() {
+    for access in ["none", "read", "prefetch"] {
+        let mut fixture = Fixture::new(&Config::default());
+        let state = fixture.import_object(200 * DAY);
+        fixture.move_group(DurableTier::Archive);
+        fixture.read_objects(&state);
+        fixture.advance_time(SECOND);
+        let [old_file, file] = [200, 61].map(|idle_days| fixture.import_object(idle_days * DAY));
+        fixture.advance_time(SECOND);
+        assert_eq!([&state, &old_file, &file].map(|names| fixture.count_cold(names)), [0, 1, 0]);
+        match access {
+            "read" => drop(fixture.read_objects(&file)),
+            "prefetch" => fixture.prefetch_group(),
+            _ => {}
+        }
+        fixture.advance_time(10 * DAY);
+        let expected = [0, usize::from(access == "none")];
+        assert_eq!([state, file].map(|names| fixture.count_cold(&names)), expected, "{access}");
+    }
+}
+
+#[test]
+fn repeated_prefetch_is_an_access_to_an_import_in_between() {
+    let mut fixture = Fixture::new(&Config::default());
+    fixture.put_objects(1, MEGABYTE);
+    fixture.prefetch_group();
+    let file = fixture.import_object(61 * DAY);
+    fixture.advance_time(SECOND);
+    fixture.prefetch_group();
+    fixture.advance_time(10 * DAY);
+    assert_eq!(fixture.count_cold(&file), 0);
+}
+
+#[test]
+fn new_leader_with_another_policy_recovers_the_archive_latency() {
+    let mut config = Config::default();
+    config.policy.recall_window = 95 * DAY;
+    for archive_p99_ms in [5, 100, 200, 650, 2000] {
+        let [mut old, mut expected, mut new] =
+            [&Config::default(), &config, &config].map(Policy::new);
+        old.set_archive_p99(archive_p99_ms * MILLISECOND);
+        expected.set_archive_p99(archive_p99_ms * MILLISECOND);
+        new.recover_archive_p99(old.compute_fingerprint());
+        assert_eq!(new, expected);
+    }
 }
