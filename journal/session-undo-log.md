@@ -40,3 +40,21 @@ The last two rows combine four ways to clear, five to append, encryption, and a 
 Such a compaction reads the whole history twice more, and a rollback up to three times more. In doubt an append stays, so classes
 with a worker task or without the context keep extra items more often (ADAPTER-50). A worker task that a failed replacement has
 started cannot delete items afterwards, unless it has run the rollback or the failure was a `TiermemError`.
+
+## After ADAPTER-80 to 88
+
+Besides those fixes, three more kinds of append are recognized without the context: envelopes of the output, copies that together
+equal the output, and objects that the compaction has read, deleted and written back. Each case was compared with each older build.
+
+| Wrong cases (losses among them) | 86a5a7f | 0880bcf2 | d4c092d2 | Now |
+|---|---|---|---|---|
+| 5,472 cases of a model tester with caches, buffers and replicas | 1,956 (1,830) | 739 (487) | 455 (176) | 72 (18) |
+| The 3,600 cases above | 1,530 (1,440) | 1,305 (789) | 656 (0) | 99 (0) |
+| The 820 cases above | 323 | 92 | 10 | 10 |
+
+No case is worse than on d4c092d2. In the 18 losses, the class ignores the error of its own background append. In the other 54
+cases, a SQLite mirror gets the history twice.
+
+18 of the 3,600 cases are worse than on 0880bcf2, and 30 than on 86a5a7f (221 and 288 before the three rules). They are refusals, some with
+a repeated item. In all, the class uses a worker task or drops the context, its `clear_session` writes the first item back, and
+its `add_items` pops or rewrites.

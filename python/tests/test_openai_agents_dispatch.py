@@ -129,12 +129,10 @@ def test_rollback_keeps_a_concurrent_item(sessions, event):
     assert [i for i in asyncio.run(sessions.other.get_items()) if i != SUMMARY] == expected
 
 
-def test_rollback_removes_the_output_of_the_compaction(request, sessions):
+def test_rollback_removes_the_output_of_the_compaction(sessions):
     async def raise_error():
         raise OSError("injected")
 
-    if isinstance(sessions.other, EncryptedSession):
-        expect_failure_without_context(request)
     sessions.hooks["after add_items"] = raise_error
     with pytest.raises(OSError, match="injected"):
         asyncio.run(sessions.compacting.run_compaction())

@@ -163,7 +163,7 @@ async def refuse_output(self, items):
 
 
 async def delete_group(self):
-    """Like the clear of another process, this bypasses `TiermemSession`."""
+    """Clear the session through the client, without `TiermemSession`."""
     await run_async(_session_items.clear_items(self._group))
 
 
@@ -326,7 +326,7 @@ def test_concurrent_compactions_store_one_output(create_session):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="ADAPTER-60: it may be the class's clear"
 )
-def test_replacement_keeps_the_clear_of_another_process(create_session):
+def test_replacement_keeps_a_concurrent_deletion_of_the_group(create_session):
     async def clear_session(self):
         await run_in_empty_context(delete_group(self))
         raise OSError("injected")

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from contextlib import nullcontext, suppress
-from contextvars import Context
+from contextvars import Context, copy_context
 from datetime import timedelta
 from types import SimpleNamespace
 from typing import Any
@@ -265,10 +265,14 @@ def test_compaction_that_is_not_atomic_keeps_a_concurrent_item(session):
 @pytest.mark.parametrize("change", ["append", "pop", "clear"])
 @pytest.mark.parametrize("case", ["subclass", "session per call"])
 @pytest.mark.parametrize("event", ["model call", "clear"])
+@pytest.mark.parametrize("inherits_context", [False, True])
 def test_refused_compaction_keeps_the_changes_of_another_writer(
-    client, namespace, case, change, event
+    client, namespace, case, change, event, inherits_context
 ):
     late_item = {"role": "user", "content": "added before the rollback"}
+
+    def start_task(call, has_context=inherits_context):
+        return (copy_context() if has_context else Context()).run(asyncio.create_task, call)
 
     class RacingSession(TiermemSession):
         async def clear_session(self):
@@ -276,7 +280,7 @@ def test_refused_compaction_keeps_the_changes_of_another_writer(
             try:
                 await super().clear_session()
             finally:
-                await Context().run(asyncio.create_task, other.add_items([late_item]))
+                await start_task(other.add_items([late_item]))
 
     def create_session(session_type):
         if case == "subclass":
@@ -288,7 +292,8 @@ def test_refused_compaction_keeps_the_changes_of_another_writer(
         removals = {"pop": other.pop_item, "clear": other.clear_session}
         if current_event == event:
             call = removals.get(change, lambda: other.add_items([ITEM]))()
-            await Context().run(asyncio.create_task, call)
+            # A deletion in the context of `clear_session` is that of the class.
+            await start_task(call, inherits_context and (event != "clear" or change == "append"))
 
     async def compact(**arguments):
         await change_session("model call")

@@ -129,6 +129,18 @@ def append_values(
         yield from backoff.wait()
 
 
+def swap_items(
+    group: GroupBase, tail: Tail, names: list[str], values: list[bytes], commit: Commit
+) -> Operation[bool]:
+    """Delete `names` and append `values`. Return false if `tail` is outdated."""
+    _, next_index = yield from _read_next_index(group)
+    with suppress(ConflictError):
+        puts = _assign_names(values, next_index)
+        yield from commit(group, puts, deletes=names, if_version=tail.version)
+        return True
+    return False
+
+
 def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
     """Return the group version of the first read, and the index after the newest item."""
     selection, version = replace(_ITEM_RANGE, reverse=True, limit=1, metadata_only=True), 0

@@ -63,7 +63,7 @@ class TiermemSession(SessionABC):
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
-        items = list(items)
+        items = compactions.drop_restored_items(self, list(items))
         if not (values := session_items.encode_items(items)):
             return
         with compactions.track_write(self, items) as compaction:
@@ -86,7 +86,8 @@ class TiermemSession(SessionABC):
                 if not compaction.output_items:
                     await self._atomic_replace_items([])
             elif compaction and (caller := compaction.attribute_deletion(self, "clear")):
-                await self._run_mutation(compaction.get_log(self).clear_items(caller))
+                has_output = bool(compaction.output_items)
+                await self._run_mutation(compaction.get_log(self).clear_items(caller, has_output))
             else:
                 await self._run_mutation(session_items.clear_items(self._group))
 
