@@ -71,6 +71,7 @@ impl PayloadStore {
                 claim: ownership.published_claim,
                 outdated_claims: ownership.list_outdated_claims(),
                 sequence: map.extension.archive.sequence,
+                markers: map.extension.archive.markers.clone(),
             }
         };
         Arc::new(Self {

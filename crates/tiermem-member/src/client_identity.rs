@@ -14,15 +14,16 @@ impl Member {
         let (initial_generation, first_served_generation) = self.cluster.history.get_generations();
         let map = self.get_map();
         let mut ids = Vec::from_iter(map.iterate_identities());
-        let initial_id = ids[initial_generation as usize];
-        let provisional_id = !initial_id;
+        let provisional_id = !ids[initial_generation as usize];
         let Some(generation) = first_served_generation else {
             return Identity { id: provisional_id, may_be_copy: true, ..Identity::default() };
         };
+        let served = &self.cluster.history.served_generations;
+        let resumed_ids = (served.with_files)
+            .map_or(Vec::new(), |first| ids[first as usize..=initial_generation as usize].to_vec());
         let id = ids.pop().expect("a map has a history");
-        ids.splice(..generation as usize, [provisional_id]);
-        let resumed_id = self.cluster.history.has_original_files.then_some(initial_id);
-        Identity { id, may_be_copy: get_ownership(&map).is_copy, previous_ids: ids, resumed_id }
+        ids.splice(..served.with_address.unwrap_or(generation) as usize, [provisional_id]);
+        Identity { id, may_be_copy: get_ownership(&map).is_copy, previous_ids: ids, resumed_ids }
     }
 
     /// Fails with `Unavailable` unless this node is in the cluster that a client calls `expected_id`.

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use crate::directory_identity::DirectoryIdentity;
 use crate::node_rows::{FINGERPRINT_KEY, PEER_STARTS_KEY, encode_row, load_row};
+use crate::served_generations::ServedGenerations;
 use crate::start_hold::StartHold;
 use crate::view::{ClusterRecord, ClusterView};
 
@@ -38,8 +39,7 @@ pub struct DirectoryHistory {
     stored_generation: Option<u32>,
     /// The generation of the map at the start of this boot.
     initial_generation: u32,
-    /// Whether the node was a member of `initial_generation` with these files, at any address.
-    pub(crate) has_original_files: bool,
+    pub(crate) served_generations: ServedGenerations,
     start_verifier: Mutex<StartVerifier>,
     flushed: Mutex<HistoryState>,
     /// The generation in which this boot was first allowed to run data shards.
@@ -154,7 +154,14 @@ impl DirectoryHistory {
             is_confirmed: stored.map_or(is_original, |stored| stored == fingerprint).into(),
             stored_generation: stored.map(|_| generation),
             initial_generation: generation,
-            has_original_files,
+            served_generations: ServedGenerations::load(
+                index,
+                identity,
+                peer_address,
+                generation,
+                has_original_files,
+                is_unchanged,
+            )?,
             start_verifier: Mutex::new(start_verifier),
             flushed: Mutex::default(),
             first_served_generation: if is_unchanged { generation.into() } else { OnceLock::new() },
@@ -217,6 +224,9 @@ impl DirectoryHistory {
         // The row follows the adoption of the leader's map, so it must be read before the map.
         let has_fingerprint_row = self.has_written_row();
         let map = &cluster.get_map();
+        if map.extension.cluster_version >= ClusterVersion::V5 {
+            self.served_generations.write_row(index);
+        }
         let ArchiveOwnership { lineage, starts, .. } = get_ownership(map);
         let may_end_hold = !self.start_hold.has_ended()
             && cluster

@@ -18,6 +18,7 @@ mod policy;
 mod prepared_loss;
 mod probes;
 mod senders;
+mod served_generations;
 mod slowness;
 mod start_hold;
 mod view;

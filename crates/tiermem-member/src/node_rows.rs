@@ -17,6 +17,8 @@ pub const ERASURE_TIME_KEY: &[u8] = b"\0e";
 pub(crate) const FINGERPRINT_KEY: &[u8] = b"\0f";
 /// The first state of the cluster, on the nodes that `init` has named.
 pub const GENESIS_KEY: &[u8] = b"\0g";
+/// The first generations of the cluster in which the directory has served.
+pub(crate) const SERVED_GENERATIONS_KEY: &[u8] = b"\0h";
 /// The number of starts of the whole cluster that each peer is known to have stored.
 pub(crate) const PEER_STARTS_KEY: &[u8] = b"\0p";
 /// With a shard ID: the keyspaces and the applied position of its replica.

@@ -194,6 +194,8 @@ impl<'a> Copier<'a> {
         let records: Vec<_> = tasks.iter().map(|task| select_archive_copy(task)).collect();
         let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
         let migrator = &self.engine.migrator;
+        // An archive that refuses writes must not keep demotions from freeing local space.
+        let _ = self.engine.unmarked_upload.wait_for_advance(&migrator.ownership).await;
         let total_bytes = records.iter().map(|payload| payload.size).sum();
         let _permit = self.reserve_memory(Resource::UploadMemory, total_bytes).await;
         let results = migrator.store.fetch_payloads(&payloads, priority).await;
@@ -289,7 +291,8 @@ impl<'a> Copier<'a> {
         let ordinal = first_ordinal + self.pack_count.fetch_add(1, Ordering::Relaxed);
         let pack =
             PackId { shard: shard.id, epoch: self.epoch, boot: migrator.member.boot, ordinal };
-        let result = self.engine.start_upload(pack, builder).await;
+        let is_only_copy = offsets.iter().any(|(index, _)| items[*index].task.uploads_only_copy);
+        let result = self.engine.start_upload(pack, builder, is_only_copy).await;
         let result = result.inspect_err(|_| upload_backoff.record_upload(false));
         let upload = result.map_err(|error| self.record_error(error)).ok()?;
         let size = upload.sent.size;

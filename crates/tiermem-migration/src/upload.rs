@@ -11,10 +11,10 @@ use tiermem_proto::{Error, PackId, Result};
 use tiermem_shard::uploads::inventory::PackContents;
 use tiermem_shard::uploads::{UploadStep, list_abandoned_uploads};
 use tiermem_shard::{Command, Outcome};
-use tiermem_storage::pack::{OpenRequests, PackBuilder, SentPack};
+use tiermem_storage::pack::{ArchiveOperation, OpenRequests, PackBuilder, SentPack};
 
 use crate::engine::Engine;
-use crate::ownership::{advance_after_upload, authorize_upload};
+use crate::ownership::authorize_upload;
 use crate::packs::REQUEST_CONCURRENCY;
 
 /// An upload whose PUT has succeeded. No entry may refer to it before [`Engine::finish_upload`].
@@ -23,14 +23,16 @@ pub(crate) struct PendingUpload {
     pub sent: SentPack,
     contents: PackContents,
     open_requests: OpenRequests,
+    is_only_copy: bool,
 }
 
 impl Engine {
-    /// Sends `pack` for its open attempt.
+    /// Sends `pack` for its open attempt. With `is_only_copy`, a payload in it keeps no local copy.
     pub(crate) async fn start_upload(
         &self,
         pack: PackId,
         builder: PackBuilder,
+        is_only_copy: bool,
     ) -> Result<PendingUpload> {
         authorize_upload(&self.migrator.ownership).await?;
         // During an outage this fails, so that the retries do not leave one tombstone each.
@@ -43,17 +45,30 @@ impl Engine {
         let contents = PackContents::from_groups(builder.list_groups());
         let open_requests = OpenRequests::default();
         let result = self.store.packs.send_pack(pack, builder, &open_requests).await;
+        if result.is_ok() {
+            self.unmarked_upload.record_change();
+            self.migrator.ownership.record_archive_change();
+        }
         if open_requests.is_empty() {
             self.propose_upload_step(UploadStep::End(pack)).await?;
         }
-        Ok(PendingUpload { pack, sent: result?, contents, open_requests })
+        Ok(PendingUpload { pack, sent: result?, contents, open_requests, is_only_copy })
     }
 
     /// Reads the pack of `upload` back, and records its end.
     pub(crate) async fn finish_upload(&self, upload: PendingUpload) -> Result<()> {
-        let PendingUpload { pack, sent, contents, open_requests } = upload;
-        advance_after_upload(&self.migrator.ownership).await;
-        let result = self.store.packs.verify_upload(sent, &open_requests).await;
+        let PendingUpload { pack, sent, contents, open_requests, is_only_copy } = upload;
+        let packs = &self.store.packs;
+        let verification = async {
+            if is_only_copy
+                && let Err(error) =
+                    self.unmarked_upload.wait_for_advance(&self.migrator.ownership).await
+            {
+                return packs.record_blocked_request(ArchiveOperation::Write, error);
+            }
+            packs.verify_upload(sent, &open_requests).await
+        };
+        let result = verification.await;
         self.upload_backoff.record_upload(result.is_ok());
         let size = result?;
         if open_requests.is_empty() {

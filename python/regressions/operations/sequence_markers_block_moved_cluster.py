@@ -29,14 +29,17 @@ THREAD_COUNT = 8
 
 def append_markers(cluster, advance_count: int) -> None:
     listing = send_http_request(cluster.archives[0].port, "/tiermem?list-type=2")[1]
-    prefix, last_number = max(re.findall(r"<Key>(\w+/sequence)/(\d+)-2-0</Key>", listing))
+    # The newest marker is from the current control leader.
+    entries = [entry for entry in listing.split("<Contents>") if "/sequence/" in entry]
+    newest_entry = max(entries, key=lambda entry: re.findall(r"<LastModified>([^<]+)", entry))
+    [(prefix, last_number)] = re.findall(r"<Key>(\w+/sequence/\w+)/(\d+)-0</Key>", newest_entry)
 
     def write_markers(thread_index: int) -> None:
         for index, archive in enumerate(cluster.archives):
             with closing(HTTPConnection("127.0.0.1", archive.port, timeout=10)) as connection:
                 for offset in range(thread_index, advance_count + 1, THREAD_COUNT):
-                    path = f"/tiermem/{prefix}/{int(last_number) + offset:020}-2-{index}"
-                    connection.request("PUT", path, b"\n")
+                    path = f"/tiermem/{prefix}/{int(last_number) + offset:020}-{index}"
+                    connection.request("PUT", path, b"")
                     response = connection.getresponse()
                     body = response.read()
                     if response.status != 200:
@@ -60,7 +63,7 @@ def try_command(cluster, *arguments: str) -> bool:
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1, archive_count=2) as cluster:
-        write_groups(cluster.create_client(), "user", 2, 5_000)
+        write_groups(cluster.create_client(), "user", 3, 5_000)
         cluster.check_command("move", "user-0/group", "archive")
         cluster.stop_nodes(signal_number=signal.SIGTERM)
         for number, node in cluster.nodes.items():
@@ -69,6 +72,7 @@ def reproduce_bug(is_control: bool) -> bool:
         for number in cluster.nodes:
             cluster.start_node(number)
         cluster.wait_until_healthy()
+        cluster.check_command("move", "user-2/group", "archive")
         append_markers(cluster, 10 if is_control else ADVANCE_COUNT)
 
         has_ownership = poll_until(lambda: try_command(cluster, "archive", "take-ownership"), 15)

@@ -255,3 +255,18 @@ async fn slow_upload_completes_on_a_service_that_locks_its_key() {
     }
     connect_packs(&endpoint, "").unwrap().upload(PACK, builder).await.unwrap();
 }
+
+#[tokio::test]
+async fn deleted_claim_leaves_no_version_unless_the_bucket_refuses_that() {
+    for (is_refused, expected_count) in [(false, 0), (true, 2)] {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().is_versioned = true;
+        bucket.lock().select_refusal = Some(Box::new(move |request| {
+            (is_refused && request.uri.query().is_some()).then_some((403, "AccessDenied"))
+        }));
+        let packs = connect_packs(&endpoint, "").unwrap();
+        packs.write_claim(1, Default::default()).await.unwrap();
+        packs.delete_claim(1).await.unwrap();
+        assert_eq!(bucket.lock().versions.len(), expected_count, "is_refused={is_refused}");
+    }
+}

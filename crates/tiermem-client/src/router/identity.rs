@@ -125,7 +125,7 @@ impl Router {
         let nodes = state.peers_by_node.values();
         let has_ended = nodes.clone().all(|peer| peer.has_left_cluster(reporter));
         // The nodes have exchanged their addresses, and no copy has left an original behind.
-        if identity.resumed_id == Some(selected_id)
+        if identity.resumed_ids.contains(&selected_id)
             && has_ended
             && is_majority(nodes.clone(), has_reported)
         {

@@ -12,7 +12,7 @@ const SOURCE_ID: u64 = 1;
 const COPY_ID: u64 = 2;
 
 fn create_identity(id: u64) -> Identity {
-    Identity { id, may_be_copy: id == COPY_ID, previous_ids: vec![!id], resumed_id: None }
+    Identity { id, may_be_copy: id == COPY_ID, previous_ids: vec![!id], resumed_ids: Vec::new() }
 }
 
 /// Makes a call, and returns the identity that it has named.
@@ -80,7 +80,7 @@ async fn running_client_refuses_a_copy_at_all_endpoints_of_its_source() {
 
 #[tokio::test]
 async fn running_client_follows_original_files_only_at_most_nodes_of_its_routing() {
-    let identity = Identity { resumed_id: Some(SOURCE_ID), ..create_identity(COPY_ID) };
+    let identity = Identity { resumed_ids: vec![SOURCE_ID], ..create_identity(COPY_ID) };
     let (cluster, client) = replace_seed(identity.clone()).await;
     cluster.proxies[1..].iter().for_each(|proxy| proxy.kill());
     // The mock accepts any identity, so the client must probe node 1 before that node leads.

@@ -55,6 +55,17 @@ pub(super) enum ClaimError {
     Cluster(#[from] Error),
 }
 
+impl ClaimError {
+    /// Moves an error of the archive into the reply, so that the caller tries no other replica.
+    pub fn split_result<T>(result: Result<T, Self>) -> Result<Result<T, StorageError>, Error> {
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(Self::Archive(error)) => Ok(Err(error)),
+            Err(Self::Cluster(error)) => Err(error),
+        }
+    }
+}
+
 /// The state of the claim requests of one boot.
 #[derive(Default)]
 pub(super) struct ClaimKeeper {
@@ -132,8 +143,7 @@ async fn adopt_archive(manager: &ClaimManager) -> Result<(), ClaimError> {
     {
         packs.write_claim(id, describe_cluster(&manager.member.get_map())).await?;
     }
-    packs.adopt_sequence().await?;
-    Ok(super::sequence::record_sequence(manager).await?)
+    super::sequence::adopt_sequence(manager).await
 }
 
 impl ClaimKeeper {
@@ -303,7 +313,8 @@ impl ClaimKeeper {
         manager: &ClaimManager,
         selected: Option<u64>,
     ) -> Result<(), ClaimError> {
-        if selected.is_none() && !manager.member.get_map().is_clone() {
+        let takes_ownership = selected.is_none() && !manager.member.get_map().is_clone();
+        if takes_ownership {
             adopt_archive(manager).await?;
             // The operator's decision replaces the challenge, which a full archive refuses.
             let dropped_claims = find_dropped_claims(manager).await?;
@@ -311,7 +322,16 @@ impl ClaimKeeper {
             // A new claim makes the shards check their backups.
             self.replacement = None;
         }
-        self.refresh_claims(manager, Instant::now()).await?;
+        match self.refresh_claims(manager, Instant::now()).await {
+            // Only deletions make space, so another claim identifies the archive until then.
+            Err(ClaimError::Archive(StorageError::Full(_))) if takes_ownership => {
+                let mut listed = manager.store.packs.list_claims().await?;
+                listed.truncate(1);
+                self.adopt_claims(manager, listed).await?;
+                self.refresh_claims(manager, Instant::now()).await?;
+            }
+            result => result?,
+        }
         let ownership = get_ownership(manager);
         let refuse = |message: String| Err(Error::invalid_argument(message).into());
         let claims = match selected {
@@ -322,7 +342,7 @@ impl ClaimKeeper {
                         .to_owned(),
                 );
             }
-            None => ownership.foreign_claims,
+            None => ownership.foreign_claims.clone(),
             Some(_) if ownership.is_copy => {
                 return refuse(
                     "this cluster is a copy; run `tiermem archive forget` on the original, or \
@@ -339,8 +359,9 @@ impl ClaimKeeper {
                 ));
             }
         };
-        try_join_all(claims.iter().map(|id| manager.store.packs.delete_claim(*id))).await?;
-        let takes_ownership = selected.is_none();
+        let deleted_claims = Vec::from_iter(claims.iter().filter(|id| !ownership.has_claim(**id)));
+        try_join_all(deleted_claims.into_iter().map(|id| manager.store.packs.delete_claim(*id)))
+            .await?;
         Ok(propose_command(manager, OwnershipCommand::ForgetClaims { claims, takes_ownership })
             .await?)
     }

@@ -15,7 +15,7 @@ use tiermem_storage::pack::{Claim, ClaimExtension};
 use tokio::time::Instant;
 
 use super::claims::{ClaimError, TAKEOVER_DELAY};
-use super::{ClaimManager, OwnershipCall, call_control_leader, get_ownership, propose_command};
+use super::{ClaimManager, LEADER_CALL_TIMEOUT, OwnershipCall, get_ownership, propose_command};
 
 const PROBLEM_CODE: &str = "claim_unverified";
 
@@ -166,7 +166,9 @@ impl ClaimManager {
 
     /// Makes the control leader replace the claim if it lacks a committed change of the map.
     pub async fn update_claim(&self) -> Result<(), Error> {
-        call_control_leader(self, OwnershipCall::ListClaims).await??;
+        self.replicas
+            .call_leader_within(ShardId::CONTROL, OwnershipCall::ListClaims, LEADER_CALL_TIMEOUT)
+            .await??;
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,11 @@ pub(super) fn register_calls(member: &Arc<Member>, is_founding_boot: bool) {
             has_run: is_founding_boot || member.cluster.history.has_written_row(),
         })
     });
+}
+
+/// Fails unless the node `id` answers within `timeout`. All cluster versions have this call.
+pub(super) async fn probe_node(member: &Member, id: NodeId, timeout: Duration) -> Result<()> {
+    member.call(id, GetFingerprint, timeout).await.map(drop)
 }
 
 pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {

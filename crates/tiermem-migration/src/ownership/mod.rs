@@ -41,13 +41,16 @@ use self::operator::describe_sharing;
 
 pub(crate) use self::adoption::MarkMissingPacks;
 pub(crate) use self::claims::SweepForeignPacks;
-pub(crate) use self::sequence::advance_after_upload;
+pub(crate) use self::sequence::PendingChange;
 
 /// The most packs that one call of [`authorize_deletions`] covers, so that its listing is recent.
 pub(crate) const DELETION_BATCH_LENGTH: usize = 64;
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Exceeds the time after which a request to an unreachable archive fails.
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Covers the serial requests of a call to a slow archive, and those of the call before it.
+const RESPONSIVE_LEADER_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long the first upload of a boot waits for the election of a control leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -133,7 +136,7 @@ impl ClaimManager {
 
     /// Makes the present copies of the archive outdated within seconds.
     pub(crate) fn record_archive_change(&self) {
-        self.sequence.request_advance();
+        self.sequence.pending_change.record_change();
     }
 
     /// Whether this node is the control leader, and its map shows whether the cluster is a new copy.
@@ -180,7 +183,34 @@ async fn call_control_leader(
     manager: &ClaimManager,
     call: OwnershipCall,
 ) -> Result<OwnershipReply> {
-    manager.replicas.call_leader_within(ShardId::CONTROL, call, LEADER_CALL_TIMEOUT).await
+    call_responsive_leader(manager, call, LEADER_CALL_TIMEOUT).await
+}
+
+/// Calls the control leader, and waits while that node answers each probe within `probe_timeout`.
+async fn call_responsive_leader<C: PeerCall + Clone>(
+    manager: &ClaimManager,
+    call: C,
+    probe_timeout: Duration,
+) -> Result<C::Reply> {
+    let (member, call) = (&manager.member, &call);
+    let send_call = |target| async move {
+        let wait_until_unresponsive = async {
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                if fingerprints::probe_node(member, target, probe_timeout).await.is_err() {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = member.call(target, call.clone(), RESPONSIVE_LEADER_TIMEOUT) => reply,
+            () = wait_until_unresponsive => {
+                Err(Error::unavailable(format!("node {target} is not responsive")))
+            }
+        }
+    };
+    manager.replicas.send_to_leader(ShardId::CONTROL, send_call).await
 }
 
 /// Asks for the confirmation at the start, so that later uploads do not need the control group.
@@ -260,7 +290,7 @@ async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<
         OwnershipCall::ConfirmClaim | OwnershipCall::ListClaims => {
             keeper.refresh_claims(manager, call_time).await
         }
-        // The caller may know an earlier sequence number.
+        // The caller may know earlier sequence markers.
         OwnershipCall::AuthorizeDeletions => {
             let (listing, sequence) = futures::join!(
                 keeper.refresh_claims(manager, call_time),
@@ -274,9 +304,5 @@ async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<
             propose_command(manager, OwnershipCommand::EndRestartHold).await.map_err(Into::into)
         }
     };
-    match result {
-        Ok(()) => Ok(Ok(get_ownership(manager))),
-        Err(claims::ClaimError::Archive(error)) => Ok(Err(error)),
-        Err(claims::ClaimError::Cluster(error)) => Err(error),
-    }
+    claims::ClaimError::split_result(result.map(|()| get_ownership(manager)))
 }

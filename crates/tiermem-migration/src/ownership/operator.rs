@@ -1,41 +1,17 @@
 //! What an operator sees of the claims, and the commands that remove them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use tiermem_control::ArchiveOwnership;
 use tiermem_member::Warning;
-use tiermem_proto::{Error, Result, ShardId, api};
+use tiermem_proto::{Error, Result, api};
 use tiermem_storage::pack::{format_claim_id, parse_claim_id};
 
-use super::{LEADER_CALL_TIMEOUT, OwnershipCall, OwnershipReply, TICK_INTERVAL};
+use super::{OwnershipCall, TICK_INTERVAL, call_control_leader};
 use crate::ownership::ClaimManager;
 
 const WARNING_CODE: &str = "archive_shared";
-/// Covers the serial requests of a call to a slow archive, and those of the call before it.
-const OPERATOR_CALL_TIMEOUT: Duration = Duration::from_secs(300);
-
-/// Calls the control leader, and waits beyond `LEADER_CALL_TIMEOUT` while that node is responsive.
-async fn send_operator_call(manager: &ClaimManager, call: OwnershipCall) -> Result<OwnershipReply> {
-    let (member, call) = (&manager.member, &call);
-    let send_call = |target| async move {
-        let wait_until_unresponsive = async {
-            tokio::time::sleep(LEADER_CALL_TIMEOUT).await;
-            while target == member.id || member.get_peer_health(target).is_responsive {
-                tokio::time::sleep(TICK_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            reply = member.call(target, call.clone(), OPERATOR_CALL_TIMEOUT) => reply,
-            () = wait_until_unresponsive => {
-                Err(Error::unavailable(format!("node {target} is not responsive")))
-            }
-        }
-    };
-    manager.replicas.send_to_leader(ShardId::CONTROL, send_call).await
-}
 
 /// Returns the cause and the remedy if `ownership` forbids the deletion of packs.
 pub(super) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, String)> {
@@ -85,7 +61,7 @@ pub(super) async fn run_warning_updates(manager: Arc<ClaimManager>) {
 impl ClaimManager {
     /// Serves `Admin.ListArchiveClaims`.
     pub async fn list_archive_claims(&self) -> Result<Vec<api::ArchiveClaim>> {
-        let ownership = &send_operator_call(self, OwnershipCall::ListClaims).await??;
+        let ownership = &call_control_leader(self, OwnershipCall::ListClaims).await??;
         let ids = ownership.published_claim.iter().chain(&ownership.foreign_claims);
         let describe_claim = |&id| async move {
             let claim = self.store.packs.read_claim(id).await?.unwrap_or_default();
@@ -106,13 +82,13 @@ impl ClaimManager {
         let id = parse_claim_id(id).ok_or_else(|| {
             Error::invalid_argument(format!("claim ID {id:?} is not 16 hexadecimal digits"))
         })?;
-        send_operator_call(self, OwnershipCall::ForgetClaim(id)).await??;
+        call_control_leader(self, OwnershipCall::ForgetClaim(id)).await??;
         Ok(())
     }
 
     /// Serves `Admin.TakeArchiveOwnership`.
     pub async fn take_archive_ownership(&self) -> Result<()> {
-        send_operator_call(self, OwnershipCall::TakeOwnership).await??;
+        call_control_leader(self, OwnershipCall::TakeOwnership).await??;
         Ok(())
     }
 }

@@ -33,10 +33,12 @@ fn observe_node(migrator: &Migrator, mut policy: Policy) -> NodeObservation {
         (holder, HolderObservation { is_responsive, available_bytes })
     };
     let monotonic_time_us = migrator.reconciler.origin.elapsed().as_micros() as u64;
+    // New sequence markers raise both numbers by 1, and concern no task.
+    let map_version = map.version.wrapping_sub(map.extension.archive.sequence);
     NodeObservation {
         clock_offset_us: member.get_unix_time_us().wrapping_sub(monotonic_time_us),
         cluster_fingerprint: compute_fingerprint((
-            (map.version, member.cluster.get_lost_nodes()),
+            (map_version, member.cluster.get_lost_nodes()),
             (member.policy.is_current(&map.extension.policy), policy.compute_fingerprint()),
             times_us.map(|time_us| time_us.is_some()),
         )),

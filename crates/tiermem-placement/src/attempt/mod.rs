@@ -53,6 +53,8 @@ pub struct CopyTask {
     /// Its existing archive copy must be read back, because its last local copy will be dropped.
     /// If that fails, the driver sets `additions.upload`.
     pub verifies_pack: bool,
+    /// It may keep no local copy after an upload.
+    pub uploads_only_copy: bool,
 }
 
 /// The result of [`Action::Copy`].

@@ -224,7 +224,16 @@ impl Progress {
                 if !additions.is_empty() || verifies_pack {
                     budget.bytes += u64::from(payload.size);
                     let group = job.group.clone();
-                    tasks.push(CopyTask { group, slot, payload, additions, verifies_pack });
+                    let uploads_only_copy =
+                        verifies_pack || payload.is_cold() || goal.tier == DurableTier::Archive;
+                    tasks.push(CopyTask {
+                        group,
+                        slot,
+                        payload,
+                        additions,
+                        verifies_pack,
+                        uploads_only_copy,
+                    });
                 }
             }
             if is_last {

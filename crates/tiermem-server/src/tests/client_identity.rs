@@ -102,10 +102,9 @@ async fn running_client_gets_only_the_status_of_a_drill_at_all_its_endpoints() {
     assert_eq!(read_value(&client).await.unwrap(), "original");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn running_client_follows_a_move_of_three_nodes() {
-    let root = tempfile::tempdir().unwrap();
-    let nodes = start_original(root.path()).await;
+/// Returns the nodes after the move, and a client that has written before it.
+async fn move_three_nodes(root: &Path) -> (Vec<TestNode>, Client) {
+    let nodes = start_original(root).await;
     let endpoints = list_endpoints(&nodes);
     let client = create_client(&endpoints);
     write_value(&client, "before").await.unwrap();
@@ -116,7 +115,49 @@ async fn running_client_follows_a_move_of_three_nodes() {
         let seed_endpoints = endpoints[..2].to_vec();
         nodes.push(start_at_new_address(ServerOptions { seed_endpoints, ..options }).await);
     }
+    (nodes, client)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_client_follows_a_move_of_three_nodes() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = move_three_nodes(root.path()).await;
     wait_for_status(&client, |status| status.healthy).await;
     write_value(&client, "after").await.unwrap();
     assert_eq!(read_value(&create_client(&list_endpoints(&nodes))).await.unwrap(), "after");
+}
+
+/// Restarts the moved `nodes`, and then reads through `idle_client`, which has missed the move.
+async fn check_idle_client_after_restart(nodes: Vec<TestNode>, idle_client: &Client) {
+    let client = create_client(&list_endpoints(&nodes));
+    wait_for_status(&client, |status| status.healthy).await;
+    write_value(&client, "after").await.unwrap();
+    let options = join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let _nodes = try_join_all(options.into_iter().map(TestNode::start)).await.unwrap();
+    wait_for_status(&client, |status| status.healthy).await;
+    assert_eq!(read_value(idle_client).await.unwrap(), "after");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_client_follows_an_exchange_of_addresses_and_a_restart() {
+    let root = tempfile::tempdir().unwrap();
+    let nodes = start_original(root.path()).await;
+    let endpoints = list_endpoints(&nodes);
+    let client = create_client(&endpoints);
+    write_value(&client, "before").await.unwrap();
+    let originals = join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let moved = (0..5).map(|index| ServerOptions {
+        seed_endpoints: endpoints.clone(),
+        listen_address: originals[(index + 1) % 5].listen_address,
+        ..originals[index].clone()
+    });
+    let nodes = try_join_all(moved.map(TestNode::start)).await.unwrap();
+    check_idle_client_after_restart(nodes, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_client_follows_a_move_of_three_nodes_and_a_restart() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = move_three_nodes(root.path()).await;
+    check_idle_client_after_restart(nodes, &client).await;
 }

@@ -4,7 +4,7 @@
 //! correctly. But their uploads are lost later, their deletions erase nothing, and their `NotFound`
 //! proves no loss. So such a result counts only between two successful checks of these invariants:
 //! - Once a cluster has published a claim, the archive has that one, a later one, or one of a copy.
-//! - The archive has at least the sequence number that the node knows; see `sequence`.
+//! - The archive has had the sequence markers that the node knows; see `sequence`.
 //! - If `services/count` says `N-ID`, then the N markers `services/N-ID/INDEX` exist. A node with a
 //!   new service writes one marker to each service, and then replaces `services/count` on all. A
 //!   marker is copied together with the packs of its service, so services can be merged.
@@ -32,8 +32,10 @@ pub struct ExpectedArchive {
     pub claim: Option<u64>,
     /// The IDs of its predecessors.
     pub outdated_claims: Vec<u64>,
-    /// A sequence number that the archive has reached.
+    /// Orders the values of `markers`.
     pub sequence: u64,
+    /// The markers that the archive has had.
+    pub markers: super::SequenceMarkers,
 }
 
 /// What a node finds of the latest registration of the services. All 0 if there has only been one.

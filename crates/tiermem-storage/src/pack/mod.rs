@@ -32,7 +32,6 @@ mod versions;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,7 +52,7 @@ pub use self::identity::ExpectedArchive;
 pub use self::latency::PROBE_INTERVAL;
 pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
-pub use self::sequence::get_sequence_step;
+pub use self::sequence::{SequenceMarkers, SequenceWriter};
 use self::single_flight::SingleFlight;
 pub use self::tombstone::OpenRequests;
 pub use self::verification::SentPack;
@@ -88,7 +87,8 @@ pub struct PackStore {
     single_flight: SingleFlight,
     put_options: PutOptions,
     identity: Option<identity::ArchiveIdentity>,
-    min_sequence: AtomicU64,
+    /// The latest markers from the control leader, after their sequence number.
+    received_markers: parking_lot::Mutex<(u64, SequenceMarkers)>,
 }
 
 impl PackStore {
@@ -111,7 +111,7 @@ impl PackStore {
             cluster_id,
             single_flight: SingleFlight::default(),
             identity: None,
-            min_sequence: AtomicU64::new(0),
+            received_markers: Default::default(),
             put_options: PutOptions {
                 mode: PutMode::Create,
                 attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),

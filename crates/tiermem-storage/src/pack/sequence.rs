@@ -1,17 +1,15 @@
-//! The sequence number of the archive, which tells it from its outdated copies.
+//! The sequence markers of the archive, which tell it from its outdated copies.
 //!
-//! A number is stored as one marker `sequence/NUMBER-COUNT-INDEX` on each of COUNT services. The archive
-//! is at the highest number that is complete together with its predecessor, so a PUT that reaches an
-//! outdated copy does not make it current. Invariant: the number of an archive never decreases, whichever
-//! copies or restores of the cluster advance it.
-//!
-//! The owner advances to the next multiple of `OWNER_STEP`, and a copy or clone of the cluster by 1. So a
-//! drill on a copy of the archive does not reach the next number of the owner.
+//! A marker is an empty object `sequence/WRITER/NUMBER-INDEX`. A writer is one process with a random ID,
+//! which numbers its markers on each service without gaps. So no other cluster can make a copy of the
+//! archive current. Invariants:
+//! - An archive that has had a recorded marker keeps it, or two consecutive later ones of its writer and
+//!   service. One PUT that reaches an outdated copy therefore proves nothing.
+//! - A recorded marker did not exist before the start of the advance that has returned it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, PutOptions, path::Path};
 
@@ -20,80 +18,80 @@ use super::striped::ServiceIndex;
 use super::{ArchiveOperation, PackStore};
 use crate::{Result, StorageError};
 
-/// A copy of the cluster needs more than two years for this many advances.
-const OWNER_STEP: u64 = 1 << 24;
-/// Exceeds the difference between the numbers that two nodes of a cluster know.
-const ADOPTION_STEP: u64 = OWNER_STEP << 20;
 const DELETION_CONCURRENCY: usize = 8;
 
-/// Returns the number and the service count of a marker.
-fn parse_marker(path: &Path) -> Option<(u64, usize)> {
-    let mut fields = path.filename()?.split('-');
-    Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?))
+/// Maps the ID of a writer to the number of its marker on each service, or 0 for none.
+pub type SequenceMarkers = BTreeMap<u64, Vec<u64>>;
+
+/// The number and the service index of a marker.
+type Marker = (u64, usize);
+
+/// The markers that one process has written.
+#[derive(Default)]
+pub struct SequenceWriter {
+    /// Its ID, and the number of its latest marker on each service.
+    position: Option<(u64, Vec<u64>)>,
+    /// Its IDs among the recorded markers.
+    recorded_ids: BTreeSet<u64>,
 }
 
-/// The largest increase of the sequence number by one advance.
-pub fn get_sequence_step(is_copy: bool) -> u64 {
-    if is_copy { 1 } else { OWNER_STEP }
+fn parse_marker(path: &Path) -> Option<Marker> {
+    let (number, index) = path.filename()?.split_once('-')?;
+    Some((number.parse().ok()?, index.parse().ok()?))
 }
 
-fn is_copy_sequence(sequence: u64) -> bool {
-    !sequence.is_multiple_of(OWNER_STEP)
-}
-
-/// The lowest number from which one advance reaches `sequence`.
-fn compute_min_predecessor(sequence: u64) -> u64 {
-    sequence.saturating_sub(get_sequence_step(is_copy_sequence(sequence)))
-}
-
-fn find_complete_numbers(markers: &BTreeSet<Path>) -> BTreeSet<u64> {
-    let mut counts = BTreeMap::new();
-    for marker in markers.iter().filter_map(parse_marker) {
-        *counts.entry(marker).or_insert(0) += 1;
-    }
-    let complete = counts.into_iter().filter(|((_, expected), actual)| actual == expected);
-    BTreeSet::from_iter(complete.map(|((number, _), _)| number).chain([0]))
-}
-
-fn compute_sequence(markers: &BTreeSet<Path>) -> u64 {
-    let numbers = find_complete_numbers(markers);
-    let has_predecessor =
-        |&number: &u64| numbers.range(compute_min_predecessor(number)..number).next().is_some();
-    numbers.iter().copied().rfind(has_predecessor).unwrap_or(0)
+/// Whether the `listed` markers of a writer prove that each service has reached its element of `numbers`.
+fn has_reached_numbers(listed: &BTreeSet<Marker>, numbers: &[u64]) -> bool {
+    numbers.iter().enumerate().all(|(index, &number)| {
+        let is_proof = |&(other, other_index): &Marker| {
+            other_index == index && (other == number || listed.contains(&(other - 1, index)))
+        };
+        number == 0 || listed.range((number, 0)..).any(is_proof)
+    })
 }
 
 impl PackStore {
-    /// The highest sequence number that this node knows the archive to have reached.
-    pub fn get_min_sequence(&self) -> u64 {
-        self.min_sequence.load(Ordering::Relaxed).max(self.get_expected_archive().sequence)
+    /// The latest recorded markers that this node knows, after their sequence number.
+    pub fn get_recorded_markers(&self) -> (u64, SequenceMarkers) {
+        let (expected, received) = (self.get_expected_archive(), self.received_markers.lock());
+        if received.0 > expected.sequence {
+            return received.clone();
+        }
+        (expected.sequence, expected.markers)
     }
 
-    /// Makes all later checks of this boot refuse an archive below `sequence`.
-    pub fn raise_min_sequence(&self, sequence: u64) {
-        self.min_sequence.fetch_max(sequence, Ordering::Relaxed);
+    /// Makes the checks of this boot require `markers`, until the map has reached `sequence`.
+    pub fn require_markers(&self, sequence: u64, markers: SequenceMarkers) {
+        let mut received = self.received_markers.lock();
+        if sequence > received.0 {
+            *received = (sequence, markers);
+        }
     }
 
-    fn format_marker_paths(&self, sequence: u64) -> Vec<Path> {
-        let (cluster_id, count) = (self.cluster_id, self.get_service_count().max(1));
-        let format_path = |index| format!("{cluster_id}/sequence/{sequence:020}-{count}-{index}");
-        (0..count).map(|index| format_path(index).into()).collect()
+    fn format_writer_prefix(&self, writer_id: u64) -> Path {
+        format!("{}/sequence/{writer_id:016x}", self.cluster_id).into()
     }
 
-    /// Lists the markers from the predecessors of `sequence` on, until `is_sufficient` accepts them.
+    fn format_marker_path(&self, writer_id: u64, (number, index): Marker) -> Path {
+        format!("{}/{number:020}-{index}", self.format_writer_prefix(writer_id)).into()
+    }
+
+    /// Lists the markers of `writer_id` from `min_number` on, until `is_sufficient` accepts them.
     async fn list_markers(
         &self,
-        sequence: u64,
-        is_sufficient: impl Fn(&BTreeSet<Path>) -> bool,
-    ) -> Result<BTreeSet<Path>> {
-        let prefix = Path::from(format!("{}/sequence", self.cluster_id));
-        let offset = Path::from(format!("{prefix}/{:020}", compute_min_predecessor(sequence)));
+        writer_id: u64,
+        min_number: u64,
+        is_sufficient: impl Fn(&BTreeSet<Marker>) -> bool,
+    ) -> Result<BTreeSet<Marker>> {
+        let prefix = self.format_writer_prefix(writer_id);
+        let offset = Path::from(format!("{prefix}/{min_number:020}"));
         let progress = Progress::default();
         let list = || async {
             let mut markers = BTreeSet::new();
             let mut listing = self.client.store.list_with_offset(Some(&prefix), &offset);
             while let Some(object) = listing.try_next().await? {
                 progress.record();
-                markers.insert(object.location);
+                markers.extend(parse_marker(&object.location));
                 // The checks must not take quadratic time.
                 if markers.len().is_power_of_two() && is_sufficient(&markers) {
                     break;
@@ -104,90 +102,17 @@ impl PackStore {
         self.send_request_with_progress(ArchiveOperation::List, &prefix, &progress, list).await
     }
 
-    async fn write_markers(&self, sequence: u64) -> Result<()> {
-        let write_marker = |(index, path): (usize, Path)| async move {
-            let mut options = PutOptions::default();
-            options.extensions.insert(ServiceIndex(index));
-            // Only tombstones are empty.
-            let put = || self.client.store.put_opts(&path, "\n".into(), options.clone());
-            self.send_claim_request(ArchiveOperation::Write, &path, put).await
-        };
-        let paths = self.format_marker_paths(sequence).into_iter().enumerate();
-        try_join_all(Vec::from_iter(paths.map(write_marker))).await.map(drop)
+    async fn write_marker(&self, writer_id: u64, marker: Marker) -> Result<()> {
+        let (path, mut options) =
+            (self.format_marker_path(writer_id, marker), PutOptions::default());
+        options.extensions.insert(ServiceIndex(marker.1));
+        let put = || self.client.store.put_opts(&path, Default::default(), options.clone());
+        self.send_claim_request(ArchiveOperation::Write, &path, put).await.map(drop)
     }
 
-    async fn has_sequence(&self, sequence: u64) -> Result<bool> {
-        if sequence == 0 {
-            return Ok(true);
-        }
-        if let [path] = &self.format_marker_paths(sequence)[..] {
-            let get = || async { self.client.store.get(path).await?.bytes().await };
-            match self.send_claim_request(ArchiveOperation::Read, path, get).await {
-                Err(StorageError::NotFound(_)) => {}
-                result => return result.map(|_| true),
-            }
-        }
-        let is_sufficient = |markers: &BTreeSet<Path>| compute_sequence(markers) >= sequence;
-        // A listing can miss the markers that are being replaced.
-        Ok(is_sufficient(&self.list_markers(sequence, is_sufficient).await?)
-            || is_sufficient(&self.list_markers(sequence, is_sufficient).await?))
-    }
-
-    /// Fails, and reports reads as failing, if the archive is an outdated copy.
-    pub async fn require_sequence(&self) -> Result<()> {
-        let result = self.check_sequence().await;
-        result.or_else(|error| self.record_blocked_request(ArchiveOperation::Read, error))
-    }
-
-    /// Fails if the archive is below [`Self::get_min_sequence`].
-    pub(super) async fn check_sequence(&self) -> Result<()> {
-        let sequence = self.get_min_sequence();
-        if self.has_sequence(sequence).await? {
-            return Ok(());
-        }
-        Err(self.create_wrong_archive_error(&format!(
-            "is empty or an outdated copy, without sequence number {sequence}"
-        )))
-    }
-
-    /// Makes all earlier copies of the archive outdated. `is_copy` is the role of this cluster.
-    pub async fn advance_sequence(&self, is_copy: bool) -> Result<()> {
-        // Another leader or another copy of the cluster may have advanced the number.
-        match compute_sequence(&self.list_markers(self.get_min_sequence(), |_| false).await?) {
-            listed if listed >= self.get_min_sequence() => self.raise_min_sequence(listed),
-            _ => self.check_sequence().await?,
-        }
-        let sequence = (self.get_min_sequence() + 1).next_multiple_of(get_sequence_step(is_copy));
-        self.write_markers(sequence).await?;
-        // Another archive may have taken the address since the first check.
-        self.check_sequence().await?;
-        self.raise_min_sequence(sequence);
-        Ok(())
-    }
-
-    /// Makes the archive current, whatever it lacks.
-    pub async fn adopt_sequence(&self) -> Result<()> {
-        if self.get_min_sequence() > 0 {
-            let sequence = self.get_min_sequence() + ADOPTION_STEP;
-            futures::try_join!(self.write_markers(sequence - 1), self.write_markers(sequence))?;
-            self.raise_min_sequence(sequence);
-        }
-        Ok(())
-    }
-
-    /// Deletes the markers that neither `sequence` nor a later number needs. With `is_copy`, it keeps
-    /// those of the owner.
-    pub async fn delete_markers_before(&self, sequence: u64, is_copy: bool) -> Result<()> {
-        let mut markers = self.list_markers(0, |_| false).await?;
-        let sequence = sequence.min(compute_sequence(&markers));
-        let predecessor =
-            *find_complete_numbers(&markers).range(..sequence).next_back().unwrap_or(&0);
-        markers.retain(|path| {
-            parse_marker(path).is_some_and(|(number, _)| {
-                number < predecessor && (!is_copy || is_copy_sequence(number))
-            })
-        });
-        let delete_marker = |path: Path| async move {
+    async fn delete_markers(&self, writer_id: u64, markers: BTreeSet<Marker>) -> Result<()> {
+        let delete_marker = |marker| async move {
+            let path = self.format_marker_path(writer_id, marker);
             let delete = || self.client.store.delete(&path);
             match self.send_claim_request(ArchiveOperation::Delete, &path, delete).await {
                 Err(StorageError::NotFound(_)) => Ok(()),
@@ -197,11 +122,116 @@ impl PackStore {
         let deletions = stream::iter(markers).map(delete_marker);
         deletions.buffer_unordered(DELETION_CONCURRENCY).try_collect().await
     }
+
+    async fn has_markers(&self, writer_id: u64, numbers: &[u64]) -> Result<bool> {
+        if let [number] = *numbers {
+            let path = self.format_marker_path(writer_id, (number, 0));
+            let get = || async { self.client.store.get(&path).await?.bytes().await };
+            match self.send_claim_request(ArchiveOperation::Read, &path, get).await {
+                Err(StorageError::NotFound(_)) => {}
+                result => return result.map(|_| true),
+            }
+        }
+        let min_number = numbers.iter().copied().filter(|number| *number > 0).min().unwrap_or(0);
+        let is_sufficient = |listed: &BTreeSet<Marker>| has_reached_numbers(listed, numbers);
+        // A listing can miss the markers that are being replaced.
+        Ok(is_sufficient(&self.list_markers(writer_id, min_number, is_sufficient).await?)
+            || is_sufficient(&self.list_markers(writer_id, min_number, is_sufficient).await?))
+    }
+
+    /// Fails, and reports reads as failing, if the archive is an outdated copy.
+    pub async fn require_sequence(&self) -> Result<()> {
+        let result = self.check_sequence().await;
+        result.or_else(|error| self.record_blocked_request(ArchiveOperation::Read, error))
+    }
+
+    /// Fails unless the archive has had the result of [`Self::get_recorded_markers`].
+    pub async fn check_sequence(&self) -> Result<()> {
+        let check_writer = |(writer_id, numbers): (u64, Vec<u64>)| async move {
+            if self.has_markers(writer_id, &numbers).await? {
+                return Ok(());
+            }
+            Err(self.create_wrong_archive_error(&format!(
+                "is empty or an outdated copy, without the markers {numbers:?} below \
+                 sequence/{writer_id:016x}"
+            )))
+        };
+        let checks = self.get_recorded_markers().1.into_iter().map(check_writer);
+        try_join_all(Vec::from_iter(checks)).await.map(drop)
+    }
+
+    /// Writes a marker to each service that is not full, and returns the markers that make all earlier
+    /// copies outdated. With `is_adoption`, the archive may lack the recorded markers.
+    ///
+    /// `writer` gets the random `new_id` at first, and after a failed or cancelled advance, whose markers
+    /// may exist in any archive.
+    pub async fn advance_sequence(
+        &self,
+        writer: &mut SequenceWriter,
+        new_id: u64,
+        is_adoption: bool,
+    ) -> Result<SequenceMarkers> {
+        let service_count = self.get_service_count().max(1);
+        // An adopted archive may lack the earlier markers of `writer`.
+        let position = writer.position.take().filter(|_| !is_adoption);
+        let (id, mut numbers) = position.unwrap_or((new_id, vec![0; service_count]));
+        let puts =
+            (0..service_count).map(|index| self.write_marker(id, (numbers[index] + 1, index)));
+        let (mut written, mut result) = (BTreeSet::new(), Ok(()));
+        for (index, put_result) in join_all(Vec::from_iter(puts)).await.into_iter().enumerate() {
+            match put_result {
+                Ok(()) => {
+                    numbers[index] += 1;
+                    written.insert((numbers[index], index));
+                }
+                Err(StorageError::Full(_)) => {}
+                Err(error) => result = Err(error),
+            }
+        }
+        if result.is_ok() && !is_adoption {
+            result = self.check_sequence().await;
+        }
+        if let Err(error) = result {
+            // A remaining marker is only garbage.
+            let _ = self.delete_markers(id, written).await;
+            return Err(error);
+        }
+        // A full service keeps the marker that it has. That of another process has an unknown index.
+        let mut markers = match written.len() == service_count || is_adoption {
+            true => SequenceMarkers::new(),
+            false => self.get_recorded_markers().1,
+        };
+        for (_, numbers) in markers.iter_mut().filter(|(id, _)| writer.recorded_ids.contains(id)) {
+            written.iter().for_each(|(_, index)| numbers[*index] = 0);
+        }
+        if !written.is_empty() {
+            markers.insert(id, numbers.clone());
+        }
+        markers.retain(|_, numbers| numbers.iter().any(|number| *number > 0));
+        writer.recorded_ids.insert(id);
+        writer.recorded_ids.retain(|id| markers.contains_key(id));
+        writer.position = Some((id, numbers));
+        Ok(markers)
+    }
+
+    /// Deletes the markers of `writer_id` that its recorded `numbers` have made obsolete.
+    pub async fn delete_markers_before(&self, writer_id: u64, numbers: &[u64]) -> Result<()> {
+        let mut markers = self.list_markers(writer_id, 0, |_| false).await?;
+        // An outdated copy may be the archive of another cluster.
+        if !has_reached_numbers(&markers, numbers) {
+            return Ok(());
+        }
+        markers.retain(|(number, index)| {
+            numbers.get(*index).is_some_and(|recorded| *number < recorded.saturating_sub(1))
+        });
+        self.delete_markers(writer_id, markers).await
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering};
 
     use object_store::{ObjectStore, memory::InMemory};
     use tiermem_proto::BootId;
@@ -209,21 +239,45 @@ mod tests {
     use super::super::stripe_stores;
     use super::*;
 
-    fn create_store(services: &[&Arc<InMemory>], min_sequence: u64) -> PackStore {
-        let store = stripe_stores(services.iter().map(|store| Arc::clone(store) as _).collect());
-        let id = BootId::default();
-        let packs = PackStore::new(store, id).with_identity(services.len(), id, Default::default);
-        packs.raise_min_sequence(min_sequence);
-        packs
+    /// A control leader that records each advance.
+    struct Leader {
+        packs: PackStore,
+        writer: SequenceWriter,
+    }
+
+    impl Leader {
+        /// It knows the recorded markers of `predecessor`.
+        fn new(services: &[&Arc<InMemory>], predecessor: Option<&Self>) -> Self {
+            let store =
+                stripe_stores(services.iter().map(|store| Arc::clone(store) as _).collect());
+            let id = BootId::default();
+            let packs =
+                PackStore::new(store, id).with_identity(services.len(), id, Default::default);
+            if let Some((sequence, markers)) = predecessor.map(|p| p.packs.get_recorded_markers()) {
+                packs.require_markers(sequence, markers);
+            }
+            Self { packs, writer: SequenceWriter::default() }
+        }
+
+        async fn advance_sequence(&mut self, is_adoption: bool) -> Result<()> {
+            static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+            let (packs, new_id) = (&self.packs, NEXT_ID.fetch_add(1, Ordering::Relaxed));
+            let markers = packs.advance_sequence(&mut self.writer, new_id, is_adoption).await?;
+            for (id, numbers) in &markers {
+                packs.delete_markers_before(*id, numbers).await?;
+            }
+            packs.require_markers(packs.get_recorded_markers().0 + 1, markers);
+            Ok(())
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn outdated_copy_of_any_service_is_refused() {
         let [first, second, appended] = [(); 3].map(|()| Arc::new(InMemory::new()));
-        let packs = create_store(&[&first, &second], 0);
-        packs.advance_sequence(false).await.unwrap();
+        let mut leader = Leader::new(&[&first, &second], None);
+        leader.advance_sequence(false).await.unwrap();
         let [old_first, old_second] = [&first, &second].map(|store| Arc::new(store.fork()));
-        packs.advance_sequence(false).await.unwrap();
+        leader.advance_sequence(false).await.unwrap();
         let cases: [(&[_], _); 4] = [
             (&[&second, &first], true),
             (&[&first, &second, &appended], true),
@@ -231,7 +285,7 @@ mod tests {
             (&[&first, &old_second], false),
         ];
         for (index, (services, expected)) in cases.into_iter().enumerate() {
-            let result = create_store(services, 2 * OWNER_STEP).check_sequence().await;
+            let result = Leader::new(services, Some(&leader)).packs.check_sequence().await;
             assert_eq!(result.is_ok(), expected, "index={index}");
         }
     }
@@ -239,60 +293,75 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn service_that_was_copied_into_another_is_needed_after_a_later_change() {
         let [first, second, empty] = [(); 3].map(|()| Arc::new(InMemory::new()));
-        let packs = create_store(&[&first, &second], 0);
-        packs.check_identity(ArchiveOperation::Write).await.unwrap();
-        packs.advance_sequence(false).await.unwrap();
+        let mut leader = Leader::new(&[&first, &second], None);
+        leader.packs.check_identity(ArchiveOperation::Write).await.unwrap();
+        leader.advance_sequence(false).await.unwrap();
         for object in first.list(None).try_collect::<Vec<_>>().await.unwrap() {
             let body = first.get(&object.location).await.unwrap().bytes().await.unwrap();
             second.put(&object.location, body.into()).await.unwrap();
         }
-        packs.advance_sequence(false).await.unwrap();
-        let restarted = create_store(&[&empty, &second], packs.get_min_sequence());
-        restarted.check_identity(ArchiveOperation::Write).await.unwrap_err();
+        leader.advance_sequence(false).await.unwrap();
+        let restarted = Leader::new(&[&empty, &second], Some(&leader));
+        restarted.packs.check_identity(ArchiveOperation::Write).await.unwrap_err();
         assert_eq!(empty.list(None).count().await, 0);
     }
 
     #[tokio::test(start_paused = true)]
     async fn misdirected_marker_does_not_make_a_copy_current() {
-        for is_copy in [false, true] {
-            let (service, step) = (Arc::new(InMemory::new()), get_sequence_step(is_copy));
-            let packs = create_store(&[&service], 2 * step);
-            packs.write_markers(step).await.unwrap();
-            packs.write_markers(3 * step).await.unwrap();
-            packs.advance_sequence(is_copy).await.unwrap_err();
-            packs.adopt_sequence().await.unwrap();
-            create_store(&[&service], 10 * step).check_sequence().await.unwrap();
+        let service = Arc::new(InMemory::new());
+        let mut leader = Leader::new(&[&service], None);
+        leader.advance_sequence(false).await.unwrap();
+        let copy = Arc::new(service.fork());
+        leader.advance_sequence(false).await.unwrap();
+        let mut misdirected = Leader::new(&[&copy], Some(&leader));
+        misdirected
+            .packs
+            .write_marker(leader.writer.position.as_ref().unwrap().0, (3, 0))
+            .await
+            .unwrap();
+        misdirected.packs.check_sequence().await.unwrap_err();
+        misdirected.writer = leader.writer;
+        for _ in 0..3 {
+            misdirected.advance_sequence(false).await.unwrap_err();
         }
+        assert_eq!(copy.list(None).count().await, 1);
+        misdirected.advance_sequence(true).await.unwrap();
+        misdirected.packs.check_sequence().await.unwrap();
+        Leader::new(&[&service], Some(&misdirected)).packs.check_sequence().await.unwrap_err();
     }
 
     #[tokio::test(start_paused = true)]
-    async fn owner_and_copy_accept_their_archive_after_any_order_of_advances() {
-        for schedule in 0..64 {
-            let [first, second] = [(); 2].map(|()| Arc::new(InMemory::new()));
-            let stores = [(); 2].map(|()| create_store(&[&first, &second], 0));
-            for is_copy in (0..6).map(|index| (schedule >> index) & 1 == 1) {
-                let packs = &stores[usize::from(is_copy)];
-                packs.advance_sequence(is_copy).await.unwrap();
-                packs.delete_markers_before(packs.get_min_sequence(), is_copy).await.unwrap();
-                for packs in &stores {
-                    packs.check_sequence().await.unwrap();
+    async fn two_clusters_accept_a_shared_archive_and_refuse_the_fork_of_the_other() {
+        for (schedule, is_shared) in (1..63).flat_map(|bits| [(bits, false), (bits, true)]) {
+            let service = Arc::new(InMemory::new());
+            let mut original = Leader::new(&[&service], None);
+            original.advance_sequence(false).await.unwrap();
+            let other_service = if is_shared { service.clone() } else { Arc::new(service.fork()) };
+            let mut leaders = [Leader::new(&[&other_service], Some(&original)), original];
+            for step in 0..6 {
+                leaders[(schedule >> step) & 1].advance_sequence(false).await.unwrap();
+                for leader in &leaders {
+                    leader.packs.check_sequence().await.unwrap();
                 }
+            }
+            for (leader, service) in leaders.iter().zip([&service, &other_service]) {
+                let result = Leader::new(&[service], Some(leader)).packs.check_sequence().await;
+                assert_eq!(result.is_ok(), is_shared, "schedule={schedule}");
             }
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn lagging_cluster_continues_after_the_deletion_of_its_markers() {
-        let service = Arc::new(InMemory::new());
-        let [original, copy] = [(); 2].map(|()| create_store(&[&service], 0));
-        copy.advance_sequence(false).await.unwrap();
+        let [first, second] = [(); 2].map(|()| Arc::new(InMemory::new()));
+        let mut original = Leader::new(&[&first, &second], None);
+        original.advance_sequence(false).await.unwrap();
+        let mut copy = Leader::new(&[&second, &first], Some(&original));
         for _ in 0..4 {
             original.advance_sequence(false).await.unwrap();
         }
-        original.delete_markers_before(5 * OWNER_STEP, false).await.unwrap();
-        assert_eq!(original.list_markers(0, |_| false).await.unwrap().len(), 2);
-        copy.check_sequence().await.unwrap();
+        assert_eq!(first.list(None).count().await, 2);
         copy.advance_sequence(false).await.unwrap();
-        assert_eq!(copy.get_min_sequence(), 6 * OWNER_STEP);
+        original.packs.check_sequence().await.unwrap();
     }
 }

@@ -161,6 +161,7 @@ impl HttpService for VersionService {
         let selection = match *request.method() {
             Method::DELETE if is_pack => Selection::AllVersions,
             Method::PUT if is_pack && is_overwrite => Selection::NoncurrentVersions,
+            Method::DELETE => return self.delete_control_object(request).await,
             Method::GET if is_prefix_listing(&request) => {
                 return filter_prefix_listing(self.client.execute(request).await?).await;
             }
@@ -216,6 +217,19 @@ fn has_version(response: &HttpResponse) -> bool {
 }
 
 impl VersionService {
+    /// Deletes a claim or a sequence marker. Its versions hold no user data, but slow the listings down.
+    async fn delete_control_object(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let url = Url::parse(&request.uri().to_string()).map_err(describe_failure)?;
+        let response = self.client.execute(request).await?;
+        if response.status().is_success()
+            && (has_version(&response) || self.bucket.is_versioned.load(Ordering::Relaxed))
+            && let Err(error) = self.delete_versions(&url, Selection::AllVersions).await
+        {
+            tracing::debug!(%error, path = url.path(), "cannot delete the versions of an object");
+        }
+        Ok(response)
+    }
+
     /// Splits the `url` of an object into that of its bucket and its encoded key.
     fn split_url<'a>(&self, url: &'a Url) -> (Url, &'a str) {
         let segment_count = self.bucket.path.split('/').count();

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use tiermem_proto::{Tier, api};
-use tiermem_verify::simulation::{ArchiveFaults, ObjectFaults, SimulatedClient};
+use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions, ObjectFaults, SimulatedClient};
 use tiermem_verify::workload::Workload;
 
 use crate::cluster_copies::list_problems;
@@ -82,16 +82,29 @@ fn outdated_copy_of_the_archive_takes_no_pack_until_it_is_adopted() -> Result<()
     })
 }
 
-/// Copies the archive, uploads one pack, and then replaces the archive with the copy.
-async fn check_recent_copy_is_refused(scenario: &Scenario, restarts_nodes: bool) -> Result<()> {
+/// The name of a pack selects its service, so an attempt may reach a full one.
+async fn move_to_free_service(scenario: &Scenario, group: usize) -> Result<()> {
+    let is_moved = async || scenario.move_group(group, Tier::Archive).await.is_ok();
+    wait_until("the group is in the archive", 60, is_moved).await
+}
+
+/// Copies the archive, and then moves group 0 to the original.
+async fn fork_archive_before_move(scenario: &Scenario) -> Result<InMemory> {
     let outdated_volume = scenario.cluster.archive.objects().fork();
-    scenario.move_group(0, Tier::Archive).await?;
+    move_to_free_service(scenario, 0).await?;
     // The audit requires the pack, which is no input of the check.
     let volume = scenario.cluster.archive.objects().fork();
     for path in scenario.list_referenced_packs() {
         let data = volume.get(&path.as_str().into()).await?.bytes().await?;
         outdated_volume.put(&path.into(), data.into()).await?;
     }
+    Ok(outdated_volume)
+}
+
+/// Copies the archive, uploads one pack, and then replaces the archive with the copy.
+async fn check_recent_copy_is_refused(scenario: &Scenario, restarts_nodes: bool) -> Result<()> {
+    let outdated_volume = fork_archive_before_move(scenario).await?;
+    let volume = scenario.cluster.archive.objects().fork();
     if restarts_nodes {
         scenario.cluster.power_off_all();
     }
@@ -116,16 +129,92 @@ fn copy_of_the_archive_from_before_the_latest_upload_takes_no_pack() -> Result<(
 }
 
 #[test]
-#[should_panic(expected = "the outdated copy was accepted")]
-fn copy_of_the_archive_that_is_one_second_old_takes_no_pack() {
-    let result = run_script(async |scenario| {
-        scenario.write_turns().await?;
-        scenario.write_turn(2).await?;
+fn copy_of_the_archive_that_is_one_second_old_takes_no_pack() -> Result<()> {
+    // With ten nodes, the shard leader receives no Raft message of the control leader.
+    for case in [(5, false, 100), (5, true, 100), (5, false, 1500), (10, false, 1500)] {
+        let (node_count, restarts_nodes, latency_ms) = case;
+        let options = ClusterOptions { node_count, ..ClusterOptions::new(0) };
+        run_script_with_options(options, async |scenario| {
+            scenario.write_turns().await?;
+            scenario.write_turn(2).await?;
+            sleep_seconds(30).await;
+            scenario.cluster.archive.set_latency(latency_ms..latency_ms + 100);
+            scenario.move_group(2, Tier::Archive).await?;
+            check_recent_copy_is_refused(scenario, restarts_nodes).await
+        })
+        .with_context(|| format!("case={case:?}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn copy_from_before_the_upload_of_a_warm_group_is_refused_after_its_demotion() -> Result<()> {
+    run_script_with_options(create_options(3600), async |scenario| {
+        let objects = scenario.cluster.archive.objects();
         sleep_seconds(30).await;
+        write_warm_group(scenario, 2).await?;
+        scenario.write_turn(0).await?;
         scenario.move_group(2, Tier::Archive).await?;
-        check_recent_copy_is_refused(scenario, false).await
+        wait_until("the group is warm", 30, async || scenario.list_holders(0).len() == 1).await?;
+        // No advance has followed the upload, and the audit requires its pack.
+        let outdated_volume = objects.fork();
+        scenario.move_group(0, Tier::Archive).await?;
+        let volume = objects.fork();
+        replace_volume(scenario, &outdated_volume).await?;
+        scenario.write_turn(1).await?;
+        check_refused_move(scenario, 1).await.context("the outdated copy was accepted")?;
+        replace_volume(scenario, &volume).await?;
+        scenario.move_group(1, Tier::Archive).await
+    })
+}
+
+#[test]
+#[should_panic(expected = "the outdated copy was accepted")]
+fn outdated_copy_of_the_archive_takes_no_pack_without_a_control_quorum() {
+    let options = ClusterOptions { node_count: 6, ..ClusterOptions::new(0) };
+    let result = run_script_with_options(options, async |scenario| {
+        scenario.write_turns().await?;
+        sleep_seconds(30).await;
+        // The control group is on the machines 0 to 4, and the data shard on 1 to 5.
+        (0..3).for_each(|index| scenario.cluster.power_off(index));
+        sleep_seconds(10).await;
+        let outdated_volume = fork_archive_before_move(scenario).await?;
+        replace_volume(scenario, &outdated_volume).await?;
+        check_refused_move(scenario, 1).await.context("the outdated copy was accepted")
     });
     result.unwrap();
+}
+
+#[test]
+fn outdated_copy_of_a_service_takes_no_pack_while_another_is_full() -> Result<()> {
+    for restarts_nodes in [false, true] {
+        run_script(async |scenario| {
+            let appended = scenario.cluster.archive.fork(0);
+            replace_objects(appended.objects(), &InMemory::new()).await?;
+            *scenario.cluster.appended_archive.lock() = Some(Arc::new(appended.clone()));
+            scenario.cluster.power_off_all();
+            scenario.wait_until_healthy().await?;
+            sleep_seconds(20).await;
+            appended.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+            scenario.write_turns().await?;
+            sleep_seconds(10).await;
+            let outdated_volume = fork_archive_before_move(scenario).await?;
+            let volume = scenario.cluster.archive.objects().fork();
+            if restarts_nodes {
+                scenario.cluster.power_off_all();
+            }
+            replace_volume(scenario, &outdated_volume).await?;
+            scenario.wait_until_healthy().await?;
+            let result = move_to_free_service(scenario, 1).await;
+            ensure!(result.is_err(), "the outdated copy was accepted");
+            replace_volume(scenario, &volume).await?;
+            appended.set_faults(ArchiveFaults::default());
+            scenario.get_service(0)?.list_archive_claims().await?;
+            scenario.delete_group(1).await.map(drop)
+        })
+        .with_context(|| format!("restarts_nodes={restarts_nodes}"))?;
+    }
+    Ok(())
 }
 
 /// Restores a cluster on a copy of the archive, which then has more changes than the real archive.
@@ -162,9 +251,8 @@ fn copy_of_the_archive_on_which_a_clone_has_run_takes_no_pack() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the outdated copy was accepted")]
-fn copy_of_the_archive_on_which_another_owner_has_run_takes_no_pack() {
-    check_archive_of_a_drill_is_refused(false).unwrap();
+fn copy_of_the_archive_on_which_another_owner_has_run_takes_no_pack() -> Result<()> {
+    check_archive_of_a_drill_is_refused(false)
 }
 
 async fn append_service(scenario: &Scenario) -> Result<Arc<InMemory>> {

@@ -127,8 +127,9 @@ fn requests_without_backups_cost_at_most_one_percent_of_the_storage() -> Result<
     // The scrub reads the packs of a year once a month, and lists them each day, 1,000 in a request.
     let list_count =
         30.0 * (SHARD_COUNT + pack_count / 1000.0) + project_count(|t| t.list_requests);
-    // The sequence number advances at most every 5 s. Each check of the archive reads its marker.
-    let advance_count = MONTH_SECONDS / 5.0;
+    // A marker follows each repack, and the other changes every 5 s. Each check of
+    // the archive reads one, and 16 share the listing for their deletion.
+    let advance_count = MONTH_SECONDS / 5.0 + put_count / 2.0;
     let (get_price, put_price) = (config.prices.archive_get, config.prices.archive_put);
     let rows = [
         ("PUT of uploads and repacks", put_count, put_price),
@@ -142,7 +143,7 @@ fn requests_without_backups_cost_at_most_one_percent_of_the_storage() -> Result<
         ("probes", NODE_COUNT * idle_factor * max_probe_count, get_price),
         ("GET of claims", idle_factor * claim_get_count, get_price),
         ("LIST and PUT of claims", claim_write_count, put_price),
-        ("LIST and PUT of markers", 2.0 * advance_count, put_price),
+        ("LIST and PUT of markers", advance_count + advance_count / 16.0, put_price),
         (
             "GET of markers",
             advance_count + 2.0 * (put_count + delete_count) + head_count,
