@@ -9,10 +9,8 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | STATUS | `healthy` may be true while a learner that holds copies is dead. |
-| COPY | A running client may follow a drill on block snapshots without a device identifier, at the addresses of its stopped original. |
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | QUORUM | Once, `upgrade finalize` was refused for a lost node just after `status` was healthy. |
 | QUORUM | QUORUM-50 may remain if the archive is full, and QUORUM-52 with three survivors, of which one is paused and two are rolled back. |
-| ARCHIVE | With two services at 3 s of latency, neither `backup` nor `erase` finished in one run. A queued `take-ownership` may apply long after its timeout. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | QUORUM | In one of two runs at cluster version 4, the cluster was not healthy 120 s after an accepted loss and three joins. |
