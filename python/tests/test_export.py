@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import signal
 import subprocess
 
 import pytest
@@ -37,6 +38,29 @@ def test_overwriting_import_keeps_a_commit_between_its_pages(cluster, group, tmp
             assert (process.returncode, "another client wrote" in output) == (1, True)
             return
     pytest.fail("each import has ended before the commit")
+
+
+def test_import_keeps_a_deletion_between_its_pages(cluster, group, tmp_path):
+    for _ in range(30):
+        group.commit(appends={"log": [b"record"] * 8000})
+    export_namespace(cluster, group.namespace, tmp_path)
+    markers = [tiermem.RangeRead(prefix=".tiermem-import-")]
+    for _ in range(20):
+        group.delete()
+        process = start_import(cluster, tmp_path)
+        while process.poll() is None and not group.read(ranges=markers).ranges[0].objects:
+            pass
+        process.send_signal(signal.SIGSTOP)
+        # One more commit may be in flight, which must not be the last.
+        is_between_pages = group.read(traces={"log": 1}).traces["log"].length < 29 * 8000
+        group.delete()
+        process.send_signal(signal.SIGCONT)
+        output = process.communicate()[1]
+        if is_between_pages:
+            assert group.stat().version == 0
+            assert process.returncode == 1, output
+            return
+    pytest.fail("each import has ended before the deletion")
 
 
 @pytest.mark.parametrize("options", [[], ["--overwrite"]])

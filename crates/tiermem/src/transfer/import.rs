@@ -290,8 +290,8 @@ impl Importer {
         }
     }
 
-    /// `replaced_version` is the version on which an earlier attempt may have committed. Any later
-    /// version may hold the commit of another client, so it is not replaced.
+    /// `replaced_version` is that of the last known page, or else the version on which an earlier attempt may have
+    /// committed. Any other version, even 0, may result from the commit of another client, so it is not replaced.
     async fn attempt_import(
         &self,
         group: &Group,
@@ -310,7 +310,7 @@ impl Importer {
         let mut version = snapshot.version;
         let committed_count: usize = match snapshot.objects.get(&self.marker_name) {
             Some(marker) if marker.version == version => {
-                replaced_version.get_or_insert(version);
+                *replaced_version = Some(version);
                 let count = marker.metadata.get(PAGE_COUNT_KEY).and_then(|text| text.parse().ok());
                 count.with_context(|| format!("{:?} has no {PAGE_COUNT_KEY}", marker.name))?
             }
@@ -354,12 +354,12 @@ impl Importer {
                     Some(Some(ErrorKind::OutcomeUnknown)) if !needs_marker => {
                         ensure!(!self.arguments.overwrite, "{:#}", result.unwrap_err());
                     }
-                    None | Some(Some(ErrorKind::OutcomeUnknown)) => {
+                    Some(Some(ErrorKind::OutcomeUnknown)) => {
                         replaced_version.get_or_insert(version);
                     }
-                    Some(_) => {}
+                    _ => {}
                 }
-                version = result?;
+                version = *replaced_version.insert(result?);
             }
             for entry in page.entries.iter().filter(|entry| entry.target.is_some()) {
                 let request = SetOverridesRequest {
