@@ -3,6 +3,9 @@
 //! A request only raises the committed demand of the shard, and its caller repeats it until the work
 //! is done. It thus survives a change of either leader.
 
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{FileId, KeyRange, PackId, Result};
 use tiermem_replica::ReplicaHost;
@@ -12,6 +15,8 @@ use tiermem_storage::index::IndexRead;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use crate::schedule::Schedule;
+
+const RANGE_CONCURRENCY: usize = 64;
 
 /// A request to the leader of a shard. With `is_forced`, backups expire ahead of their retention.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +64,22 @@ pub(crate) async fn call_owners(
         }
     }
     Ok(pending)
+}
+
+/// The ranges of the data shards in the map of this node.
+pub(crate) fn list_shard_ranges(replicas: &ReplicaHost) -> Vec<KeyRange> {
+    replicas.member.get_map().data_shards().map(|(_, shard)| shard.range.clone()).collect()
+}
+
+/// Returns the result of [`call_owners`] for each of `calls`, so that an unavailable shard stops no other.
+pub(crate) async fn call_ranges(
+    replicas: &ReplicaHost,
+    calls: Vec<(KeyRange, BackupCall)>,
+) -> Vec<Result<Vec<(KeyRange, u64)>>> {
+    let call_range =
+        |(index, (range, call))| async move { (index, call_owners(replicas, &range, call).await) };
+    let calls = stream::iter(calls).enumerate().map(call_range).buffer_unordered(RANGE_CONCURRENCY);
+    calls.collect::<BTreeMap<usize, _>>().await.into_values().collect()
 }
 
 fn create_demand(threshold: Threshold, is_forced: bool) -> Demand {

@@ -22,7 +22,7 @@ use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::calls::{BackupCall, call_owners};
+use crate::calls::{BackupCall, call_ranges, list_shard_ranges};
 use crate::format::{ControlManifest, add_block, is_manifest};
 use crate::host::ArchiveAuthority;
 use crate::listing::list_objects;
@@ -46,15 +46,12 @@ impl PeerCall for BackUpMap {
 pub(crate) struct ControlBackups {
     store: Arc<PayloadStore>,
     authority: Arc<dyn ArchiveAuthority>,
-    /// The control leader has told this boot that the cluster is no copy. The map of a copy that has
-    /// just started does not show that it is one.
-    is_original: AtomicBool,
     /// Serializes the changes of the record. It has the last listing after which the record was accurate.
     last_listing: tokio::sync::Mutex<Option<Listing>>,
     /// The archive may have backups of the map that the record does not name.
     needs_cleanup: AtomicBool,
-    /// The archive has lost backups, or another history has added some, so all shards must check theirs.
-    needs_shard_backups: AtomicBool,
+    /// The archive has lost backups, or another history has added some, so these shards must check theirs.
+    unchecked_ranges: parking_lot::Mutex<Vec<KeyRange>>,
     /// When this node last had no change of the map to back up.
     current_time: parking_lot::Mutex<Instant>,
     /// Since when this boot has seen that backups are off.
@@ -91,10 +88,9 @@ impl ControlBackups {
         Arc::new(Self {
             store,
             authority,
-            is_original: false.into(),
             last_listing: None.into(),
             needs_cleanup: true.into(),
-            needs_shard_backups: false.into(),
+            unchecked_ranges: Default::default(),
             current_time: Instant::now().into(),
             disabling_time: None.into(),
         })
@@ -128,17 +124,14 @@ impl ControlBackups {
     /// `min_version`. Returns the number of that backup.
     pub async fn back_up_map(&self, min_version: u64) -> Result<u64> {
         let map = self.store.member.get_map();
-        if self.is_original.load(Ordering::Relaxed)
+        if self.authority.is_original()
             && map.version >= min_version
             && let Some(version) = find_current_version(&map)
         {
             return Ok(version);
         }
         let replicas = &self.store.replicas;
-        let version =
-            replicas.call_leader_within(ShardId::CONTROL, BackUpMap, LEADER_CALL_TIMEOUT).await?;
-        self.is_original.store(true, Ordering::Relaxed);
-        Ok(version)
+        replicas.call_leader_within(ShardId::CONTROL, BackUpMap, LEADER_CALL_TIMEOUT).await
     }
 
     /// On the control leader: an upper bound of the age of the changes since the last backup of the map.
@@ -200,8 +193,9 @@ impl ControlBackups {
         let number = match current_number {
             Some(number) if newest_listed == newest_recorded => number,
             _ => {
-                let has_diverged = newest_recorded.is_some() && newest_listed != newest_recorded;
-                self.needs_shard_backups.fetch_or(has_diverged, Ordering::Relaxed);
+                if newest_recorded.is_some() && newest_listed != newest_recorded {
+                    *self.unchecked_ranges.lock() = list_shard_ranges(&self.store.replicas);
+                }
                 let previous = newest_listed.max(newest_recorded);
                 let number = map.version.max(previous.map_or(0, |object| object.epoch.0 + 1));
                 self.upload_map(&map, number).await.map(|()| number)?
@@ -246,11 +240,11 @@ impl ControlBackups {
         if is_outdated || last_claim != Some(get_ownership(&member.get_map()).published_claim) {
             self.write_backup().await?;
         }
-        if self.needs_shard_backups.swap(false, Ordering::Relaxed) {
-            let all_keys = KeyRange::default();
-            let result = call_owners(&self.store.replicas, &all_keys, BackupCall::BackUpNow).await;
-            result.inspect_err(|_| self.needs_shard_backups.store(true, Ordering::Relaxed))?;
-        }
+        let ranges = std::mem::take(&mut *self.unchecked_ranges.lock());
+        let calls = ranges.iter().map(|range| (range.clone(), BackupCall::BackUpNow)).collect();
+        let results = call_ranges(&self.store.replicas, calls).await;
+        let failed = ranges.into_iter().zip(results).filter(|(_, result)| result.is_err());
+        self.unchecked_ranges.lock().extend(failed.map(|(range, _)| range));
         Ok(())
     }
 

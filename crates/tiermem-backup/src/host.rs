@@ -16,6 +16,10 @@ use crate::control::ControlBackups;
 /// Decides whether this cluster may change the archive, which it may share with copies of itself.
 #[async_trait]
 pub trait ArchiveAuthority: Send + Sync {
+    /// Whether the control leader has told this boot that the cluster is no copy. The map of a copy that has
+    /// just started does not show that it is one.
+    fn is_original(&self) -> bool;
+
     /// Must succeed before an upload.
     async fn authorize_upload(&self) -> Result<()>;
 

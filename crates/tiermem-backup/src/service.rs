@@ -15,7 +15,9 @@ use tiermem_storage::Tasks;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::calls::{BackupCall, BackupReply, answer_call, call_owners};
+use crate::calls::{
+    BackupCall, BackupReply, answer_call, call_owners, call_ranges, list_shard_ranges,
+};
 use crate::control::ControlBackups;
 use crate::host::{ArchiveAuthority, ShardHost, VerificationState};
 use crate::leader::BackupLeader;
@@ -23,6 +25,8 @@ use crate::schedule::{ChangeClock, Schedule, check_backups_enabled, is_copy};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// In the cursor of `Admin.CreateBackup`, the counter of a range that has not answered yet.
+const UNKNOWN_COUNTER: u64 = u64::MAX;
 const INCOMPLETE_BACKUP_REMEDY: &str = "wait for the repairs that `tiermem status` lists, or follow its \
     remedy for lost payloads; then run `tiermem backup`";
 
@@ -247,24 +251,38 @@ impl BackupService {
         Ok(call_owners(&self.store.replicas, &KeyRange::default(), call).await?.len() as u32)
     }
 
-    /// Serves `Admin.CreateBackup`.
+    /// Serves `Admin.CreateBackup`. It returns the error of a shard only once all others are backed up.
     pub async fn create_backup(&self, cursor: &[u8]) -> Result<api::CreateBackupResponse> {
         let replicas = &self.store.replicas;
         check_backups_enabled(&self.store.member)?;
         // Each range waits for a backup that begins after its counter.
-        let mut pending: Vec<(KeyRange, u64)> = Vec::new();
-        if cursor.is_empty() {
+        let previous: Vec<(KeyRange, u64)> = if cursor.is_empty() {
             self.control.back_up_map(u64::MAX).await?;
-            let all_keys = KeyRange::default();
-            pending = call_owners(replicas, &all_keys, BackupCall::BackUpNow).await?;
+            list_shard_ranges(replicas).into_iter().map(|range| (range, UNKNOWN_COUNTER)).collect()
         } else {
-            let previous: Vec<(KeyRange, u64)> = codec::decode(cursor)
-                .map_err(|error| Error::invalid_argument(format!("cursor is invalid: {error}")))?;
-            for (range, counter) in previous {
-                let call = BackupCall::BackUpAfter { counter };
-                let parts = call_owners(replicas, &range, call).await?;
-                pending.extend(parts.into_iter().map(|(range, _)| (range, counter)));
+            codec::decode(cursor)
+                .map_err(|error| Error::invalid_argument(format!("cursor is invalid: {error}")))?
+        };
+        let calls =
+            Vec::from_iter(previous.iter().cloned().map(|(range, counter)| match counter {
+                UNKNOWN_COUNTER => (range, BackupCall::BackUpNow),
+                _ => (range, BackupCall::BackUpAfter { counter }),
+            }));
+        let (results, mut pending, mut errors) =
+            (call_ranges(replicas, calls).await, Vec::new(), Vec::new());
+        for ((range, counter), result) in previous.into_iter().zip(results) {
+            match result {
+                Ok(parts) if counter == UNKNOWN_COUNTER => pending.extend(parts),
+                Ok(parts) => pending.extend(parts.into_iter().map(|(range, _)| (range, counter))),
+                Err(error) => {
+                    pending.push((range, counter));
+                    errors.push(error);
+                }
             }
+        }
+        if let Some(error) = errors.first().filter(|_| errors.len() == pending.len()) {
+            let message = format!("all but {} of the shards are backed up: {error}", errors.len());
+            return Err(Error::new(error.kind(), message));
         }
         let pending_shard_count = pending.len() as u32;
         Ok(api::CreateBackupResponse {

@@ -126,6 +126,10 @@ impl Migrator {
 
 #[async_trait::async_trait]
 impl ArchiveAuthority for Migrator {
+    fn is_original(&self) -> bool {
+        self.ownership.is_original.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     async fn authorize_upload(&self) -> Result<()> {
         crate::ownership::authorize_upload(&self.ownership).await?;
         self.ownership.record_archive_change();

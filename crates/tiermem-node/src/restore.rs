@@ -183,7 +183,7 @@ impl NodeService {
         let nonce =
             xxh3_64_with_seed(&self.options.boot.0, self.environment.clock.get_unix_time_us());
         let restore_id = compute_restore_id(nonce, options, compute_claim_id(&founders.nodes));
-        let plan = create_plan(&packs, options, &founders, restore_id).await?;
+        let plan = self.create_checked_plan(&packs, options, &founders, restore_id).await?;
         for node in nodes {
             let version = plan.map.extension.cluster_version;
             node.versions.check_active(version).map_err(Error::invalid_argument)?;
@@ -191,11 +191,43 @@ impl NodeService {
         if options.is_clone {
             plan.write_claim(&packs).await?;
             // The source may have deleted the selected backups before it found the claim.
-            return create_plan(&packs, options, &founders, restore_id).await;
+            return self.create_checked_plan(&packs, options, &founders, restore_id).await;
         }
         self.check_source_stopped(&plan).await?;
         plan.reserve_counter(&packs).await?;
         plan.write_claim(&packs).await.map(|_| plan)
+    }
+
+    /// Runs [`create_plan`] between two checks of the archive services, because a listing without one of them
+    /// can lack the newest backups.
+    async fn create_checked_plan(
+        &self,
+        packs: &PackStore,
+        options: RestoreOptions,
+        founders: &Founders,
+        restore_id: u64,
+    ) -> Result<RestorePlan> {
+        self.check_archive_services(packs, options).await?;
+        let plan = create_plan(packs, options, founders, restore_id).await;
+        self.check_archive_services(packs, options).await.and(plan)
+    }
+
+    async fn check_archive_services(
+        &self,
+        packs: &PackStore,
+        options: RestoreOptions,
+    ) -> Result<()> {
+        let listed_count = self.environment.archive_service_count;
+        match packs.find_unmet_service_count().await? {
+            Some(count) if (1..count).contains(&listed_count) || !options.accepts_data_loss => {
+                Err(Error::invalid_argument(format!(
+                    "the backups are spread over {count} archive services, but --archive does not lead to all of \
+                 them; list all, and mount their volumes. If one is lost for good, list an empty service in its \
+                 place, use --accept-data-loss, and run `tiermem archive take-ownership` once the nodes serve"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether the claim of `plan` still protects its backups, and they are the newest ones. It fails if
@@ -214,8 +246,9 @@ impl NodeService {
         if plan.options.is_clone {
             return is_claim_settled().await;
         }
-        let new_plan =
-            create_plan(&packs, plan.options, founders, plan.get_origin().restore_id).await?;
+        let new_plan = self
+            .create_checked_plan(&packs, plan.options, founders, plan.get_origin().restore_id)
+            .await?;
         self.check_source_stopped(&new_plan).await?;
         let has_source_run = new_plan.has_new_source_claim(plan);
         if has_source_run && !is_resumed {

@@ -86,6 +86,8 @@ pub struct ClaimManager {
     store: Arc<PayloadStore>,
     /// The control leader has confirmed the claim to this boot.
     is_claim_confirmed: AtomicBool,
+    /// A confirmation of the control leader has shown that the cluster is no copy.
+    pub(crate) is_original: AtomicBool,
     /// This boot, as the control leader, has decided whether the cluster is a copy.
     has_compared_fingerprints: AtomicBool,
     /// From this time on, another cluster that had the same claim has written a new one.
@@ -109,6 +111,7 @@ impl ClaimManager {
             needs_pack_check: AtomicBool::new(false),
             store,
             is_claim_confirmed: AtomicBool::new(false),
+            is_original: AtomicBool::new(false),
             has_compared_fingerprints: AtomicBool::new(false),
             first_deletion_time: OnceLock::new(),
             keeper: Default::default(),
@@ -220,6 +223,20 @@ async fn run_first_confirmation(manager: Arc<ClaimManager>, is_founding_boot: bo
     }
     let delay = if is_founding_boot { Duration::ZERO } else { claims::TAKEOVER_DELAY };
     manager.first_deletion_time.get_or_init(|| Instant::now() + delay);
+    // Peers have confirmed the claim, or the cluster is a copy until it takes the ownership.
+    while !manager.is_original.load(Ordering::Relaxed) {
+        sleep(claims::CHECK_INTERVAL).await;
+        if !get_ownership(&manager).is_copy {
+            let _ = request_confirmation(&manager).await;
+        }
+    }
+}
+
+async fn request_confirmation(manager: &ClaimManager) -> Result<OwnershipReply> {
+    let reply = call_control_leader(manager, OwnershipCall::ConfirmClaim).await?;
+    let is_original = reply.as_ref().is_ok_and(|ownership| !ownership.is_copy);
+    manager.is_original.fetch_or(is_original, Ordering::Relaxed);
+    Ok(reply)
 }
 
 /// Must succeed before an upload. Without a claim, another history would delete the new pack as an
@@ -233,7 +250,7 @@ pub(crate) async fn authorize_upload(manager: &Arc<ClaimManager>) -> Result<(), 
 async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !manager.is_claim_confirmed.load(Ordering::Relaxed) {
-        match call_control_leader(manager, OwnershipCall::ConfirmClaim).await {
+        match request_confirmation(manager).await {
             Ok(reply) => {
                 reply?;
                 manager.is_claim_confirmed.store(true, Ordering::Relaxed);

@@ -52,7 +52,8 @@ impl Problem {
                 "voters_missing",
                 "no reachable node has a replica".into(),
                 "start the nodes that had one, or declare them lost with --accept-data-loss; if this \
-                 remains, rebuild the cluster from its backup with `tiermem restore`"
+                 remains, stop the clients, run `tiermem backup` for the other shards, and rebuild the \
+                 cluster with `tiermem restore`"
                     .into(),
             ),
             Self::UnreachableVoter(name) => (

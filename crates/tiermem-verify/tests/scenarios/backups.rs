@@ -7,6 +7,7 @@ mod discarded_histories;
 mod erasure;
 mod loss_hold;
 mod maps;
+mod partial_outages;
 mod restores;
 mod resumption;
 

@@ -1,0 +1,125 @@
+//! Backups and restores while a shard, the control group or an archive service is unavailable.
+
+use object_store::memory::InMemory;
+use tiermem_proto::{DEFAULT_TENANT, GroupKey, NodeId};
+
+use super::*;
+use crate::fixture::{GROUP_COUNT, run_script_once, sleep_seconds};
+
+/// Powers three members of `shard` off, so that the most shards keep a quorum and lose their leader. Commits
+/// to one group of each available data shard, and returns those groups.
+async fn write_beside_stopped_shard(scenario: &Scenario, shard: ShardId) -> Result<Vec<usize>> {
+    let map = scenario.get_service(0)?.get_map()?;
+    let has_quorum = |id: &ShardId, stopped: &[NodeId]| {
+        !stopped.iter().all(|node| map.shards[id].replicas.contains(node))
+    };
+    let compute_rank = |stopped: &&[NodeId]| {
+        let available = map.shards.iter().filter(|(id, _)| has_quorum(id, stopped));
+        (
+            available.clone().count(),
+            available.filter(|(_, other)| stopped.contains(&other.replicas[0])).count(),
+        )
+    };
+    let members = map.shards[&shard].replicas.repeat(2);
+    let stopped =
+        members.windows(3).max_by_key(compute_rank).context("the shard has no members")?;
+    for node in stopped {
+        scenario
+            .cluster
+            .power_off(scenario.cluster.find_machine(*node).context("no machine")?.index);
+    }
+    sleep_seconds(3).await;
+    let mut groups = std::collections::BTreeMap::new();
+    for group in 0..GROUP_COUNT {
+        let (namespace, name) = scenario.workload.name_group(group);
+        groups.insert(
+            map.find_shard(GroupKey::new(DEFAULT_TENANT, &namespace, &name).as_bytes()),
+            group,
+        );
+    }
+    groups.retain(|id, _| has_quorum(id, stopped));
+    ensure!(!groups.is_empty(), "no group is available");
+    for group in groups.values() {
+        scenario.write_turn(*group).await?;
+    }
+    Ok(groups.into_values().collect())
+}
+
+async fn check_backed_up(scenario: &Scenario, groups: Vec<usize>) -> Result<()> {
+    let clone = create_isolated_nodes(scenario);
+    clone.restore(CLONE).await?;
+    let (reader, client) =
+        (Workload::new(scenario.workload.options.clone()), SimulatedClient::new(clone.clone()));
+    for group in groups {
+        let version = reader.read(&client, group, None, false).await?.version;
+        ensure!(version > 0, "no backup has group {group}");
+    }
+    clone.power_off_all();
+    Ok(())
+}
+
+#[test]
+fn backup_covers_the_other_shards_before_it_reports_an_unavailable_one() -> Result<()> {
+    let options = ClusterOptions { node_count: 10, shard_count: 4, ..ClusterOptions::new(0) };
+    run_script_once(options, async |scenario| {
+        scenario.cluster.create_backup().await?;
+        let groups = write_beside_stopped_shard(scenario, ShardId(1)).await?;
+        let (service, mut cursor) =
+            (get_leader_service(&scenario.cluster, 0)?, bytes::Bytes::new());
+        let error = loop {
+            let response = match service.create_backup(&cursor).await {
+                Ok(response) => response,
+                Err(error) => break error,
+            };
+            ensure!(response.pending_shard_count > 0, "the backup was confirmed");
+            cursor = response.cursor;
+        };
+        check_backed_up(scenario, groups).await?;
+        ensure!(error.message.contains("shard 1 has no reachable leader"), "error={error}");
+        Ok(())
+    })
+}
+
+#[test]
+fn new_leader_backs_up_without_a_control_quorum() -> Result<()> {
+    let options = ClusterOptions { node_count: 10, shard_count: 3, ..create_options(15, 3600) };
+    run_script_once(options, async |scenario| {
+        scenario.cluster.create_backup().await?;
+        sleep_seconds(10).await;
+        let groups = write_beside_stopped_shard(scenario, ShardId::CONTROL).await?;
+        sleep_seconds(20).await;
+        check_backed_up(scenario, groups).await
+    })
+}
+
+#[test]
+fn restore_refuses_an_archive_without_one_of_its_services() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (source, appended) = (&scenario.cluster, Arc::new(InMemory::new()));
+        source.create_backup().await?;
+        *source.appended_archive.lock() = Some(appended.clone());
+        source.power_off_all();
+        scenario.wait_until_healthy().await?;
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        let expected = read_groups(scenario, source).await?;
+        source.power_off_all();
+
+        let target = create_isolated_nodes(scenario);
+        let restart_with_service = |service| {
+            target.power_off_all();
+            *target.appended_archive.lock() = Some(Arc::new(service));
+            target.heal();
+        };
+        for request in [Default::default(), CLONE] {
+            expect_refusal(&target, request, "2 archive services").await?;
+        }
+        restart_with_service(InMemory::new());
+        expect_refusal(&target, Default::default(), "2 archive services").await?;
+        restart_with_service(appended.fork());
+        target.restore(Default::default()).await?;
+        ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+        target.power_off_all();
+        Ok(())
+    })
+}

@@ -1,0 +1,65 @@
+"""Promise X1: each write is in a backup within `backup.max_age`. docs/backup.md lets a backup wait for
+the control group only after a restart of its leader's node, a split, or a change of tenants, tokens or policy.
+
+Trigger: three of ten nodes fail, all members of the control group. Each data shard keeps its quorum, and
+some elect a node that has not written a backup since its start. No node restarts. Clients commit, and
+four times `backup.max_age` later, all nodes are lost.
+
+Expected: the restored cluster has all those commits.
+With --control, two of the three nodes fail.
+"""
+
+import itertools
+import json
+import time
+
+from _deployment import Cluster, run_scenario, start_deployment
+
+import tiermem
+
+MAX_AGE_S = 6
+NAMESPACES = [f"user-{index}" for index in range(40)]
+
+
+def select_failed_names(cluster: Cluster) -> list[str]:
+    """Selects three control members that lead the most data shards, and take no quorum from one."""
+    shards = json.loads(cluster.run_command("shard", "list", "--json"))
+    control_names = [
+        node["name"]
+        for node in cluster.get_status()["nodes"]
+        if any(replica["shard_id"] == 0 for replica in node["replicas"])
+    ]
+    candidates = [
+        names
+        for names in itertools.combinations(control_names, 3)
+        if all(len(set(names) & set(shard["replicas"])) < 3 for shard in shards)
+    ]
+    return list(
+        max(candidates, key=lambda names: sum(shard["leader"] in names for shard in shards))
+    )
+
+
+def check_backups(is_control: bool) -> bool:
+    with start_deployment(f'backup.max_age = "{MAX_AGE_S}s"\n') as deployment:
+        source = deployment.create_cluster("--shards", "2", node_count=10)
+        source.run_command("backup")
+        for name in select_failed_names(source)[: 2 if is_control else 3]:
+            source.kill_node(int(name.removeprefix("node-")) - 1)
+        client = tiermem.Client(source.endpoints, timeout=30)
+        for namespace in NAMESPACES:
+            client.group(namespace, "chat").commit(puts={"state": b"value"})
+        time.sleep(4 * MAX_AGE_S)
+        for line in source.try_command("status").stdout.splitlines():
+            if line.startswith("warning"):
+                print(line)
+        source.kill_all_nodes()
+        client = tiermem.Client(deployment.restore_cluster().endpoints)
+        missing_count = sum(
+            "state" not in client.group(namespace, "chat").read(["state"]).objects
+            for namespace in NAMESPACES
+        )
+        print(f"expected: all {len(NAMESPACES)} values\nactual:   {missing_count} are missing")
+        return missing_count > 0
+
+
+run_scenario(check_backups)
