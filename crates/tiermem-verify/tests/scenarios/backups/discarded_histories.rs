@@ -47,13 +47,20 @@ pub(super) async fn drop_backed_up_group(
     cluster.accept_payload_loss();
     cluster.skip_deletion_audits();
     (2..5).for_each(|machine| cluster.destroy(machine));
-    if scenario.get_service(0)?.get_map()?.extension.cluster_version < ClusterVersion::V5 {
+    let has_version_4 =
+        scenario.get_service(0)?.get_map()?.extension.cluster_version < ClusterVersion::V5;
+    if has_version_4 {
         cluster.accept_entry_loss();
     }
     let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
     let request = api::DeclareLostRequest { names, accept_data_loss: true };
     scenario.get_service(0)?.declare_lost(&request).await?;
     (0..3).for_each(|_| drop(cluster.add_machine()));
+    if has_version_4 {
+        // Survivors that have missed a claim count as a copy, which the new nodes do not join.
+        sleep_seconds(10).await;
+        scenario.get_service(0)?.take_archive_ownership().await?;
+    }
     scenario.wait_until_healthy().await?;
     Ok((max_time_us, expected))
 }

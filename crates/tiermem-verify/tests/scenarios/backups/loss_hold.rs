@@ -53,7 +53,6 @@ fn loss_at_version_4_keeps_the_dropped_backups_for_their_retention() -> Result<(
         run_script_once(create_hold_options(ClusterVersion(4)), async |scenario| {
             let cluster = &scenario.cluster;
             let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;
-            get_leader_service(cluster, 0)?.take_archive_ownership().await?;
             cluster.create_backup().await?;
             if event == "finalization" {
                 get_leader_service(cluster, 0)?.finalize_upgrade().await?;
