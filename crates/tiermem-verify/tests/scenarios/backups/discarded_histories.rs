@@ -125,8 +125,15 @@ fn older_copy_erases_the_later_writes_of_its_original() -> Result<()> {
 #[should_panic(expected = "the archive has the group")]
 fn older_copy_erases_the_later_writes_of_its_original_at_version_4() {
     let initial_version = ClusterVersion(4);
-    check_erasure_in_older_copy(ClusterOptions { initial_version, ..create_erasure_options() })
+    // The confirmation races with the ordinary collection of packs.
+    for seed in 0..16 {
+        check_erasure_in_older_copy(ClusterOptions {
+            seed,
+            initial_version,
+            ..create_erasure_options()
+        })
         .unwrap();
+    }
 }
 
 fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
