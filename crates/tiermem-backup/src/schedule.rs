@@ -30,7 +30,7 @@ impl Schedule {
     /// Reads the policy and the time of `member`.
     pub fn new(member: &Member) -> Self {
         let (config, confirmed_time_us) =
-            (member.policy.get_config(), member.clock.get_confirmed_time_us());
+            (member.policy.get_config(), member.clock.get_deletion_time_us());
         Self {
             is_enabled: config.are_backups_enabled(),
             interval: config.backup.compute_interval(),

@@ -61,7 +61,14 @@ impl Client {
         if let Some(time) = self.get_cached_cluster_time() {
             return Ok(ClusterTime { time, is_confirmed: true });
         }
-        let routing = self.fetch_best_time().await?;
+        let mut routing = self.fetch_best_time().await?;
+        let TimeSample { cluster_time, local_time, .. } = TimeSample::new(&routing);
+        // Either the local clock is wrong, or the node has not noticed a pause of its machine yet.
+        if !routing.is_time_unconfirmed && !is_within_tolerance(cluster_time, local_time) {
+            let request = GetRoutingRequest { verify_time: true, ..Default::default() };
+            let verified = self.fetch_confirmed_time(request).await;
+            routing = verified.unwrap_or(Routing { is_time_unconfirmed: true, ..routing });
+        }
         let (sample, is_confirmed) = (TimeSample::new(&routing), !routing.is_time_unconfirmed);
         *self.time_sample.lock() = is_confirmed.then_some(sample);
         let time = self.get_cached_cluster_time().unwrap_or(sample.cluster_time);
@@ -74,18 +81,23 @@ impl Client {
         if !first.is_time_unconfirmed {
             return Ok(first);
         }
+        let confirmed = self.fetch_confirmed_time(GetRoutingRequest::default());
+        let result = timeout(CONFIRMATION_TIMEOUT, confirmed).await;
+        Ok(result.ok().and_then(Result::ok).unwrap_or(first))
+    }
+
+    /// Sends `request` to one node after another, until one has a confirmed time.
+    async fn fetch_confirmed_time(&self, request: GetRoutingRequest) -> Result<Routing> {
         let state = RetryState::new(Semantics::Read, None);
-        let confirmed = self.call_unary(Target::AnyNode, state, |attempt| async move {
-            let response =
-                attempt.create_memory_stub().get_routing(GetRoutingRequest::default()).await?;
+        self.call_unary(Target::AnyNode, state, |attempt| async move {
+            let response = attempt.create_memory_stub().get_routing(request).await?;
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
             match response.get_ref().is_time_unconfirmed {
                 true => Err(Error::unavailable("the cluster time is unconfirmed").into()),
                 false => Ok(response),
             }
-        });
-        let result = timeout(CONFIRMATION_TIMEOUT, confirmed).await;
-        Ok(result.ok().and_then(Result::ok).unwrap_or(first))
+        })
+        .await
     }
 
     /// Returns the confirmed time of the cluster, if that needs no request.

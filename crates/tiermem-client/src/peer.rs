@@ -285,7 +285,7 @@ impl Probe {
             MemoryClient::new(channel.clone()).max_decoding_message_size(limits::MAX_MESSAGE_BYTES);
         let result = tokio::select! {
             biased;
-            result = stub.get_routing(GetRoutingRequest { known_map_version }) => result,
+            result = stub.get_routing(GetRoutingRequest { known_map_version, verify_time: false }) => result,
             () = peer.wait_for_silence(start, timeout) => {
                 let mut state = peer.state.lock();
                 // A peer that does not answer on a new connection either is down, and not slow.

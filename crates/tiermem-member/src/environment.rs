@@ -12,13 +12,19 @@ use tiermem_storage::disk::Disk;
 use tiermem_storage::index::Index;
 use tiermem_storage::log::LogStore;
 use tiermem_transport::Network;
+use tokio::time::Instant;
 
 use crate::directory_identity::DirectoryIdentity;
 
-/// The wall clock of this machine, which may be wrong. It is one input of the cluster time.
+/// The clocks of this machine, which may be wrong. They are one input of the cluster time.
 pub trait Clock: Send + Sync {
     /// Microseconds since the Unix epoch.
     fn get_unix_time_us(&self) -> u64;
+
+    /// The monotonic clock, which stops while the machine is suspended.
+    fn get_monotonic_time(&self) -> Instant {
+        Instant::now()
+    }
 }
 
 /// Everything through which a node reaches the outside.

@@ -118,7 +118,8 @@ impl Member {
         self.get_map().convert_to_request_time(self.get_unix_time_us())
     }
 
-    /// The time from which the TTL of a new write counts. It is never too early.
+    /// The time from which the TTL of a new write counts. It is too early only if the machine has resumed
+    /// since the latest messages of a quorum.
     pub async fn get_ttl_start_time(&self) -> Result<AgingTime> {
         let time_us = self.clock.wait_for_upper_bound_us().await?;
         Ok(self.get_map().convert_to_ttl_time(time_us))

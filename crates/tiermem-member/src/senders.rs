@@ -63,7 +63,10 @@ impl RestoreChecks {
 impl Member {
     /// The last field of each message and call of this node.
     pub fn get_sender_extension(&self) -> SenderExtension {
-        SenderExtension { restore_id: self.cluster.restore_id }
+        SenderExtension {
+            restore_id: self.cluster.restore_id,
+            time_us: self.clock.get_message_time_us(),
+        }
     }
 
     /// Whether the same restore, or none, created the clusters of this node and of a sender.
@@ -92,7 +95,15 @@ impl Member {
         {
             return false;
         }
-        self.accept_history(&map, sender, peer_name) && book.accept_sender(&map, sender)
+        let is_accepted =
+            self.accept_history(&map, sender, peer_name) && book.accept_sender(&map, sender);
+        if is_accepted
+            && sender.id != self.id
+            && let Some(time_us) = extension.time_us
+        {
+            self.clock.record_message_time(sender.id, time_us);
+        }
+        is_accepted
     }
 
     /// Whether `sender` runs in the same copy of the cluster as this node, whose map is `map`.
@@ -152,7 +163,9 @@ mod tests {
             assert_eq!(checks.list_unverified_peers(), [id]);
             checks.confirm_peer(id);
             assert!(checks.admit_sender(id, SenderExtension::default()));
-            assert!(checks.admit_sender(id, SenderExtension { restore_id: Some(7) }));
+            assert!(
+                checks.admit_sender(id, SenderExtension { restore_id: Some(7), time_us: None })
+            );
             // This answer may be from the previous process.
             checks.confirm_peer(id);
         }

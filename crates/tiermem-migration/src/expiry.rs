@@ -3,6 +3,8 @@
 //! shard of a namespace deletes only after that shard has confirmed it, and a restored TTL only
 //! after all shards of the namespace have.
 
+use std::time::Duration;
+
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{AgingTime, GroupKey, Result};
@@ -10,16 +12,32 @@ use tiermem_shard::{Command, OverrideAddress, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
 
+/// The time between two attempts while a peer has not reached the end of a TTL.
+const CLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Engine {
     pub(crate) async fn expire_groups(&self) -> Result<TaskReport> {
         // The entries up to this one include groups whose TTL cannot be confirmed.
         let (mut cursor, mut unconfirmed) = (None, Vec::new());
-        while let Some(time) = self.get_expiry_time() {
+        while let Some(time) = self.estimate_expiry_time() {
             let rows = self.shard.take_snapshot().rows;
             let page = query::list_expired_groups_after(&rows, cursor.as_ref(), time, PAGE_LENGTH);
             drop(rows);
             let page = self.member.check_index(page)?;
-            self.expire_page(&page, time, &mut unconfirmed).await?;
+            if !page.is_empty() {
+                // The responses to this round of heartbeats carry the times of a quorum.
+                self.shard.take_linearizable_snapshot().await?;
+                let quorum_time_us = self.member.clock.wait_for_expiry_time_us().await?;
+                if self.member.clock.has_recent_forward_step() {
+                    return Ok(TaskReport::DONE.run_after(Some(CLOCK_RETRY_INTERVAL)));
+                }
+                let time = time.min(self.member.get_map().convert_to_ttl_time(quorum_time_us));
+                let due_count = page.partition_point(|(expiry_time, _)| *expiry_time <= time);
+                self.expire_page(&page[..due_count], time, &mut unconfirmed).await?;
+                if due_count < page.len() {
+                    return Ok(TaskReport::DONE.run_after(Some(CLOCK_RETRY_INTERVAL)));
+                }
+            }
             cursor = page.last().filter(|_| !unconfirmed.is_empty()).cloned();
             if page.len() < PAGE_LENGTH {
                 if !unconfirmed.is_empty() {
@@ -36,8 +54,8 @@ impl Engine {
         Ok(TaskReport::DONE)
     }
 
-    /// The time up to which TTLs have ended, if this node can be sure of it.
-    fn get_expiry_time(&self) -> Option<AgingTime> {
+    /// The time up to which TTLs have ended, according to this node alone.
+    fn estimate_expiry_time(&self) -> Option<AgingTime> {
         let (map, time_us) = (self.member.get_map(), self.member.clock.get_confirmed_time_us()?);
         // A node that has missed the upgrade of the map must not expire by a fast aging clock.
         (map.has_ttl_clock() || map.clock.scale <= 1.0).then(|| map.convert_to_ttl_time(time_us))

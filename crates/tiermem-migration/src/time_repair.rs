@@ -27,7 +27,7 @@ impl Engine {
 async fn repair_request_clock(migrator: &Arc<Migrator>, shard: &Shard) -> Result<()> {
     let record = migrator.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
     let floor_us = record.request_floor_us;
-    if let Some(time_us) = migrator.member.clock.get_confirmed_time_us()
+    if let Some(time_us) = migrator.member.clock.get_verified_time_us()
         && migrator.member.get_map().convert_to_request_time(time_us) < floor_us
     {
         tracing::warn!(shard = %shard.id, floor_us, time_us, "the request floor is in the future");

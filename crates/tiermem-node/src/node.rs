@@ -33,6 +33,7 @@ pub struct Node {
     pub(crate) archive_fetches: ArchiveFetches,
     pub(crate) declarations: RunningDeclarations,
     pub(crate) failure_detector: FailureDetector,
+    pub(crate) peer_contact: crate::cluster::PeerContact,
     pub(crate) policy_votes: PolicyVotes,
     /// The sender of the latest heartbeat that this node has refused.
     pub(crate) refused_sender: tokio::sync::watch::Sender<tiermem_control::NodeInfo>,
@@ -68,6 +69,7 @@ impl Node {
             archive_fetches: ArchiveFetches::default(),
             declarations: RunningDeclarations::default(),
             failure_detector: FailureDetector::default(),
+            peer_contact: Default::default(),
             policy_votes: PolicyVotes::default(),
             refused_sender: Default::default(),
         }))

@@ -57,6 +57,9 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     let window = node.member.policy.get_config().cluster.deduplication_window;
     let can_replace_ids =
         map.extension.cluster_version >= tiermem_proto::codec::version::ClusterVersion::V5;
+    node.member.clock.detect_wall_clock_step();
+    let verified_time_us = node.member.clock.get_verified_time_us();
+    let unix_time_us = verified_time_us.unwrap_or_else(|| node.member.get_unix_time_us());
     api::Routing {
         map_version: map.version,
         deduplication_window_us: if can_replace_ids {
@@ -64,9 +67,9 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         } else {
             0
         },
-        is_time_unconfirmed: node.member.clock.get_confirmed_time_us().is_none(),
-        cluster_time_us: node.member.get_request_time_us(),
-        unix_time_us: node.member.get_unix_time_us(),
+        is_time_unconfirmed: verified_time_us.is_none(),
+        cluster_time_us: map.convert_to_request_time(unix_time_us),
+        unix_time_us,
         nodes: nodes.collect(),
         shards,
         is_partial,
@@ -117,6 +120,7 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
     status.node_id = node.member.id.0;
     status.cluster_id = node.member.cluster.cluster_id.to_string();
     status.cluster_identity = node.member.get_map().compute_identity();
+    status.is_disconnected = node.peer_contact.is_disconnected();
     status.dram_bytes = node.store.dram.used_bytes();
     status.nvme_bytes = node.store.segments.used_bytes();
     status.archive_traffic = Some(node.store.packs.get_traffic());

@@ -186,6 +186,14 @@ pub enum Command {
         /// The due time of the changed groups.
         time: AgingTime,
     },
+    /// Makes the TTL of `group` count from `time` at the earliest. It needs cluster version 5, and yields
+    /// [`Outcome::Write`].
+    RaiseTtlStart {
+        /// A group that is absent is skipped.
+        group: GroupKey,
+        /// A time on the TTL clock.
+        time: AgingTime,
+    },
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.

@@ -191,6 +191,9 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         }
         Command::ExtendRestoredTtl(extension) => writer.extend_restored_ttl(&extension)?,
         Command::CountMetadata(groups) => writer.count_metadata(&groups)?,
+        Command::RaiseTtlStart { group, time } => {
+            return writer.raise_ttl_start(&group, time).map(Outcome::Write);
+        }
         Command::RecordTimeBound(time) => writer.record_ttl_start(time),
         Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,
         Command::SetKindTargets { targets, time } => writer.set_kind_targets(targets, time)?,

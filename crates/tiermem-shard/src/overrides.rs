@@ -144,6 +144,17 @@ impl Writer<'_> {
         self.refresh_groups(prefix, change.time)
     }
 
+    /// Applies [`crate::Command::RaiseTtlStart`].
+    pub fn raise_ttl_start(&mut self, group: &GroupKey, time: AgingTime) -> Result<WriteOutcome> {
+        if !self.shard.range.contains(group.as_bytes()) {
+            return Ok(WriteOutcome::Refused(Error::not_leader(None)));
+        }
+        self.record_ttl_start(time);
+        self.update_group(group, |record| record.restart_ttl(time))?;
+        let (receipt, dropped_payloads) = Default::default();
+        Ok(WriteOutcome::Applied { receipt, is_new_group: false, dropped_payloads })
+    }
+
     /// Applies [`crate::Command::ExtendRestoredTtl`].
     pub fn extend_restored_ttl(&mut self, extension: &TtlExtension) -> Result<()> {
         let prefix = extension.address.encode_prefix();

@@ -55,27 +55,45 @@ impl Sender {
     }
 }
 
-/// What [`Sender`] lacks in cluster version 4. It ends a message or a call, as one integer: the field
+/// What [`Sender`] lacks in cluster version 4. It ends a message or a call, as two integers: the field
 /// names of an `Extension` would take a noticeable share of a slow link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SenderExtension {
-    /// The ID of the restore that created the cluster of the sender. `None` takes no byte, and so
-    /// is also the value of a build that lacks this field.
+    /// The ID of the restore that created the cluster of the sender. `None` is also the value of a
+    /// build that lacks this field.
     pub restore_id: Option<u64>,
+    /// A Unix time that the clocks of the sender had reached. `None` takes no byte.
+    pub time_us: Option<u64>,
+}
+
+/// A varint without a last byte. It takes the position of an absent `restore_id` before `time_us`.
+const INVALID_VARINT: [u8; 10] = [0xff; 10];
+
+/// An integer that is `None` at the end of the input, and for `INVALID_VARINT`.
+struct OptionalVarint(Option<u64>);
+
+impl<'de> Deserialize<'de> for OptionalVarint {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(u64::deserialize(deserializer).ok()))
+    }
 }
 
 impl Serialize for SenderExtension {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.restore_id {
-            Some(id) => serializer.serialize_u64(id),
-            None => serializer.serialize_unit(),
+        match (self.restore_id, self.time_us) {
+            (Some(id), Some(time_us)) => (id, time_us).serialize(serializer),
+            (None, Some(time_us)) => (INVALID_VARINT, time_us).serialize(serializer),
+            (Some(id), None) => serializer.serialize_u64(id),
+            (None, None) => serializer.serialize_unit(),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for SenderExtension {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self { restore_id: u64::deserialize(deserializer).ok() })
+        let (OptionalVarint(restore_id), OptionalVarint(time_us)) =
+            Deserialize::deserialize(deserializer)?;
+        Ok(Self { restore_id, time_us })
     }
 }
 
@@ -145,11 +163,15 @@ mod tests {
 
     #[test]
     fn sender_extension_is_optional_for_both_ends() {
-        for restore_id in [None, Some(u64::MAX)] {
-            let message = (7u8, SenderExtension { restore_id });
-            assert_eq!(decode(&encode(&message)), Ok(message));
-            assert_eq!(decode(&encode(&message)), Ok(7u8));
+        for restore_id in [None, Some(0), Some(u64::MAX)] {
+            for time_us in [None, Some(1 << 51)] {
+                let message = (7u8, SenderExtension { restore_id, time_us });
+                assert_eq!(decode(&encode(&message)), Ok(message));
+                assert_eq!(decode(&encode(&message)), Ok(7u8));
+                let (_, first): (u8, OptionalVarint) = decode(&encode(&message)).unwrap();
+                assert_eq!(first.0, restore_id);
+            }
         }
-        assert_eq!(decode(&[7]), Ok((7u8, SenderExtension { restore_id: None })));
+        assert_eq!(decode(&[7]), Ok((7u8, SenderExtension::default())));
     }
 }

@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use tiermem_client::api::{DeclareLostRequest, DrainRequest, InitRequest};
+use tiermem_client::api::{DeclareLostRequest, DrainRequest, InitRequest, NodeStatus};
 use tiermem_launcher::MIN_NODE_COUNT;
 use tiermem_security::{Credentials, DIRECTORY_VARIABLE};
 
 use crate::connection::Connection;
 use crate::output::{format_bytes, print_diagnostic, print_line};
 
-/// `node drain` fails once its node has been unreachable for this long.
+/// `node drain` fails once its node has been unable to finish for this long.
 const DRAIN_CONTACT_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -90,17 +90,19 @@ impl DrainArguments {
                 _ => {}
             }
             let (replica_count, size) = (node.replicas.len(), format_bytes(node.nvme_bytes));
-            let progress = if node.reachable {
-                contact_time = Instant::now();
-                format!("{name:?} holds {replica_count} replicas and {size}")
-            } else if contact_time.elapsed() < DRAIN_CONTACT_TIMEOUT {
-                format!("{name:?} is unreachable")
-            } else {
-                bail!(
-                    "node {name:?} has been unreachable for {DRAIN_CONTACT_TIMEOUT:?}; other nodes \
-                     still take over its replicas; restart it and repeat this command, or if it \
-                     will never return, run `tiermem node declare-lost {name}`"
-                );
+            let progress = match find_drain_failure(node) {
+                None => {
+                    contact_time = Instant::now();
+                    format!("{name:?} holds {replica_count} replicas and {size}")
+                }
+                Some((cause, _)) if contact_time.elapsed() < DRAIN_CONTACT_TIMEOUT => {
+                    format!("{name:?} is {cause}")
+                }
+                Some((cause, remedy)) => bail!(
+                    "node {name:?} has been {cause} for {DRAIN_CONTACT_TIMEOUT:?}; other nodes \
+                     still take over its replicas; {remedy} and repeat this command, or if it \
+                     will never return, stop it and run `tiermem node declare-lost {name}`"
+                ),
             };
             if progress != previous_progress {
                 print_diagnostic(&progress);
@@ -108,6 +110,19 @@ impl DrainArguments {
             }
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
         }
+    }
+}
+
+/// Returns why `node` cannot report the end of its drain, and the remedy.
+fn find_drain_failure(node: &NodeStatus) -> Option<(&'static str, &'static str)> {
+    let is_stalled = node.conditions.iter().any(|condition| condition.code == "log_stalled");
+    match () {
+        () if !node.reachable => Some(("unreachable", "restart it")),
+        () if is_stalled => Some(("unable to write its Raft log", "repair its disk")),
+        () if node.is_disconnected => {
+            Some(("disconnected from its peers", "reconnect its peer port"))
+        }
+        () => None,
     }
 }
 
@@ -131,5 +146,26 @@ impl DeclareLostArguments {
         let request = DeclareLostRequest { names, accept_data_loss };
         connection.create_client()?.declare_lost(request).await?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_client::api::HealthCondition;
+
+    use super::*;
+
+    #[test]
+    fn drain_fails_for_a_node_that_cannot_finish_it() {
+        for (reachable, is_disconnected, code, expected) in [
+            (true, false, "node_slow", None),
+            (false, false, "node_slow", Some("restart it")),
+            (true, true, "node_slow", Some("reconnect its peer port")),
+            (true, false, "log_stalled", Some("repair its disk")),
+        ] {
+            let conditions = vec![HealthCondition { code: code.into(), ..Default::default() }];
+            let node = NodeStatus { reachable, is_disconnected, conditions, ..Default::default() };
+            assert_eq!(find_drain_failure(&node).map(|(_, remedy)| remedy), expected);
+        }
     }
 }

@@ -49,6 +49,15 @@ async fn unconfirmed_time_of_the_seed_is_not_used() {
 }
 
 #[tokio::test]
+async fn time_that_contradicts_the_local_clock_is_verified() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().has_outdated_time = true;
+    let now = cluster.connect().get_cluster_time().await.unwrap();
+    let expected = SystemTime::UNIX_EPOCH + Duration::from_micros(CLUSTER_TIME_US);
+    assert!(now.is_confirmed && now.time >= expected, "{now:?}");
+}
+
+#[tokio::test]
 async fn upload_is_retried_after_its_source_was_idle_for_the_timeout() {
     const TIMEOUT: Duration = Duration::from_secs(5);
     let cluster = MockCluster::start([]).await;

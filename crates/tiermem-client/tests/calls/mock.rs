@@ -44,6 +44,8 @@ pub struct State {
     pub empty_node_id: u32,
     /// This node has an unconfirmed time, which is far ahead.
     pub unconfirmed_node_id: u32,
+    /// Each node reports the time 0 as confirmed, unless the request has `verify_time`.
+    pub has_outdated_time: bool,
     /// The identities in the routing of nodes 1, 2 and 3.
     pub identities: [Option<routing::Identity>; 3],
     /// The cluster identity in the latest call that was no probe, and not in a pipeline.
@@ -192,7 +194,7 @@ impl Pipeline for MockNode {
 
 #[tonic::async_trait]
 impl Memory for MockNode {
-    async fn get_routing(&self, _: Request<GetRoutingRequest>) -> Reply<Routing> {
+    async fn get_routing(&self, request: Request<GetRoutingRequest>) -> Reply<Routing> {
         if self.cluster.state.lock().ignores_probes {
             return std::future::pending().await;
         }
@@ -201,6 +203,9 @@ impl Memory for MockNode {
         }
         let is_time_unconfirmed = self.cluster.state.lock().unconfirmed_node_id == self.node_id;
         let time_us = CLUSTER_TIME_US * if is_time_unconfirmed { 100 } else { 1 };
+        let is_outdated =
+            self.cluster.state.lock().has_outdated_time && !request.get_ref().verify_time;
+        let time_us = if is_outdated { 0 } else { time_us };
         let nodes = (1..).zip(&self.cluster.proxies).map(|(node_id, proxy)| routing::Node {
             node_id,
             name: format!("node-{node_id}"),

@@ -20,6 +20,14 @@ pub(super) struct Sample {
     pub round_trip_us: i64,
 }
 
+impl Sample {
+    /// The lowest and the highest offset that the two clocks of the node allow, if its time is confirmed.
+    pub fn compute_offset_range(&self) -> Option<(i64, i64)> {
+        let (wall_us, confirmed_us) = (self.wall_offset_us, self.confirmed_offset_us?);
+        Some((wall_us.min(confirmed_us), wall_us.max(confirmed_us) + self.round_trip_us))
+    }
+}
+
 /// What a node knows about the cluster time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Estimate {

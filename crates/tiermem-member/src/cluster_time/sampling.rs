@@ -11,14 +11,16 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
-use super::ClockReading;
 use super::estimate::QUORUM_SIZE;
+use super::{ClockReading, MAX_ROUND_AGE};
 use crate::member::Member;
 
 /// A monotonic clock with an error of 100 ppm drifts by 1 ms in this time.
 const CONFIRMED_INTERVAL: Duration = Duration::from_secs(10);
+/// Applies while a node with a confirmed time reaches no quorum.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const UNCONFIRMED_INTERVAL: Duration = Duration::from_millis(250);
 /// Rounds overlap, so that an unresponsive peer does not delay the next one.
 const MAX_CONCURRENT_ROUNDS: usize = 16;
@@ -46,9 +48,11 @@ pub fn start_clock_sampling(
 
 async fn run_sampling(member: Arc<Member>, list_members: impl Fn() -> BTreeSet<NodeId>) {
     let delays = futures::stream::repeat(()).then(|()| {
-        let interval = match member.clock.is_current() {
-            true => CONFIRMED_INTERVAL,
-            false => UNCONFIRMED_INTERVAL,
+        let state = *member.clock.state.read();
+        let interval = match member.clock.measure_age(state.round.start_time) {
+            _ if !state.is_current() => UNCONFIRMED_INTERVAL,
+            age if age > MAX_ROUND_AGE => RETRY_INTERVAL,
+            _ => CONFIRMED_INTERVAL,
         };
         timeout(interval, member.clock.sampling_request.notified())
     });
@@ -69,10 +73,10 @@ fn list_peers(member: &Member, mut peers: BTreeSet<NodeId>) -> BTreeSet<NodeId> 
     peers
 }
 
-/// A failover requests many rounds, so a requested one does not wait for more than a quorum.
+/// A failover requests many rounds, so a requested one ends once a quorum agrees.
 async fn run_round(member: &Member, peers: BTreeSet<NodeId>, is_requested: bool) {
-    let (clock, call_time) = (&member.clock, Instant::now());
-    let generation = clock.state.read().generation;
+    let (clock, round) = (&member.clock, member.clock.start_round());
+    let call_time = round.start_time;
     // Fewer nodes than a quorum remain only after `declare-lost --accept-data-loss`.
     let quorum_size = QUORUM_SIZE.min(peers.len() + 1);
     let mut samples = vec![clock.create_sample(clock.read_clocks(), call_time)];
@@ -80,11 +84,12 @@ async fn run_round(member: &Member, peers: BTreeSet<NodeId>, is_requested: bool)
     let mut calls: FuturesUnordered<_> = peers.into_iter().map(call_peer).collect();
     while let Some(result) = calls.next().await {
         samples.extend(result.map(|reading| clock.create_sample(reading, call_time)));
-        clock.record_samples(&samples, quorum_size, generation, false);
-        if is_requested && clock.is_current() {
+        clock.record_samples(&samples, quorum_size, round, false);
+        let state = *clock.state.read();
+        if is_requested && state.round >= round && state.is_unanimous() {
             break;
         }
     }
-    clock.record_samples(&samples, quorum_size, generation, calls.is_empty());
+    clock.record_samples(&samples, quorum_size, round, calls.is_empty());
     super::skew::update_warnings(clock, &member.warnings);
 }

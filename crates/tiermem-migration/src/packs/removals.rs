@@ -39,7 +39,7 @@ impl Leadership {
 impl Engine {
     /// Records that `packs` have just been deleted or fenced.
     pub async fn record_removal(&self, packs: Vec<PackId>) -> Result<()> {
-        let removal = PackRemoval { time_us: self.member.get_unix_time_us(), packs };
+        let removal = PackRemoval { time_us: self.member.clock.get_event_time_us(), packs };
         self.shard.propose(&Command::Upload(UploadStep::RecordRemoval(removal))).await.map(drop)
     }
 
@@ -54,9 +54,8 @@ impl Engine {
                 let packs = self.list_removed_packs(times_us)?;
                 let has_expired_removal = age_us == LAST_CHECK_AGE_US && !packs.is_empty();
                 self.register_existing_packs(packs).await?;
-                // Forgetting is irreversible, so it needs a confirmed time.
-                if has_expired_removal && self.member.clock.get_confirmed_time_us() >= Some(now_us)
-                {
+                // Forgetting is irreversible, so it needs the time of a quorum.
+                if has_expired_removal && self.member.clock.get_deletion_time_us() >= Some(now_us) {
                     let step = UploadStep::ExpireRemovals { last_time_us };
                     self.shard.propose(&Command::Upload(step)).await?;
                 }

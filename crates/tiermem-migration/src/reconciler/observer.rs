@@ -25,7 +25,11 @@ pub(crate) async fn run_observer(migrator: Arc<Migrator>) {
 fn observe_node(migrator: &Migrator, mut policy: Policy) -> NodeObservation {
     let (member, store, map) = (&migrator.member, &migrator.store, migrator.member.get_map());
     policy.set_archive_p99(store.packs.get_latency_p99().unwrap_or(Policy::DEFAULT_ARCHIVE_P99));
-    let times_us = [member.clock.get_confirmed_time_us(), member.clock.get_stable_time_us()];
+    let times_us = [
+        member.clock.get_confirmed_time_us(),
+        member.clock.get_deletion_time_us(),
+        member.clock.get_stable_time_us(),
+    ];
     let observe_holder = |holder| {
         let health = member.get_peer_health(holder);
         // The warm copies of a slow holder are rebuilt like those of an unresponsive one.

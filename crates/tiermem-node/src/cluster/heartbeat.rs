@@ -35,6 +35,23 @@ const IDLE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(3);
 const IDLE_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Three times `IDLE_ROTATION_INTERVAL`.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// When another node, or this one as the control leader, last answered a heartbeat of this node.
+pub(crate) struct PeerContact(parking_lot::Mutex<Instant>);
+
+impl Default for PeerContact {
+    fn default() -> Self {
+        Self(Instant::now().into())
+    }
+}
+
+impl PeerContact {
+    pub fn is_disconnected(&self) -> bool {
+        self.0.lock().elapsed() > DISCONNECTION_TIMEOUT
+    }
+}
 
 /// Reports that `from` is running, with the state of the shards that it leads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,6 +131,9 @@ pub(super) async fn send_heartbeat(
     };
     let request = Heartbeat { from: node.member.id, info, map_version, node_report, reports };
     let reply: HeartbeatReply = node.member.call(to, request, HEARTBEAT_TIMEOUT).await?;
+    if to != node.member.id || reply.control_leader == Some(to) {
+        *node.peer_contact.0.lock() = Instant::now();
+    }
     if let Some(map) = reply.delta.and_then(|delta| node.member.get_map().apply_delta(delta)) {
         node.member.cluster.adopt_map(map);
     }

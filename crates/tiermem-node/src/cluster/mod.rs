@@ -35,6 +35,7 @@ pub(crate) use control_leader::FailureDetector;
 pub(crate) use declarations::{RunningDeclarations, declare_lost};
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
+pub(crate) use heartbeat::PeerContact;
 pub(crate) use policy::PolicyVotes;
 pub use refresh::refresh_map;
 pub use stored_files::can_catch_up;

@@ -27,6 +27,7 @@ use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
 use super::caller::{Caller, TenantScope};
 use super::name_ranges::remove_overlaps;
+use super::ttl_start::TtlStart;
 use super::upload::Value;
 use crate::node::Node;
 
@@ -163,7 +164,7 @@ pub(super) struct PreparedCommit {
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
         let Self { group, request, scope, digest, header, values, cached, mut inline_data } = self;
-        let ttl_start_time = node.member.get_ttl_start_time().await?;
+        let ttl_start = TtlStart::read_clock(node, shard, &group, request).await?;
         // A write time in the future is repaired later, but one in the past would demote the group.
         let now_us = node.member.clock.get_upper_bound_us()?;
         let now = node.member.get_map().clock.convert(now_us);
@@ -181,7 +182,7 @@ impl PreparedCommit {
         let payloads = values.iter().flat_map(|value| &value.payloads);
         let inline_data = payloads.filter_map(|payload| inline_data.remove(&payload.id)).collect();
         let mut operations = convert_operations(header, values);
-        operations.push(Operation::SetTtlStart { time: ttl_start_time });
+        operations.push(Operation::SetTtlStart { time: ttl_start.time });
         let mut commit = Commit {
             request: scope.convert_request_id(request, group.as_bytes()),
             group: group.clone(),
@@ -226,10 +227,14 @@ impl PreparedCommit {
                         leadership.record_commit(&group, is_new_group, now);
                     }
                     node.store.dram.remove_payloads(&group, &dropped_payloads);
+                    ttl_start.correct_commit().await?;
                     reach_failpoint(node.member.id, "Commit.before_reply").await;
                     return Ok(convert_receipt(receipt));
                 }
-                WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
+                WriteOutcome::Duplicate(receipt) => {
+                    Box::pin(ttl_start.correct_duplicate()).await?;
+                    return Ok(convert_receipt(receipt));
+                }
                 WriteOutcome::Refused(error) => return Err(error),
                 WriteOutcome::StaleLocations(stale) => {
                     // Holders would release the unreferenced copies while the others are written.

@@ -11,6 +11,7 @@ mod overrides;
 mod read;
 mod relay;
 mod subtask;
+mod ttl_start;
 mod upload;
 
 pub use caller::Caller;

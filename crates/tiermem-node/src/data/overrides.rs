@@ -40,7 +40,8 @@ pub(crate) async fn set_overrides(
     let (tenant, scope) = (caller.tenant, TenantScope::resolve(node, caller)?);
     let prefix = limits::validate_override_change(tenant, request)?;
     let shard = node.replicas.find_key_leader(&prefix)?;
-    // A deposed leader must not refuse a pin from its old state.
+    // A deposed leader must not refuse a pin from its old state. The responses of the quorum also
+    // correct the start of a TTL after a pause of this machine.
     shard.take_owning_snapshot(&prefix).await?;
     let id = resolve_request_id(node, &shard, request.request_id)?;
     let address = build_address(

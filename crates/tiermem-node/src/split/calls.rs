@@ -177,11 +177,16 @@ impl Node {
         command: &Command,
     ) -> Result<Outcome> {
         let outcome = shard.propose(command).await?;
-        match (command, &outcome) {
-            (Command::Commit(commit), Outcome::Write(WriteOutcome::Refused(error)))
+        let group = match command {
+            Command::Commit(commit) => &commit.group,
+            Command::RaiseTtlStart { group, .. } => group,
+            _ => return Ok(outcome),
+        };
+        match &outcome {
+            Outcome::Write(WriteOutcome::Refused(error))
                 if error.kind() == ErrorKind::NotLeader =>
             {
-                let key = Bytes::copy_from_slice(commit.group.as_bytes());
+                let key = Bytes::copy_from_slice(group.as_bytes());
                 Ok(Outcome::Write(Box::pin(self.write_to_owner(&key, command)).await?.0))
             }
             _ => Ok(outcome),

@@ -135,7 +135,8 @@ pub(super) fn assess_health(
 /// Reports the unreachable nodes that have been replaced in all shards, so that no shard names them.
 fn list_down_nodes(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Vec<HealthCondition> {
     let is_replaced = |node: &&NodeStatus| {
-        (node.state == "down" || node.state == "draining" && !node.reachable)
+        (node.state == "down"
+            || node.state == "draining" && (!node.reachable || node.is_disconnected))
             && !shards.values().any(|replicas| replicas.contains(&node.node_id))
     };
     let describe_node = |NodeStatus { name, reachable, .. }: &NodeStatus| {
@@ -323,8 +324,15 @@ mod tests {
 
     #[test]
     fn down_node_is_reported_although_its_api_port_answers() {
-        for (state, expected_count) in [("down", 1), ("draining", 0)] {
-            let node = NodeStatus { state: state.into(), reachable: true, ..Default::default() };
+        for (state, is_disconnected, expected_count) in
+            [("down", false, 1), ("draining", false, 0), ("draining", true, 1)]
+        {
+            let node = NodeStatus {
+                state: state.into(),
+                reachable: true,
+                is_disconnected,
+                ..Default::default()
+            };
             assert_eq!(list_down_nodes(&[node], &BTreeMap::new()).len(), expected_count);
         }
     }

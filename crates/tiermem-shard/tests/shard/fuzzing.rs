@@ -84,6 +84,7 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
         Command::SetExcludedHolders([node].into()),
         Command::SetPolicyFingerprint(1),
         Command::EnablePromptScheduling,
+        Command::RaiseTtlStart { group: group.clone(), time },
         Command::CollectGarbage { request_floor_us: 2 },
         Command::Erasure(ErasureStep::ConfirmNode { node, count: 1 }),
         Command::KeepHalf { half: Half::Lower, key: encode_after_group(&group) },

@@ -52,7 +52,7 @@ fn fuzz_peer_caller_frame() {
         call_id: 1,
         request: PeerRequest::new(route, &Echo(vec![1; 200].into())),
     });
-    let extension = crate::SenderExtension { restore_id: Some(1) };
+    let extension = crate::SenderExtension { restore_id: Some(1), time_us: Some(2) };
     let batch =
         RaftBatch { route, sender_state: Default::default(), messages: Vec::new(), extension };
     fuzz_frames(calls.into_iter().chain([CallerFrame::Message(batch)]));

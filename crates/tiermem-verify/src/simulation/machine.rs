@@ -155,7 +155,11 @@ impl Machine {
             boot_ids: Mutex::default(),
             directory_id: AtomicU64::new(0),
             is_destroyed: AtomicBool::new(false),
-            clock: Arc::new(SimulatedClock { start, skew_us: Mutex::new(0) }),
+            clock: Arc::new(SimulatedClock {
+                start,
+                skew_us: Mutex::new(0),
+                monotonic_skew_us: Mutex::new(0),
+            }),
         }
     }
 
@@ -204,16 +208,28 @@ impl Machine {
     pub fn set_clock_skew(&self, skew_us: i64) {
         *self.clock.skew_us.lock() = skew_us;
     }
+
+    /// Sets the error of the monotonic clock on which the cluster time advances. Timers ignore it.
+    pub fn set_monotonic_skew(&self, skew_us: i64) {
+        *self.clock.monotonic_skew_us.lock() = skew_us;
+    }
 }
 
 pub(super) struct SimulatedClock {
     start: Instant,
     skew_us: Mutex<i64>,
+    monotonic_skew_us: Mutex<i64>,
 }
 
 impl Clock for SimulatedClock {
     fn get_unix_time_us(&self) -> u64 {
         let time_us = START_TIME_US + self.start.elapsed().as_micros() as u64;
         time_us.saturating_add_signed(*self.skew_us.lock())
+    }
+
+    fn get_monotonic_time(&self) -> Instant {
+        let skew_us = *self.monotonic_skew_us.lock();
+        let skew = Duration::from_micros(skew_us.unsigned_abs());
+        if skew_us < 0 { Instant::now() - skew } else { Instant::now() + skew }
     }
 }

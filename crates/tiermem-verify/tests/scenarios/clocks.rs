@@ -1,5 +1,7 @@
 //! Wrong wall clocks. The groups here are outside the checked history.
 
+mod machine_pauses;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};

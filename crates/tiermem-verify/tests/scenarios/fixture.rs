@@ -161,6 +161,16 @@ impl Scenario {
     }
 
     /// The conditions that the running nodes report.
+    /// Pauses `machine` like a virtual machine, whose wall clock and monotonic clock both stop.
+    pub async fn pause_virtual_machine(&self, machine: usize, seconds: u64) {
+        let (machine, skew_us) = (self.cluster.get_machine(machine), seconds as i64 * -1_000_000);
+        machine.set_paused(true);
+        sleep_seconds(seconds).await;
+        machine.set_clock_skew(skew_us);
+        machine.set_monotonic_skew(skew_us);
+        machine.set_paused(false);
+    }
+
     pub fn list_conditions(&self) -> Vec<api::HealthCondition> {
         self.cluster.collect_statuses().into_iter().flat_map(|status| status.conditions).collect()
     }

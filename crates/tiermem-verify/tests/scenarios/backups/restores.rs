@@ -211,6 +211,26 @@ fn interrupted_restore_resumes() -> Result<()> {
 }
 
 #[test]
+fn resumed_machine_does_not_backdate_its_backup() -> Result<()> {
+    run_script_with_options(create_options(900, 600), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        let expected = read_groups(scenario, &scenario.cluster).await?;
+        scenario.list_followers()?[2..].iter().for_each(|index| scenario.cluster.power_off(*index));
+        scenario.pause_virtual_machine(scenario.find_leader()?, 35).await;
+        sleep_seconds(12).await;
+        let request =
+            api::RestoreRequest { max_time_us: scenario.cluster.get_unix_time_us(), ..CLONE };
+        sleep_seconds(2).await;
+        scenario.delete_group(0).await?;
+        scenario.cluster.create_backup().await?;
+        let target = create_isolated_nodes(scenario);
+        target.restore(request).await?;
+        check_groups(scenario, &target, &expected).await
+    })
+}
+
+#[test]
 fn restore_goes_back_within_the_retention_only() -> Result<()> {
     run_script_with_options(create_options(900, 60), async |scenario| {
         scenario.write_turns().await?;

@@ -1,4 +1,4 @@
-//! Which draining nodes `upgrade finalize` may ignore.
+//! Which draining nodes `upgrade finalize` may ignore, and which cannot finish their drain.
 
 use std::time::Duration;
 
@@ -52,6 +52,24 @@ fn upgrade_waits_for_a_draining_node_that_is_still_a_voter() -> Result<()> {
         sleep_seconds(5).await;
         ensure!(list_voters(scenario, DATA_SHARD)?.contains(&target), "the voter was replaced");
         ensure!(is_required(scenario, target).await?, "the upgrade ignores a voter");
+        Ok(())
+    })
+}
+
+#[test]
+fn node_is_disconnected_only_while_no_peer_answers_it() -> Result<()> {
+    run_script_with_options(ClusterOptions::new(0), async |scenario| {
+        let list_flags = || {
+            Vec::from_iter(
+                scenario.cluster.collect_statuses().iter().map(|node| node.is_disconnected),
+            )
+        };
+        scenario.cluster.partition(&[0]);
+        sleep_seconds(40).await;
+        ensure!(list_flags() == [true, false, false, false, false], "{:?}", list_flags());
+        scenario.cluster.heal();
+        sleep_seconds(5).await;
+        ensure!(list_flags() == [false; 5], "{:?}", list_flags());
         Ok(())
     })
 }

@@ -1,0 +1,123 @@
+//! What the samples and the messages of peers have shown about the time. There is no I/O here.
+
+use tokio::time::Instant;
+
+use super::estimate::{Estimate, Sample, TOLERANCE_US, update_estimate};
+
+/// The start of a round of samples. A later round compares as greater.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Round {
+    pub generation: u64,
+    pub peer_report_count: u64,
+    pub start_time: Instant,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct State {
+    pub estimate: Option<Estimate>,
+    /// The round that `estimate` stems from.
+    pub round: Round,
+    /// When the estimate was last unconfirmed, or moved by more than `TOLERANCE_US`.
+    pub step_time: Instant,
+    /// When a confirmed estimate last advanced by more than `TOLERANCE_US`.
+    pub forward_step_time: Option<Instant>,
+    /// The offset of the local wall clock at the latest check for a suspension.
+    pub wall_offset_us: i64,
+    /// Counts the local signs of a suspension.
+    pub generation: u64,
+    /// Counts the messages that have raised `max_peer_offset_us`.
+    pub peer_report_count: u64,
+    /// The highest offset that both the wall clock and the confirmed time of one node have reached,
+    /// in `round` or in a later message.
+    pub max_peer_offset_us: Option<i64>,
+    /// The lowest offset that neither clock of one node had passed in `round`.
+    min_peer_offset_us: Option<i64>,
+    /// In `round`, both clocks of at least half of the nodes contradicted `estimate`.
+    pub is_contradicted: bool,
+}
+
+impl State {
+    pub fn new(start_time: Instant, wall_offset_us: i64) -> Self {
+        Self {
+            estimate: None,
+            round: Round { generation: 0, peer_report_count: 0, start_time },
+            step_time: start_time,
+            forward_step_time: None,
+            wall_offset_us,
+            generation: 0,
+            peer_report_count: 0,
+            max_peer_offset_us: None,
+            min_peer_offset_us: None,
+            is_contradicted: false,
+        }
+    }
+
+    /// Returns the offset of a peer that is over `TOLERANCE_US` ahead of `offset_us`, or `offset_us`.
+    pub fn raise_to_peers(&self, offset_us: i64) -> i64 {
+        self.max_peer_offset_us.filter(|us| *us > offset_us + TOLERANCE_US).unwrap_or(offset_us)
+    }
+
+    /// Returns the offset of a peer that is over `TOLERANCE_US` behind `offset_us`, or `offset_us`.
+    pub fn lower_to_peers(&self, offset_us: i64) -> i64 {
+        self.min_peer_offset_us.filter(|us| *us < offset_us - TOLERANCE_US).unwrap_or(offset_us)
+    }
+
+    pub fn get_upper_offset_us(&self) -> Option<i64> {
+        Some(self.raise_to_peers(self.estimate?.get_max_offset_us()))
+    }
+
+    pub fn get_confirmed_offset_us(&self) -> Option<i64> {
+        self.estimate?.get_confirmed_offset_us()
+    }
+
+    /// Whether the time is confirmed, by samples that follow the latest local sign of a suspension.
+    pub fn is_current(&self) -> bool {
+        self.get_confirmed_offset_us().is_some() && self.round.generation == self.generation
+    }
+
+    /// Whether the time is confirmed, and no peer is known to be ahead or behind.
+    pub fn is_unanimous(&self) -> bool {
+        self.get_confirmed_offset_us()
+            .is_some_and(|us| self.raise_to_peers(us) == self.lower_to_peers(us))
+    }
+
+    /// Updates the estimate from the `samples` of `round`, and returns whether they count. An incomplete
+    /// round counts only if it yields a confirmed time, so that no commit waits for a peer that is down.
+    pub fn record_samples(
+        &mut self,
+        samples: &[Sample],
+        quorum_size: usize,
+        round: Round,
+        is_round_complete: bool,
+        now: Instant,
+    ) -> bool {
+        if samples.len() < quorum_size || round < self.round {
+            return false;
+        }
+        let estimate = update_estimate(self.estimate, samples, quorum_size);
+        let new_us = estimate.and_then(Estimate::get_confirmed_offset_us);
+        if !is_round_complete && new_us.is_none() {
+            return false;
+        }
+        let step_us = self.get_confirmed_offset_us().zip(new_us).map(|(old, new)| new - old);
+        if step_us.is_none_or(|step_us| step_us.abs() > TOLERANCE_US) {
+            self.step_time = now;
+        }
+        if step_us > Some(TOLERANCE_US) {
+            self.forward_step_time = Some(now);
+        }
+        let ranges: Vec<_> = samples.iter().filter_map(Sample::compute_offset_range).collect();
+        let contradicts = |(min_us, max_us): &&(i64, i64)| {
+            new_us.is_some_and(|us| !(min_us - TOLERANCE_US..=max_us + TOLERANCE_US).contains(&us))
+        };
+        self.is_contradicted = 2 * ranges.iter().filter(contradicts).count() >= samples.len();
+        // Only a quorum that has answered after a message includes a node that can refute it.
+        let keeps_report =
+            round.peer_report_count < self.peer_report_count || ranges.len() < quorum_size;
+        let reported_us = self.max_peer_offset_us.filter(|_| keeps_report);
+        self.max_peer_offset_us = ranges.iter().map(|range| range.0).chain(reported_us).max();
+        self.min_peer_offset_us = ranges.iter().map(|range| range.1).min();
+        (self.estimate, self.round) = (estimate, round);
+        true
+    }
+}

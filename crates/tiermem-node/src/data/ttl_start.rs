@@ -1,0 +1,86 @@
+//! The time from which the TTL of a commit counts.
+//!
+//! A leader that has kept its term during a pause of its machine has no local sign of that pause. The
+//! responses that commit its entry carry the time of a quorum, so it checks the start afterwards.
+
+use std::time::Duration;
+
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, api};
+use tiermem_replica::Shard;
+use tiermem_shard::{Command, Outcome, WriteOutcome, query};
+use tokio::time::Instant;
+
+use crate::node::Node;
+
+/// A smaller error of a TTL start is within the precision of the cluster time.
+const MAX_ERROR: Duration = Duration::from_secs(1);
+
+pub(super) struct TtlStart<'a> {
+    node: &'a Node,
+    shard: &'a Shard,
+    group: &'a GroupKey,
+    request: api::RequestId,
+    pub time: AgingTime,
+    /// The monotonic time at which `time` was read.
+    read_time: Instant,
+}
+
+impl<'a> TtlStart<'a> {
+    pub async fn read_clock(
+        node: &'a Node,
+        shard: &'a Shard,
+        group: &'a GroupKey,
+        request: api::RequestId,
+    ) -> Result<Self> {
+        let time = node.member.get_ttl_start_time().await?;
+        Ok(Self { node, shard, group, request, time, read_time: Instant::now() })
+    }
+
+    /// Raises the TTL start of the group if `self.time` was in the past. The commit must be applied.
+    pub async fn correct_commit(&self) -> Result<()> {
+        let (member, map) = (&self.node.member, self.node.member.get_map());
+        let now = map.convert_to_ttl_time(member.clock.get_upper_bound_us()?);
+        if now > self.time + self.read_time.elapsed() + MAX_ERROR {
+            Box::pin(self.raise_start(now)).await?;
+        }
+        Ok(())
+    }
+
+    /// As [`Self::correct_commit`], for a retry. The attempt that applied the commit may have ended before
+    /// its correction, in which case the stored start precedes the issue time of the request ID.
+    pub async fn correct_duplicate(&self) -> Result<()> {
+        self.correct_commit().await?;
+        let (member, map) = (&self.node.member, self.node.member.get_map());
+        let now_us = member.clock.get_upper_bound_us()?;
+        let age_us = map.convert_to_request_time(now_us).checked_sub(self.request.issue_time_us);
+        let record = query::get_group(&self.shard.take_snapshot().rows, self.group);
+        if let Some((record, age_us)) = member.check_index(record)?.zip(age_us) {
+            let issue_time = map.convert_to_ttl_time(now_us.saturating_sub(age_us));
+            if issue_time > record.ttl_start_time + MAX_ERROR {
+                self.raise_start(issue_time).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The commit has had its effect, so each error is `OutcomeUnknown`.
+    async fn raise_start(&self, time: AgingTime) -> Result<()> {
+        self.propose_start(time).await.map_err(|error| {
+            let message = format!("cannot raise the TTL start of the commit: {error}");
+            Error::new(ErrorKind::OutcomeUnknown, message).with_request_id(self.request)
+        })
+    }
+
+    async fn propose_start(&self, time: AgingTime) -> Result<()> {
+        let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
+        if self.node.member.check_index(extension)?.cluster_version < ClusterVersion::V5 {
+            return Ok(());
+        }
+        let command = Command::RaiseTtlStart { group: self.group.clone(), time };
+        match self.node.propose_following_split(self.shard, &command).await? {
+            Outcome::Write(WriteOutcome::Refused(error)) => Err(error),
+            _ => Ok(()),
+        }
+    }
+}

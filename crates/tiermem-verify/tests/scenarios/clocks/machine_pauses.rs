@@ -1,0 +1,141 @@
+//! Machines whose monotonic clock stops or jumps, so that their confirmed time is wrong.
+
+use futures::FutureExt;
+
+use super::*;
+use crate::fixture::run_script_once;
+
+fn power_off_followers(scenario: &Scenario, count: usize) -> Result<()> {
+    scenario.list_followers()?[..count].iter().for_each(|index| scenario.cluster.power_off(*index));
+    Ok(())
+}
+
+/// The error of the time that `machine` reports to clients, if it reports it as confirmed.
+fn measure_reported_error_us(scenario: &Scenario, machine: usize) -> Result<Option<i64>> {
+    let routing = scenario.get_service(machine)?.get_routing()?;
+    let error_us = routing.unix_time_us.abs_diff(scenario.cluster.get_unix_time_us()) as i64;
+    Ok((!routing.is_time_unconfirmed).then_some(error_us))
+}
+
+/// Sets a TTL of 30 s, and pauses the leader for 35 s while no other node can be elected. Returns it.
+async fn pause_leader_without_election(scenario: &Scenario) -> Result<usize> {
+    set_namespace_ttl(scenario, 30 * SECOND_US).await?;
+    let leader = scenario.find_leader()?;
+    power_off_followers(scenario, 2)?;
+    scenario.pause_virtual_machine(leader, 35).await;
+    Ok(leader)
+}
+
+#[test]
+fn resumed_machine_lowers_no_ttl_start() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.cluster.failure_timeout = Duration::from_secs(120);
+    run_script_with_options(options, async |scenario| {
+        sleep_seconds(610).await;
+        set_namespace_ttl(scenario, 60 * SECOND_US).await?;
+        let leader = scenario.find_leader()?;
+        let write = async {
+            sleep_seconds(44).await;
+            write_group(scenario, "a").await?;
+            // Three samples cannot correct the time of the resumed machine.
+            let followers = scenario.list_followers()?.into_iter().filter(|index| *index != leader);
+            let cuts = followers.take(2).flat_map(|index| [(index, leader), (leader, index)]);
+            scenario.cluster.network.lock().cuts.extend(cuts);
+            anyhow::Ok(())
+        };
+        tokio::join!(scenario.pause_virtual_machine(leader, 45), write).1?;
+        let recovery = async {
+            wait_until("the resumed machine leads", 15, async || {
+                scenario.find_leader().is_ok_and(|index| index == leader)
+            })
+            .await?;
+            sleep_seconds(12).await;
+            scenario.wait_until_healthy().await
+        };
+        tokio::try_join!(expect_expiry(scenario, "a", 59), recovery).map(drop)
+    })
+}
+
+#[test]
+fn leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past() -> Result<()> {
+    run_script(async |scenario| {
+        let leader = scenario.get_service(pause_leader_without_election(scenario).await?)?;
+        leader.commit(DEFAULT_TENANT, &build_put("a", "state", 100)).await?;
+        scenario.cluster.heal();
+        expect_expiry(scenario, "a", 30).await
+    })
+}
+
+/// Cancels a commit to a resumed leader after its proposal, and retries it `retry_delay_seconds` later.
+fn retry_cancelled_commit(retry_delay_seconds: u64) -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let leader = scenario.get_service(pause_leader_without_election(scenario).await?)?;
+        let issue_time_us = scenario.cluster.get_unix_time_us();
+        let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low: 1 });
+        let request = api::CommitRequest { request_id, ..build_put("a", "state", 100) };
+        ensure!(leader.commit(DEFAULT_TENANT, &request).now_or_never().is_none());
+        scenario.cluster.heal();
+        sleep_seconds(retry_delay_seconds).await;
+        scenario.client.commit(request).await?;
+        expect_expiry(scenario, "a", 30 - retry_delay_seconds).await
+    })
+}
+
+#[test]
+fn retry_raises_the_ttl_start_of_a_cancelled_commit() -> Result<()> {
+    retry_cancelled_commit(1)
+}
+
+#[test]
+#[should_panic(expected = "has expired early")]
+fn cancelled_commit_does_not_expire_before_a_late_retry() {
+    retry_cancelled_commit(15).unwrap();
+}
+
+#[test]
+fn resumed_machine_reports_no_past_time_as_confirmed() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.pause_virtual_machine(0, 35).await;
+        set_skews(scenario, &[0], 0);
+        let error_us = measure_reported_error_us(scenario, 0)?;
+        ensure!(error_us.is_none(), "error_us={error_us:?}");
+        sleep_seconds(1).await;
+        ensure!(measure_reported_error_us(scenario, 0)?.is_some_and(|us| us < SECOND_US));
+        Ok(())
+    })
+}
+
+#[test]
+fn only_the_resumed_one_of_three_machines_reports_its_time_as_unconfirmed() -> Result<()> {
+    run_script(async |scenario| {
+        let follower = scenario.list_followers()?[3];
+        let leader = pause_leader_without_election(scenario).await?;
+        sleep_seconds(12).await;
+        let error_us = measure_reported_error_us(scenario, leader)?;
+        ensure!(error_us.is_none(), "error_us={error_us:?}");
+        ensure!(measure_reported_error_us(scenario, follower)?.is_some_and(|us| us < SECOND_US));
+        Ok(())
+    })
+}
+
+#[test]
+fn jump_of_a_monotonic_clock_deletes_no_group_and_no_request_result() -> Result<()> {
+    for down_count in [0, 2] {
+        run_script(async |scenario| {
+            set_namespace_ttl(scenario, 60 * SECOND_US).await?;
+            let request = build_identified_put(scenario, "a")?;
+            let response = scenario.client.commit(request.clone()).await?;
+            power_off_followers(scenario, down_count)?;
+            let leader = scenario.cluster.get_machine(scenario.find_leader()?);
+            leader.set_clock_skew(3600 * SECOND_US);
+            leader.set_monotonic_skew(3600 * SECOND_US);
+            sleep_seconds(20).await;
+            ensure!(has_group(scenario, "a").await?, "down_count={down_count}: the TTL has ended");
+            scenario.cluster.heal();
+            expect_expiry(scenario, "a", 40).await?;
+            ensure!(scenario.client.commit(request).await? == response);
+            Ok(())
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,1 @@
+../monitoring/_blocked_fsync.py

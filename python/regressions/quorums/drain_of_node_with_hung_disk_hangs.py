@@ -1,0 +1,46 @@
+"""`node drain` never returns for a node whose disk hangs, although all its replicas have been replaced.
+
+Promise: O2; docs/slow-nodes.md ("check its disk, or drain it").
+
+Trigger: fsync hangs on one of six nodes, and the operator drains it. The script needs a C compiler.
+
+Expected: the drain ends, with success or an error, within 45 s after the node has left all shards.
+
+With --control, no fsync hangs.
+"""
+
+import subprocess
+
+from _blocked_fsync import SOURCE
+from _cluster import BINARY, Cluster, run_main, wait_until, write_value
+
+
+def main(is_control):
+    with Cluster(6) as cluster:
+        node = cluster.nodes[-1]
+        library_path, flag_path = cluster.directory / "fsync.so", cluster.directory / "flag"
+        command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
+        subprocess.run(command, input=SOURCE, text=True, check=True)
+        node.environment = {"LD_PRELOAD": str(library_path), "FSYNC_BLOCK_PATH": str(flag_path)}
+        cluster.start()
+        for index in range(40):
+            assert write_value(cluster.endpoints, f"user-{index}", "group", bytes(100_000))
+        if not is_control:
+            flag_path.touch()
+        command = [BINARY, "node", "drain", node.name, "--endpoints", cluster.endpoints]
+        drain = subprocess.Popen(command)
+
+        def has_left_all_shards():
+            voters = cluster.get_voters().values()
+            return len(voters) == 13 and all(node not in members for members in voters)
+
+        has_left = wait_until(has_left_all_shards, 60)
+        has_ended = has_left and wait_until(lambda: drain.poll() is not None, 45)
+        drain.kill()
+        print("expected: the node leaves all shards, and the drain ends")
+        print(f"actual:   has_left={has_left}, has_ended={has_ended}")
+        cluster.print_problems()
+        return not has_ended
+
+
+run_main(main)
