@@ -54,12 +54,14 @@ impl Utilization {
     /// The last class of data that may lose its local copies, if any must. `excess_duration` is the
     /// time for which `uploaded` has been at least [`MIN_RELIEF_UTILIZATION`].
     pub fn select_eviction_class(&self, excess_duration: Duration) -> Option<EvictionClass> {
-        let Self { physical, uploaded, has_backfill, .. } = *self;
+        let Self { physical, live, uploaded, has_backfill } = *self;
         let is_critical = Pressure::classify(physical) == Pressure::Critical;
+        // If garbage has filled the tier, the deletion of its segments is about to free the space.
+        let is_urgent = is_critical && Pressure::classify(live) >= Pressure::High;
         match () {
             () if uploaded < MIN_RELIEF_UTILIZATION => None,
             () if is_critical && uploaded > CONGESTED_UTILIZATION => Some(EvictionClass::Protected),
-            () if !is_critical && excess_duration < PROBATION_LEAD_TIME => {
+            () if !is_urgent && excess_duration < PROBATION_LEAD_TIME => {
                 Some(EvictionClass::Probation)
             }
             () if Pressure::classify(uploaded) >= Pressure::High => Some(EvictionClass::Regular),
@@ -108,6 +110,14 @@ pub fn plan_direct_demotion(
 mod tests {
     use super::EvictionClass::{Probation, Protected, Regular};
     use super::*;
+
+    #[test]
+    fn garbage_of_an_undetected_backfill_evicts_regular_data_only_if_it_lasts() {
+        let utilization =
+            Utilization { physical: 0.973, live: 0.752, uploaded: 0.752, has_backfill: false };
+        assert_eq!(utilization.select_eviction_class(Duration::ZERO), Some(Probation));
+        assert_eq!(utilization.select_eviction_class(PROBATION_LEAD_TIME), Some(Regular));
+    }
 
     #[test]
     fn harmless_steps_precede_the_eviction_of_regular_data() {
