@@ -19,3 +19,15 @@ queued requests. The waiting commits took the space as fast as it returned.
 
 **The two leads** in `open-leads.md` were only compared with the code. A stuck evacuation needs a shard without a leader or an unreadable payload. A write-back loses its copies only if
 it takes over 4 s, and is then repeated.
+
+## On four CPUs
+
+Runs with 16 uploads and tiers of 420 MiB shared four CPUs of a machine at a load average of about 40.
+
+| Build | Turns a second | Result |
+|---|---|---|
+| Before the fix of SPACE-14 | 1,500 | 208, 1,311 and 20,338 errors. The last run stayed full for 90 s. |
+| After it | 1,500 | 0, 63, 1,273, 2,123 and 3,454 errors. The four runs with a timeline fell below 80% within about 30 s; one filled up again a minute later. |
+| After it | 2,200 | Over 50,000 errors in two runs, which were full again a minute after the uploads. |
+
+SPACE-14 thus removes one cause at most. `storage/saturated_cpus_keep_tier_full.py` has the last workload. Its one run showed the bug with only 2 errors, and its control passed.
