@@ -49,12 +49,15 @@ equal the output, and objects that the compaction has read, deleted and written 
 | Wrong cases (losses among them) | 86a5a7f | 0880bcf2 | d4c092d2 | Now |
 |---|---|---|---|---|
 | 5,472 cases of a model tester with caches, buffers and replicas | 1,956 (1,830) | 739 (487) | 455 (176) | 72 (18) |
-| The 3,600 cases above | 1,530 (1,440) | 1,305 (789) | 656 (0) | 99 (0) |
+| The 3,600 cases above | 1,530 (1,440) | 1,305 (789) | 656 (0) | 12 (0) |
 | The 820 cases above | 323 | 92 | 10 | 10 |
 
 No case is worse than on d4c092d2. In the 18 losses, the class ignores the error of its own background append. In the other 54
 cases, a SQLite mirror gets the history twice.
 
-18 of the 3,600 cases are worse than on 0880bcf2, and 30 than on 86a5a7f (221 and 288 before the three rules). They are refusals, some with
-a repeated item. In all, the class uses a worker task or drops the context, its `clear_session` writes the first item back, and
-its `add_items` pops or rewrites.
+3 of the 3,600 cases are worse than on 0880bcf2, and 9 than on 86a5a7f (221 and 288 before the three rules). They are refusals that keep
+the history. The class writes through a new instance for each call without the context, its `clear_session` writes the first item
+back, and its `add_items` pops or rewrites.
+
+With two compacting processes and further tasks or node faults, 2 of about 1,650 sessions had a duplicate, and none a loss. The cause
+was not traced. d4c092d2 had 24 of about 820, and 0880bcf2 none of as many.

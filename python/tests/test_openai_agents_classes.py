@@ -339,6 +339,26 @@ def test_rollback_removes_recognizable_output_without_the_context(
     assert read_items(encrypt_session(session)) == HISTORY
 
 
+def test_rollback_repeats_no_item_that_a_queued_clear_writes_back(open_session, encrypt_session):
+    class QueuedSession(HookedSession):
+        async def clear_session(self):
+            await run_in_empty_context(self.keep_first_item())
+
+        async def keep_first_item(self):
+            items = await self.inner.get_items()
+            await self.inner.clear_session()
+            await self.inner.add_items(items[:1])
+
+    async def add_and_fail():
+        await run_in_empty_context(other.add_items([ITEM]))
+        await raise_error()
+
+    session, other = QueuedSession(open_session()), encrypt_session(open_session())
+    session.hooks["before add"] = add_and_fail
+    run_compaction(encrypt_session(session), OSError)
+    assert read_items(other) == [ITEM, *HISTORY]
+
+
 @expect_failure("ADAPTER-91: the append may be a transformed copy of the output")
 def test_rollback_keeps_the_append_of_a_listener_with_the_same_instance(
     open_session, encrypt_session

@@ -173,9 +173,11 @@ class Compaction:
         self, session: TiermemSession, items: list[Any], values: list[bytes]
     ) -> Operation[None]:
         log, is_in_context = self.get_log(session), self.get_context_phase() == self.phase
-        new_items, requested = items[len(log.skipped_values) :], self.requested_items
+        start = len(log.skipped_values)
+        start = start if values[:start] == log.skipped_values else 0
+        new_items, requested = items[start:], self.requested_items
         lacks_context = "deletion" not in self.context_writes
-        deleters = log.find_deleters(new_items, values[len(log.skipped_values) :])
+        deleters = log.find_deleters(new_items, values[start:])
         added_items = [
             item for item, deleter in zip(new_items, deleters, strict=True) if not deleter
         ]
