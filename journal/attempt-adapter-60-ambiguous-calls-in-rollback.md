@@ -14,4 +14,4 @@ The cases of the same instance and of another process are from the code.
 
 A late copy of the entire output is now refused, and its test is a plain one. A transformed or partial copy still stays. A
 concurrent clear or pop during the replacement remains ambiguous, as [the undo log](session-undo-log.md) explains, and can also be
-followed by the output. `test_replacement_keeps_the_clear_of_another_process` is a further expected failure.
+followed by the output. `test_replacement_keeps_a_concurrent_deletion_of_the_group` is a further expected failure.

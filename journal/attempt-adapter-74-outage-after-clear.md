@@ -6,3 +6,21 @@ the history is lost. The expected failure `test_outage_after_the_clear_keeps_the
 
 [Deferring the clear](attempt-adapter-51-write-buffer.md) has failed. A durable undo log was not tried: it needs a new stored
 format, a lease that tells a dead compaction from a running one, and a recovery in every reader.
+
+## Deleting the history with the first append
+
+A prototype deferred only the first clear. It hid the history from the reads of its process, and the first append of the compaction
+deleted it in the same commit, if the newest item was unchanged. Appends stayed durable, and no format changed.
+
+1. The first version made 111 of the 9,892 matrix cases worse than on d4c092d2: a background append raced with the final commit of the
+   clear, and rollbacks that started with a hidden history repeated it.
+2. The second serialized that commit, and made it before a rollback. It had the same counts in all three matrices as the code
+   without it, and `test_outage_after_the_clear_keeps_the_history` passed.
+
+It was rejected because a clear that other processes cannot see no longer excludes a second compaction (ADAPTER-83). Two processes
+both passed their clear, and the second cleared its replica before its append was refused. Its rollback then left the replica with
+the output and the history. The current code and 0880bcf2 leave only the output. Eleven other tests also failed. Most depend on the
+number or timing of the commits, but in one the output stayed after an unknown outcome, and in another a later compaction kept an item.
+
+A further attempt needs a stored marker that the clear writes conditionally and that expires, which is a new format. Even then a class
+that pops, appends item by item or defers its appends can lose items in a crash.
