@@ -370,3 +370,27 @@ fn settled_payloads_follow_a_change_of_the_warm_copy_count() {
         );
     }
 }
+
+/// The scheduler charges each change as one uploaded object, so a second one halves the rate.
+#[test]
+#[should_panic(expected = "payloads have been changed twice")]
+fn upload_of_many_tiny_objects_changes_each_payload_once() {
+    let mut shard = TestShard::new(&Config::default());
+    for index in 0..200 {
+        shard.put_objects(&build_group(&index.to_string()), 100, 32);
+    }
+    shard.now = shard.now + DAY;
+    let mut change_count = 0;
+    for batch in tiermem_placement::split_into_batches(shard.evaluate_due_groups()) {
+        shard.run_attempt(batch, |_, action| {
+            if let Action::Relocate(entry) = action {
+                change_count += entry.groups.iter().map(|group| group.changes.len()).sum::<usize>();
+            }
+            true
+        });
+    }
+    assert!(
+        change_count <= 20_000,
+        "payloads have been changed twice: change_count={change_count}"
+    );
+}
