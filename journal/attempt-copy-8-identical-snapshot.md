@@ -13,8 +13,10 @@ resume without the control group, so the hold ends 5 s after the first message o
 
 **Open:** A snapshot whose control group confirms no start in that time. The expected failure is
 `original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum`. A hold without a limit would bring COPY-6 back.
-Not built: each node flushes the boot IDs of its peers, and exits if three deny them. Three peers that were wiped in turn while
-it was down would deny them too, and a restart on a full disk would need a flush.
+
+That case is reported, from cluster version 5 on. Before a shard resumes without a confirmed start, its members flush each other's boot IDs. A node whose stored
+boot three of them later deny shows `foreign_directory`; the expected failure checks that, and that a plain restart shows none. It costs a few flushes at
+such a start. The node does not exit: three rolled-back or wiped peers deny the boot too, and it may then have the only copy of a write.
 
 ## The snapshot has the `--join` of its original
 

@@ -25,6 +25,8 @@ pub(crate) const PEER_STARTS_KEY: &[u8] = b"\0p";
 pub const REPLICA_PREFIX: &[u8] = b"\0r";
 /// With a shard ID: the progress of its pack scrub.
 pub const PACK_SCRUB_PREFIX: &[u8] = b"\0s";
+/// The boots of this node and its peers that ran shards without a confirmed start of the cluster.
+pub const UNCONFIRMED_BOOTS_KEY: &[u8] = b"\0u";
 // The key `\0y` is reserved: a build of cluster version 4 writes it.
 
 /// The key of the row of `shard` under `prefix`.

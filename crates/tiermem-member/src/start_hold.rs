@@ -29,6 +29,12 @@ impl StartHold {
         self.has_ended.load(Ordering::Relaxed)
     }
 
+    /// Whether the data shards may soon run although this node has stored no start.
+    pub fn is_expiring(&self) -> bool {
+        let times = self.first_drop_times.lock();
+        !self.has_ended() && times.values().any(|time| time.elapsed() >= MAX_HOLD_DURATION / 2)
+    }
+
     pub(crate) fn end_hold(&self) {
         self.has_ended.store(true, Ordering::Relaxed);
     }

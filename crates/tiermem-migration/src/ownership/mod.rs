@@ -20,6 +20,7 @@ mod peer_claims;
 mod restart_hold;
 mod sequence;
 mod starts;
+mod unconfirmed_boots;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -127,6 +128,7 @@ impl ClaimManager {
         starts::register_calls(&self.member);
         peer_claims::register_calls(self);
         sequence::start(self);
+        unconfirmed_boots::start(self);
         tasks.spawn(adoption::run_adoption_checks(self.clone()));
         tasks.spawn(starts::run_peer_confirmations(self.member.clone()));
         tasks.spawn(loss_hold::run_loss_hold(self.clone()));

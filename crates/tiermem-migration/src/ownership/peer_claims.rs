@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
+use tiermem_proto::NodeId;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use super::{ClaimManager, get_ownership};
@@ -30,13 +31,20 @@ pub(super) fn register_calls(manager: &Arc<ClaimManager>) {
     });
 }
 
-/// Whether a member of a shard of this node confirms a claim that this node knows.
-pub(super) async fn confirm_with_peers(manager: &ClaimManager) -> bool {
-    let (member, mut peers) = (&manager.member, BTreeSet::new());
+/// The other members of the data shards of this node.
+pub(super) fn list_shard_peers(manager: &ClaimManager) -> BTreeSet<NodeId> {
+    let mut peers = BTreeSet::new();
     for shard in manager.replicas.list_data_shards() {
         peers.extend(shard.get_membership().members.keys().copied());
     }
-    peers.retain(|id| *id != member.id && member.get_peer_health(*id).is_responsive);
+    peers.remove(&manager.member.id);
+    peers
+}
+
+/// Whether a member of a shard of this node confirms a claim that this node knows.
+pub(super) async fn confirm_with_peers(manager: &ClaimManager) -> bool {
+    let (member, mut peers) = (&manager.member, list_shard_peers(manager));
+    peers.retain(|id| member.get_peer_health(*id).is_responsive);
     let calls = peers.into_iter().map(|id| member.call(id, GetConfirmedClaim, CALL_TIMEOUT));
     let is_known =
         |reply| ready(matches!(reply, Ok(Some(id)) if get_ownership(manager).has_claim(id)));

@@ -58,6 +58,11 @@ fn four_nodes_resume_once_the_drilled_directory_is_emptied() -> Result<()> {
     })
 }
 
+fn count_foreign_directories(cluster: &Cluster) -> usize {
+    let conditions = cluster.collect_statuses().into_iter().flat_map(|status| status.conditions);
+    conditions.filter(|condition| condition.code == "foreign_directory").count()
+}
+
 #[test]
 #[should_panic(expected = "the shard has resumed with a node of the snapshot")]
 fn original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum() {
@@ -66,13 +71,20 @@ fn original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum()
         members.iter().for_each(|index| copy.power_on(*index));
         sleep_seconds(15).await;
         copy.find_leader(shard_id).context("the shard of the snapshot has no leader")?;
+        // The snapshot itself must report none of its nodes after a restart.
+        copy.power_off_all();
+        members.iter().for_each(|index| copy.power_on(*index));
+        sleep_seconds(15).await;
+        ensure!(count_foreign_directories(&copy) == 0, "the snapshot reports its own node");
         copy.power_off_all();
         mixed.set_foreign_machine(Some(members[0]));
         mixed.take_disk(members[0], &copy);
         mixed.heal();
         sleep_seconds(15).await;
         let leader = mixed.find_leader(shard_id);
+        let report_count = count_foreign_directories(&mixed);
         mixed.power_off_all();
+        ensure!(report_count == 1, "{report_count} nodes report a foreign directory");
         ensure!(leader.is_none(), "the shard has resumed with a node of the snapshot");
         Ok(())
     });
