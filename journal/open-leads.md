@@ -14,3 +14,4 @@ Model testers and the authors of the fixes reported these from reading the code,
 | QUORUM | QUORUM-50 may remain if the archive is full, and QUORUM-52 with three survivors, of which one is paused and two are rolled back. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | QUORUM | In one of two runs at cluster version 4, the cluster was not healthy 120 s after an accepted loss and three joins. |
+| ARCHIVE | With two services at 3 s of latency, `backup --timeout 120s` had not finished after 170 s in one run. |
