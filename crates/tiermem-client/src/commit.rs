@@ -28,6 +28,8 @@ async fn read_chunk(reader: impl AsyncRead + Unpin) -> std::io::Result<Vec<u8>> 
     while length > 0 && chunk.len() < PART_BYTES {
         length = timeout_at(deadline, reader.read_buf(&mut chunk)).await.unwrap_or(Ok(0))?;
     }
+    // The upload retains its parts, but counts only their lengths.
+    chunk.shrink_to_fit();
     Ok(chunk)
 }
 

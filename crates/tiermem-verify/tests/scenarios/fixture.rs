@@ -160,7 +160,6 @@ impl Scenario {
         replicas.into_iter().find(|replica| replica.shard_id == shard_id)
     }
 
-    /// The conditions that the running nodes report.
     /// Pauses `machine` like a virtual machine, whose wall clock and monotonic clock both stop.
     pub async fn pause_virtual_machine(&self, machine: usize, seconds: u64) {
         let (machine, skew_us) = (self.cluster.get_machine(machine), seconds as i64 * -1_000_000);
@@ -171,6 +170,7 @@ impl Scenario {
         machine.set_paused(false);
     }
 
+    /// The conditions that the running nodes report.
     pub fn list_conditions(&self) -> Vec<api::HealthCondition> {
         self.cluster.collect_statuses().into_iter().flat_map(|status| status.conditions).collect()
     }
