@@ -10,10 +10,12 @@ from cluster_time import replace_cluster_time
 from langgraph.store.sqlite import SqliteStore
 from test_langgraph_migration import OLD_TIME, backend
 from test_langgraph_migration_reruns import list_values, only_sqlite, saver, store
+from test_langgraph_recovery import read_objects, restore_objects
 
 from tiermem import Put, RangeRead, UnavailableError, _group
+from tiermem.langgraph import _store_writes
 from tiermem.langgraph.migration import __main__ as command
-from tiermem.langgraph.migration import _store_items
+from tiermem.langgraph.migration import _ledger, _store_items
 from tiermem.langgraph.migration.__main__ import main
 
 __all__ = ["backend", "saver", "store"]
@@ -220,16 +222,20 @@ def refresh_source(backend, monkeypatch):
     replace_cluster_time(monkeypatch, lambda: time.time() + 80 * 60)
 
 
+@pytest.mark.parametrize("is_deletion_recorded", [False, True])
 def test_refresh_in_the_source_restores_a_swept_item_but_no_deleted_one(
-    backend, store, monkeypatch
+    backend, store, monkeypatch, capsys, is_deletion_recorded
 ):
     for key in ("deleted", "swept"):
         backend.store.put(("user",), key, {"n": 1}, ttl=60)
     assert main(backend.arguments) == 0
     store.delete(("user",), "deleted")
+    if is_deletion_recorded:
+        assert main(backend.arguments) == 0
     refresh_source(backend, monkeypatch)
     assert store.sweep_ttl() == 1
-    assert (main(backend.arguments), list_values(store)) == (0, {"swept": 1})
+    assert (main(backend.arguments), list_values(store)) == (not is_deletion_recorded, {"swept": 1})
+    assert ("['deleted']" in capsys.readouterr().err) != is_deletion_recorded
 
 
 @only_sqlite
@@ -258,3 +264,132 @@ def test_expiry_that_a_rerun_has_applied_is_no_deletion(backend, store, monkeypa
     assert (main(backend.arguments), list_values(store)) == (0, {})
     refresh_source(backend, monkeypatch)
     assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
+
+
+@pytest.mark.parametrize("is_expired_at_start", [False, True])
+def test_sweep_after_the_read_of_the_ledger_is_a_failure(
+    backend, store, monkeypatch, is_expired_at_start
+):
+    backend.store.put(("user",), "key", {"n": 1}, ttl=60)
+    assert main(backend.arguments) == 0
+    refresh_source(backend, monkeypatch)
+    if not is_expired_at_start:
+        replace_cluster_time(monkeypatch, time.time)
+    read_entries, swept_counts = _ledger.Ledger.read_entries, []
+
+    def read_and_sweep(ledger, names=None):
+        entries = read_entries(ledger, names)
+        if names:
+            refresh_source(backend, monkeypatch)
+            swept_counts.append(store.sweep_ttl())
+        return entries
+
+    with mock.patch.object(_ledger.Ledger, "read_entries", read_and_sweep):
+        assert (main(backend.arguments), swept_counts) == (1, [1])
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 1})
+
+
+def test_sweep_that_keeps_the_entry_is_a_failure(
+    backend, store, client, namespace, monkeypatch, capsys
+):
+    backend.store.put(("user",), "key", {"n": 1}, ttl=60)
+    assert main(backend.arguments) == 0
+    refresh_source(backend, monkeypatch)
+    with mock.patch.object(_store_writes, "remove_expired_entries", return_value=()):
+        assert store.sweep_ttl() == 1
+    for _ in range(2):
+        assert (main(backend.arguments), "['key']" in capsys.readouterr().err) == (1, True)
+    delete_ledgers(client, namespace)
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 1})
+
+
+def test_sweep_after_an_interrupted_copy_of_a_new_ttl_is_no_deletion(backend, store, monkeypatch):
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    backend.store.put(("user",), "key", {"n": 2}, ttl=60)
+    apply_changes = _store_items._apply_changes
+
+    def apply_and_fail(*arguments):
+        apply_changes(*arguments)
+        raise UnavailableError("injected")
+
+    with mock.patch.object(_store_items, "_apply_changes", apply_and_fail):
+        assert main(backend.arguments) == 1
+    refresh_source(backend, monkeypatch)
+    assert store.sweep_ttl() == 1
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
+
+
+@pytest.mark.parametrize("has_ledger", [False, True])
+def test_rewritten_copy_with_a_digest_of_keys_fails_once(
+    backend, saver, client, namespace, capsys, has_ledger
+):
+    run_turn(create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    remove_row_digests(client, namespace)
+    if not has_ledger:
+        delete_ledgers(client, namespace)
+    saved = saver.get_tuple(CONFIG)
+    saver.put(saved.parent_config, saved.checkpoint, saved.metadata | {"n": 2}, {})
+    assert [main(backend.arguments), main(backend.arguments)] == [1, 0]
+    assert saved.checkpoint["id"] in capsys.readouterr().err
+    rewrite_source(backend, "metadata")
+    assert (main(backend.arguments), saver.get_tuple(CONFIG).metadata["n"]) == (1, 2)
+    saver.delete_thread("thread")
+    assert (main(backend.arguments), saver.get_tuple(CONFIG)) == (0, None)
+
+
+def simulate_version_step(client, namespace, monkeypatch):
+    """Make all existing ledger objects precede a restore."""
+    last_versions = {
+        name: client.group(name, LEDGER_NAME).read(["absent"]).version
+        for name in (namespace, f"{namespace}-store")
+    }
+
+    def precedes_restore(ledger, name):
+        return ledger._entry_versions[name] <= last_versions[ledger.namespace]
+
+    monkeypatch.setattr(_ledger.Ledger, "precedes_restore", precedes_restore)
+
+
+def test_deletion_that_a_restore_has_undone_is_named(
+    backend, saver, store, client, namespace, monkeypatch, capsys
+):
+    for name in ("kept", "deleted"):
+        run_turn(create_chat(backend.saver), "a", thread_id=name)
+        backend.store.put((name,), name, {"n": 1})
+    assert main(backend.arguments) == 0
+    groups = [client.group(namespace, "deleted"), client.group(f"{namespace}-store", "deleted.")]
+    backups = list(map(read_objects, groups))
+    backend.saver.delete_thread("deleted")
+    backend.store.delete(("deleted",), "deleted")
+    assert (main(backend.arguments), list_values(store)) == (0, {"kept": 1})
+    for number in (2, 3):
+        for group, backup in zip(groups, backups, strict=True):
+            restore_objects(group, backup)
+        simulate_version_step(client, namespace, monkeypatch)
+        backend.store.put(("kept",), "kept", {"n": number})
+        for exit_code, level in [(1, "error"), (0, "warning")]:
+            assert main(backend.arguments) == exit_code
+            lines = capsys.readouterr().err.splitlines()
+            actual = [line.split(": ")[:2] for line in lines if "the source lacks" in line]
+            assert actual == [[level, "thread 'deleted'"], [level, "store namespace 'deleted'"]]
+
+
+@pytest.mark.parametrize("change", ["turn", "rewrite"])
+def test_continued_copy_that_a_restore_has_reverted_is_a_failure(
+    backend, saver, client, namespace, monkeypatch, change
+):
+    run_turn(create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    if change == "turn":
+        run_turn(create_chat(backend.saver), "b")
+    else:
+        remove_row_digests(client, namespace)
+        rewrite_source(backend, "metadata")
+    backup = read_objects(group := client.group(namespace, "thread"))
+    assert main(backend.arguments) == 0
+    restore_objects(group, backup)
+    simulate_version_step(client, namespace, monkeypatch)
+    run_turn(create_chat(saver), "c")
+    assert (main(backend.arguments), read_questions(create_chat(saver))) == (1, "ac")

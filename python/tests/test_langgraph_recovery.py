@@ -112,3 +112,41 @@ def test_deletion_that_could_not_be_resumed_is_refused(create_saver, client, nam
         assert read_objects(group) == expected
         saver.delete_for_runs(["run"])
     assert read_objects(group) == {}
+
+
+@pytest.mark.parametrize("kind", ["value", "transcript"])
+@pytest.mark.parametrize("interrupted_call", ["delete_for_runs", "copy_thread"])
+def test_deletion_of_a_run_leaves_none_of_its_data_in_a_copy(
+    create_saver, client, namespace, monkeypatch, interrupted_call, kind
+):
+    monkeypatch.setattr(_maintenance, "MAX_COUNT", 3)
+    saver, commit = create_saver(), _group.commit
+    for commit_count in itertools.count(1):
+        name, copy_name = str(commit_count), f"copy{commit_count}"
+        if kind == "value":
+            kept = put_values(saver, create_config(name), {"text": "a" * 999}, run_id="a")
+            put_values(saver, kept, dict.fromkeys("xyz", "secret" * 99), run_id="secret")
+        else:
+            for text in ("a", "secret"):
+                run_turn(create_chat(saver, kind), text, thread_id=name)
+        effects = [mock.DEFAULT] * commit_count + [UnavailableError("injected")]
+        arguments = (name, copy_name) if interrupted_call == "copy_thread" else (["secret"],)
+        with mock.patch.object(_group, "commit", wraps=commit, side_effect=effects):
+            try:
+                getattr(saver, interrupted_call)(*arguments)
+                break
+            except UnavailableError:
+                pass
+        if interrupted_call == "delete_for_runs":
+            saver.copy_thread(name, copy_name)
+        saver.delete_for_runs(["secret"])
+        objects = read_objects(client.group(namespace, copy_name))
+        assert [s.name for s in objects.values() if b"secret" in s.data] == []
+        if interrupted_call == "copy_thread":
+            saver.copy_thread(name, copy_name)
+        if kind == "value":
+            latest = create_saver().get_tuple(create_config(copy_name))
+            assert latest.checkpoint["channel_values"] == {"text": "a" * 999}
+        else:
+            assert read_questions(create_chat(create_saver(), kind), copy_name) == "a"
+    assert commit_count > 2

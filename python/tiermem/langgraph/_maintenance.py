@@ -10,7 +10,7 @@ import logging
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from typing import TypeAlias
+from typing import TypeAlias, cast
 
 from .. import _group
 from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
@@ -77,6 +77,10 @@ def _collect_run_tags(records: Iterable[Record], batches: Iterable[WriteBatch]) 
     return tags.format_run_tags({r.run_digest for r in records} | {b.run_digest for b in batches})
 
 
+def _collect_value_names(records: Iterable[Record]) -> set[str | None]:
+    return {channel.value_name for record in records for channel in record.channels.values()}
+
+
 def _encode_hidden_markers(names: Iterable[str]) -> list[_Change]:
     marker = layout.encode_marker({}, layout.FORMAT_VERSION)
     return [(layout.HIDDEN + name, marker) for name in names]
@@ -87,6 +91,7 @@ def copy_thread(source_group: GroupBase, target_group: GroupBase) -> Operation[N
     source = yield from _read_thread(source_group, is_source=True)
     if not source.records and not source.batches:
         return
+    source = _omit_unreferenced_data(source)
     backoff = Backoff(target_group)
     while True:
         target = yield from _read_thread(target_group, is_source=False)
@@ -99,6 +104,19 @@ def copy_thread(source_group: GroupBase, target_group: GroupBase) -> Operation[N
             yield from _commit_changes(target_group, changes + _plan_copy(source, target), version)
             return
         yield from backoff.wait()
+
+
+def _omit_unreferenced_data(thread: _Thread) -> _Thread:
+    """Omit the values and transcript entries that an interrupted deletion has left in `thread`."""
+    used_values = _collect_value_names(thread.records)
+    changes = dict(transcripts.plan_deletion(thread.records, thread.entries))
+    entries = [
+        replace(stored, data=cast(bytes, put.data))
+        for stored in thread.entries
+        if (put := changes.get(stored.name, Put(stored.data)))
+    ]
+    values = [stored for stored in thread.values if stored.name in used_values]
+    return replace(thread, values=values, entries=entries)
 
 
 def _find_divergence(source: _Thread, target: _Thread) -> str | None:
@@ -168,13 +186,14 @@ def _plan_copy(source: _Thread, target: _Thread) -> list[_Change]:
     mover = _LogMover(source.chunks, records, batches, moves_all=True)
     changes = _encode_hidden_markers(source.hidden_names - existing_names)
     changes += order.merge_markers(source.markers, target.markers).items()
+    # The tags precede the data, so that `delete_runs` finds an interrupted copy.
+    changes += tags.encode_tags(_collect_run_tags(records, batches)).items()
     changes += [
         (s.name, Put(s.data))
         for s in source.values + source.entries
         if s.name not in existing_names
     ]
     changes += mover.puts.items()
-    changes += tags.encode_tags(_collect_run_tags(records, batches)).items()
     for batch in map(mover.move_batch, batches):
         if old := old_batches.get(batch.name):
             batch = old._replace(writes=[*old.writes, *batch.writes])
@@ -296,7 +315,7 @@ def _plan_deletion(thread: _Thread, retained: retention.Retained) -> list[_Chang
         if (moved := mover.move_record(record)) != record:
             changes.append((record.name, moved.encode()))
     changes += [(name, None) for name in mover.obsolete_names]
-    used_values = {c.value_name for record in retained.records for c in record.channels.values()}
+    used_values = _collect_value_names(retained.records)
     return changes + [(s.name, None) for s in thread.values if s.name not in used_values]
 
 

@@ -109,6 +109,7 @@ def _run_migration(arguments: argparse.Namespace) -> int:
             ),
         ]:
             ledger = Ledger(client, namespace, source.location)
+            ledger.detect_restore()
             names = source.list_distinct_values(*column)
             copies = {name: functools.partial(import_one, source, ledger, name) for name in names}
             failure_count += _run_tasks(kind, "copied", copies, arguments.jobs)

@@ -26,6 +26,10 @@ from .. import _layout as layout
 from .. import _tags as tags
 
 GROUP_NAME = ".tiermem-migration"
+RECOPY_INSTRUCTIONS = (
+    "delete in the source what must stay deleted, and then delete the group "
+    f"{GROUP_NAME!r} to copy the rest again"
+)
 _PREFIX, _LINK_PREFIX, _UNRECORDED_PREFIX = "m/", "r/", "u/"
 _REPORTED_KEY = "reported"
 _RESTORE_VERSION_STEP = 1 << 40
@@ -40,7 +44,8 @@ class Entry(NamedTuple):
         run_id: Identifies the run of the migration.
         identity: Data that a thread or item of the same name in another source lacks.
         content: The digest of the version; empty during the copy of a thread or a new item.
-        expires: The expiry time of an item in the source.
+        expires: The expiry time of an item in the source; infinite once its copy is known to have
+            been deleted before that time.
         pending: The digest of a version of an item whose commit may or may not have happened.
     """
 
@@ -53,10 +58,7 @@ class Entry(NamedTuple):
 
 
 def describe_restore_conflict(subject: str) -> str:
-    return (
-        f"a restore of the cluster may have lost {subject}; delete in the source what must stay "
-        f"deleted, and then delete the group {GROUP_NAME!r} to copy the rest again"
-    )
+    return f"a restore of the cluster may have lost {subject}; {RECOPY_INSTRUCTIONS}"
 
 
 def format_entry_name(group_name: str, item_name: str = "") -> str:
@@ -135,6 +137,19 @@ class Ledger:
         if not self._current_version:
             self._current_version = self._group.commit(tags.encode_tags([tags.MARKER])).version
         return self._current_version - self._entry_versions[name] >= _RESTORE_VERSION_STEP
+
+    def detect_restore(self) -> None:
+        """Call `mark_unrecorded` once after each restore, which can separate a copy from its entry.
+
+        This must precede the copies, since they replace the entries that show the restore.
+        """
+        snapshot = self._group.read([self._unrecorded_name], touch=False)
+        if marker := snapshot.objects.get(self._unrecorded_name):
+            names, self._entry_versions[marker.name] = [marker.name], marker.version
+        else:
+            names = [n for n, e in self.read_entries().items() if e.location == self.location]
+        if any(map(self.precedes_restore, names)):
+            self.mark_unrecorded()
 
     def mark_unrecorded(self) -> None:
         """Store that this source has an unrecorded copy, before that copy gets an entry."""

@@ -17,7 +17,13 @@ from ..._operation import run_blocking
 from ..._types import Object, Put
 from .. import _items as items
 from .._store_writes import Changes, update_items
-from ._ledger import Entry, Ledger, describe_restore_conflict, format_entry_name
+from ._ledger import (
+    RECOPY_INSTRUCTIONS,
+    Entry,
+    Ledger,
+    describe_restore_conflict,
+    format_entry_name,
+)
 from ._serde import compute_digest
 from ._source import Source, decode_embedding, decode_time
 
@@ -50,11 +56,13 @@ class _SkippedItems(NamedTuple):
     Attributes:
         deleted: Deleted in tiermem, and changed in the source.
         lost: Absent in tiermem after a restore of the cluster.
+        expired: Absent in tiermem after the expiry time of their copy, so deleted or swept.
         older: Older than their unchanged copy, which may come from the same source.
     """
 
     deleted: list[str]
     lost: list[str]
+    expired: list[str]
     older: list[str]
 
 
@@ -65,16 +73,17 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
         return False
     group = ledger.client.group(ledger.namespace, items.format_group_name(prefix.split(".")))
     target = preserve_age(group, last_access_time=decode_time(row["time"]))
-    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
-    skipped, is_linked = _SkippedItems([], [], []), prefix in ledger.deferred
+    skipped, is_linked = _SkippedItems([], [], [], []), prefix in ledger.deferred
     pages = _read_pages(source, prefix)
-    counts = [_import_page(target, ledger, page, now, skipped, is_linked) for page in pages]
+    counts = [_import_page(target, ledger, page, skipped, is_linked) for page in pages]
     if skipped.older and not is_linked:
         ledger.deferred[prefix] = functools.partial(import_items, source, ledger, prefix)
         return any(counts)
     messages = [
         f"the items {skipped.deleted} were deleted in tiermem, but have changed in the source",
         describe_restore_conflict(f"the items {skipped.lost}"),
+        f"the items {skipped.expired} were either deleted or swept in tiermem; if the next run "
+        f"names them too, {RECOPY_INSTRUCTIONS}",
         f"the items {skipped.older} are older than their copies, which may come from another "
         "source; put the valid values again on either side",
     ]
@@ -127,7 +136,6 @@ def _import_page(
     group: GroupBase,
     ledger: Ledger,
     puts: dict[str, Put],
-    now: float,
     skipped: _SkippedItems,
     is_linked: bool,
 ) -> int:
@@ -140,6 +148,8 @@ def _import_page(
     entry_names = {name: format_entry_name(group.name, name) for name in puts}
     old_entries = ledger.read_entries(entry_names.values())
     found = run_blocking(_group.read(group, puts)).objects
+    # `now` must not precede the time of any sweep that has affected `found`.
+    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
     changes: dict[str, Put | None] = {}
     entries: dict[str, Entry] = {}
     provisional_entries: dict[str, Entry] = {}
@@ -167,11 +177,14 @@ def _import_page(
         elif items.has_expired(version.expires, now):
             continue
         elif old_entry and old_entry.content:
-            # A sweep would have removed the entry.
             if ledger.precedes_restore(entry_names[name]):
                 skipped.lost.append(key)
             elif entry.content not in (old_entry.content, old_entry.pending):
                 skipped.deleted.append(key)
+            elif items.has_expired(float(old_entry.expires), now):
+                skipped.expired.append(key)
+            elif old_entry.expires != "inf":
+                entries[entry_names[name]] = old_entry._replace(expires="inf")
             continue
         else:
             changes[name] = puts[name]
@@ -212,7 +225,8 @@ def _create_provisional_entry(
     content = old_entry.pending if is_committed else old_entry.content
     # A copy from another source is not this source's to delete.
     content = content if old_entry.location == entry.location else ""
-    return entry._replace(content=content, expires=old_entry.expires, pending=entry.content)
+    expires = min(old_entry.expires, entry.expires, key=float)
+    return entry._replace(content=content, expires=expires, pending=entry.content)
 
 
 def _list_source_names(source: Source) -> set[str]:

@@ -198,8 +198,10 @@ class ThreadImport:
             self._ledger.mark_unrecorded()
         copied_digest = layout.decode_marker(marker).get(_DIGEST_KEY) if marker else None
         is_copied = copied_digest == digest
-        if copied_digest == key_digest and not fence.is_import:
-            is_copied = entry == old_entry or not self._has_different_checkpoint()
+        if marker and copied_digest == key_digest and not fence.is_import:
+            is_compared = old_entry is not None and old_entry.content == digest
+            is_copied = is_compared and not self._ledger.precedes_restore(name)
+            is_copied = is_copied or self._compare_checkpoints(marker, entry)
         # The verification of format 2 was weaker, so such a copy is verified again.
         if is_copied and (fence.object_version or not fence.is_import):
             if entry != old_entry:
@@ -216,7 +218,7 @@ class ThreadImport:
                 return False
             is_replaceable = old_entry is not None and self._ledger.is_same_source(old_entry)
         if fence.group_version and not is_replaceable:
-            if old_entry and old_entry.content in ([digest] if marker else [digest, key_digest]):
+            if old_entry and not marker and old_entry.content in (digest, key_digest):
                 return False
             if old_entry:
                 self._ledger.write_entries({name: None})
@@ -244,8 +246,14 @@ class ThreadImport:
             digests += [compute_digest(list(row.values())) for row in rows]
         return compute_digest(sorted(digests)).hex()
 
-    def _has_different_checkpoint(self) -> bool:
-        """Compare the checkpoints that both sides have, without their pending writes."""
+    def _compare_checkpoints(self, marker: Object, entry: Entry) -> bool:
+        """Return whether the checkpoints that both sides have are equal, without pending writes.
+
+        Raises:
+            ConflictError: tiermem may have written all that differ since `marker`, so a change of
+                the source is unknown. `entry` is then stored, and later runs compare with it.
+        """
+        different_ids: dict[str, str] = {}
         saver = self._create_saver(self._read_last_access_time())
         for key in self._keys:
             if saved := saver.get_tuple(create_config(self._thread_id, key[1], key[0])):
@@ -254,8 +262,22 @@ class ThreadImport:
                     for side in (saved, self._read_source(key))
                 )
                 if actual != expected:
-                    return True
-        return False
+                    different_ids[layout.format_record_name(key[1], key[0])] = key[0]
+        if not different_ids:
+            return True
+        records = _list_objects(self._group, layout.RECORDS)
+        if any(s.name in different_ids and s.version < marker.version for s in records):
+            return False
+        # The IDs are printed first, since no run repeats them once `entry` is stored.
+        sys.stderr.write(
+            f"warning: thread {self._thread_id!r}: the checkpoints {[*different_ids.values()]} "
+            "differ from the source\n"
+        )
+        self._ledger.write_entries({format_entry_name(self._thread_id): entry})
+        raise ConflictError(
+            "checkpoints were rewritten in tiermem, and may have changed in the source too; "
+            "later runs keep them, so put the valid ones in tiermem"
+        )
 
     def _report_pending_answers(self, keys: Iterable[tuple[str, ...]]) -> None:
         """A run that has only answered an interrupt has left its ID nowhere in the source."""

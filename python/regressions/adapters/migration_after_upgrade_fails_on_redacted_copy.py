@@ -1,0 +1,42 @@
+"""Promise F7; frameworks.md: a thread that has changed in tiermem "is left alone. If the source has
+changed too, that is a failure."
+
+Trigger: the released package migrates a thread. The application redacts its latest checkpoint in
+tiermem with `put`. The source stays unchanged, and the current package repeats the migration. The
+interpreter must import the released package when PYTHONPATH is TIERMEM_RELEASED_PYTHONPATH.
+
+Expected: the released package kept no digest of the content, so the first rerun may fail if it names
+the checkpoint. The second exits with 0, and the thread stays deleted after `delete_thread`.
+With --control, the current package also runs the first migration, and both reruns exit with 0.
+"""
+
+import os
+import subprocess
+
+from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _graphs import PlainState, build_chat_graph, create_config, create_input, create_saver
+from langgraph.checkpoint.sqlite import SqliteSaver
+
+
+def check_rerun(cluster: Cluster) -> bool:
+    path, environment = f"{cluster.directory}/source.db", dict(os.environ, PYTHONSAFEPATH="1")
+    if not IS_CONTROL:
+        environment["PYTHONPATH"] = os.environ.get("TIERMEM_RELEASED_PYTHONPATH", "")
+    config = create_config("thread") | {"metadata": {"email": "bela@example.com"}}
+    with SqliteSaver.from_conn_string(path) as source:
+        build_chat_graph(PlainState, source).invoke(create_input("question"), config)
+    command = cluster.format_migration_command(path)
+    subprocess.run(command, env=environment, check=True, timeout=60, capture_output=True)
+    saver = create_saver(cluster.endpoints)
+    saved = saver.get_tuple(config)
+    saver.put(saved.parent_config, saved.checkpoint, saved.metadata | {"email": "redacted"}, {})
+    results = [cluster.run_migration(path) for _ in range(2)]
+    print(results[-1].stderr)
+    saver.delete_thread("thread")
+    cluster.run_migration(path)
+    is_named = not IS_CONTROL and saved.checkpoint["id"] in results[0].stderr
+    actual = [result.returncode for result in results], bool(saver.get_tuple(config))
+    return compare_results("exit codes, and the thread exists", ([int(is_named), 0], False), actual)
+
+
+run_scenario(check_rerun)
