@@ -22,7 +22,7 @@ In `python/tests/test_langgraph_migration_ledger.py`, seen to fail without the f
 
 ## Cost
 
-Each rerun reads the ledger once more and commits to it, so it stops if a quota refuses that commit. After a restore, the
+Each rerun reads the ledger once more and makes one commit to it, which needs no quota. After a restore, the
 items that the application has put are named too.
 
 ## Rejected alternatives

@@ -12,7 +12,7 @@ from test_langgraph_migration import OLD_TIME, backend
 from test_langgraph_migration_reruns import list_values, only_sqlite, saver, store
 from test_langgraph_recovery import read_objects, restore_objects
 
-from tiermem import Put, RangeRead, UnavailableError, _group
+from tiermem import Put, QuotaExceededError, RangeRead, UnavailableError, _group
 from tiermem.langgraph import _store_writes
 from tiermem.langgraph.migration import __main__ as command
 from tiermem.langgraph.migration import _ledger, _store_items
@@ -393,3 +393,19 @@ def test_continued_copy_that_a_restore_has_reverted_is_a_failure(
     simulate_version_step(client, namespace, monkeypatch)
     run_turn(create_chat(saver), "c")
     assert (main(backend.arguments), read_questions(create_chat(saver))) == (1, "ac")
+
+
+@only_sqlite
+def test_unchanged_rerun_needs_no_quota(backend):
+    run_turn(create_chat(backend.saver), "a")
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    commit = _group.Group.commit
+
+    def refuse_puts(group, puts=None, **options):
+        if puts:
+            raise QuotaExceededError("injected")
+        return commit(group, **options)
+
+    with mock.patch.object(_group.Group, "commit", refuse_puts):
+        assert main(backend.arguments) == 0

@@ -135,7 +135,8 @@ class Ledger:
         Shards are restored from different times, so the entry may then have outlived its copy.
         """
         if not self._current_version:
-            self._current_version = self._group.commit(tags.encode_tags([tags.MARKER])).version
+            # No quota refuses a commit that only deletes.
+            self._current_version = self._group.commit(deletes=["absent"]).version
         return self._current_version - self._entry_versions[name] >= _RESTORE_VERSION_STEP
 
     def detect_restore(self) -> None:
