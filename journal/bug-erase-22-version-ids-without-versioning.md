@@ -4,7 +4,7 @@
 - **Symptom:** With only the four documented permissions, no DELETE succeeded, and `status` claimed that the bucket had versioning.
 - **Cause:** The fix of ERASE-15 took a version ID in any reply as proof of versioning.
 - **Fix:** If both calls about versions are refused, a node uploads and deletes an empty object. The bucket has versioning if that
-  leaves a delete marker, or if only earlier objects have version IDs. If the bucket is full, the reply to the real DELETE decides.
+  leaves a delete marker, or if only earlier objects have version IDs. ERASE-26 covers a full bucket.
 - **Tests:** `version_ids_without_versioning_need_no_permission_for_versions` failed without the fix.
   `suspended_versioning_needs_the_permissions_for_versions` keeps the opposite case.
 - **Cost:** One PUT and one DELETE for each deletion in such a bucket. A versioned one without the permissions keeps the empty

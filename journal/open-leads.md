@@ -15,3 +15,5 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | QUORUM | In one of two runs at cluster version 4, the cluster was not healthy 120 s after an accepted loss and three joins. |
 | ARCHIVE | With two services at 3 s of latency, `backup --timeout 120s` had not finished after 170 s in one run. |
+| BACKUP | BACKUP-34 may remain if the survivors give the ID of the dropped child to a new shard, or if a split of a resumed shard was dropped too. |
+| ERASE | An export that is read slowly keeps a snapshot of the index, for which erasure may wait without a limit. |

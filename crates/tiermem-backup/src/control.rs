@@ -289,7 +289,14 @@ impl ControlBackups {
 
     /// Deletes every backup of the map that is not retained, also those of another history.
     async fn delete_expired_backups(&self, schedule: Schedule) -> Result<()> {
-        for batch in self.expire_backups(schedule).await?.chunks(DELETION_BATCH_LENGTH) {
+        let objects = self.expire_backups(schedule).await?;
+        // The backups of a shard without members may fit only a map that an accepted loss has dropped.
+        if !objects.is_empty()
+            && self.store.member.cluster.get_lost_nodes().values().any(|is_accepted| *is_accepted)
+        {
+            crate::replacement::require_all_leaders(&self.store.replicas).await?;
+        }
+        for batch in objects.chunks(DELETION_BATCH_LENGTH) {
             self.authority.authorize_deletions().await?;
             for object in batch {
                 self.store.packs.delete(*object).await?;

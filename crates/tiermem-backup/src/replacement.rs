@@ -17,9 +17,8 @@ pub async fn replace_all_backups(replicas: &ReplicaHost) -> Result<()> {
         return Ok(());
     }
     check_backups_enabled(member)?;
-    // This call demands nothing, so a shard without a leader does not cause repeated backups of the others.
-    let probe = BackupCall::UnpinPacks { packs: Vec::new(), is_forced: false };
-    call_owners(replicas, &all_keys, probe).await?;
+    // A shard without a leader must not cause repeated backups of the others.
+    require_all_leaders(replicas).await?;
     for (range, counter) in call_owners(replicas, &all_keys, BackupCall::BackUpNow).await? {
         let call = BackupCall::ReplaceAncestorBackup { counter, is_forced: true };
         while !call_owners(replicas, &range, call.clone()).await?.is_empty() {
@@ -28,4 +27,10 @@ pub async fn replace_all_backups(replicas: &ReplicaHost) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Fails unless each data shard has a leader.
+pub(crate) async fn require_all_leaders(replicas: &ReplicaHost) -> Result<()> {
+    let probe = BackupCall::UnpinPacks { packs: Vec::new(), is_forced: false };
+    call_owners(replicas, &KeyRange::default(), probe).await.map(drop)
 }

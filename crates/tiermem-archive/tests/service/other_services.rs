@@ -201,31 +201,44 @@ async fn deletion_fails_while_a_version_cannot_be_deleted() {
 
 #[tokio::test]
 async fn version_ids_without_versioning_need_no_permission_for_versions() {
-    for put_refusal in [None, Some((507, "InsufficientStorage")), Some((400, "QuotaExceeded"))] {
-        let (endpoint, bucket) = start_bucket().await;
-        bucket.lock().always_names_version = true;
-        let packs = connect_packs(&endpoint, "").unwrap();
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().always_names_version = true;
+    let packs = connect_packs(&endpoint, "").unwrap();
+    for put_refusal in PUT_REFUSALS {
+        bucket.lock().select_refusal = None;
         packs.upload(PACK, PackBuilder::default()).await.unwrap();
-        bucket.lock().select_refusal = Some(Box::new(move |request| match request.uri.query() {
-            Some(_) => Some((403, "AccessDenied")),
-            None => put_refusal.filter(|_| request.method == "PUT"),
-        }));
+        bucket.lock().select_refusal = Some(refuse_version_requests(put_refusal));
         packs.delete(PACK).await.unwrap();
         assert_eq!(bucket.lock().list_sizes(), [], "put_refusal={put_refusal:?}");
     }
 }
 
+const PUT_REFUSALS: [Option<(u16, &str)>; 3] =
+    [None, Some((507, "InsufficientStorage")), Some((400, "QuotaExceeded"))];
+
+fn refuse_version_requests(
+    put_refusal: Option<(u16, &'static str)>,
+) -> crate::mock_bucket::SelectRefusal {
+    Box::new(move |request| match request.uri.query() {
+        Some(_) => Some((403, "AccessDenied")),
+        None => put_refusal.filter(|_| request.method == "PUT"),
+    })
+}
+
 #[tokio::test]
 async fn suspended_versioning_needs_the_permissions_for_versions() {
-    let (endpoint, bucket) = start_bucket().await;
-    bucket.lock().is_versioned = true;
-    let packs = connect_packs(&endpoint, "").unwrap();
-    packs.upload(PACK, PackBuilder::default()).await.unwrap();
-    bucket.lock().omits_version_header = true;
-    bucket.lock().select_refusal =
-        Some(Box::new(|request| request.uri.query().map(|_| (403, "AccessDenied"))));
-    let message = packs.delete(PACK).await.unwrap_err().to_string();
-    assert!(message.contains("allow s3:ListBucketVersions"), "{message}");
+    for put_refusal in PUT_REFUSALS {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().is_versioned = true;
+        let packs = connect_packs(&endpoint, "").unwrap();
+        packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        bucket.lock().omits_version_header = true;
+        bucket.lock().select_refusal = Some(refuse_version_requests(put_refusal));
+        let message = packs.delete(PACK).await.unwrap_err().to_string();
+        let expected =
+            put_refusal.map_or("allow s3:ListBucketVersions", |_| "allow s3:GetBucketVersioning");
+        assert!(message.contains(expected), "{message}");
+    }
 }
 
 #[tokio::test]

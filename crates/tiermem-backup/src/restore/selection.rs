@@ -147,6 +147,11 @@ impl Candidates {
         covering.max_by_key(|(object, _)| self.compute_rank(object))
     }
 
+    fn list_uncovered_ranges<'a>(&self, map: &'a ClusterMap) -> Vec<&'a KeyRange> {
+        let ranges = map.data_shards().map(|(_, shard)| &shard.range);
+        ranges.filter(|range| self.find_newest_backup(range).is_none()).collect()
+    }
+
     /// Fails if an unreadable manifest may be a newer backup of `shard` than `selected`. Its writer would
     /// lie between the two in the line of splits, each of which leaves the parent its lower keys.
     fn check_unreadable_manifests(
@@ -201,6 +206,30 @@ async fn read_control_state(
     result.map(|()| None)
 }
 
+/// Adds the splits of `earlier_maps` to `state`, if there are any, and all divide shards without a backup. The
+/// survivors of an accepted loss may have missed the split of a shard that has lost all its members.
+async fn merge_dropped_splits(
+    packs: &PackStore,
+    earlier_maps: &[PackId],
+    state: &ClusterMap,
+    candidates: &Candidates,
+) -> Result<Option<ClusterMap>> {
+    let (uncovered, mut merged) = (candidates.list_uncovered_ranges(state), state.clone());
+    if uncovered.is_empty() {
+        return Ok(None);
+    }
+    for object in earlier_maps.iter().rev() {
+        match read_manifest::<ControlManifest>(packs, *object).await {
+            Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => {}
+            result => merged.merge_shards(&result.map_err(convert_error)?.state),
+        }
+    }
+    let keeps_covered_shards = state.data_shards().all(|(id, shard)| {
+        uncovered.contains(&&shard.range) || merged.shards[&id].range == shard.range
+    });
+    Ok((keeps_covered_shards && merged.shards.len() > state.shards.len()).then_some(merged))
+}
+
 /// Selects a backup of the cluster map, and one for each of its shards.
 pub(super) async fn select_backups(
     packs: &PackStore,
@@ -211,7 +240,7 @@ pub(super) async fn select_backups(
     let newest_map = *maps.last().ok_or_else(|| {
         Error::invalid_argument("the archive has no backup of the cluster with that ID")
     })?;
-    let (map_number, state) =
+    let (map_number, mut state) =
         read_control_state(packs, &maps, options).await?.ok_or_else(|| {
             Error::invalid_argument("the cluster map has no backup from before the time of --at")
         })?;
@@ -231,8 +260,20 @@ pub(super) async fn select_backups(
     let is_within_limit = move |manifest: &Manifest| {
         manifest.time_us <= max_time_us && !later_maps.contains(&manifest.map_version)
     };
-    let reads = stream::iter(shards).map(|shard| read_shard_backups(packs, shard, is_within_limit));
-    let candidates = Candidates::new(reads.buffered(SHARD_CONCURRENCY).try_collect().await?);
+    let read_candidates = |shards: BTreeSet<ShardId>| async move {
+        let reads =
+            stream::iter(shards).map(|shard| read_shard_backups(packs, shard, is_within_limit));
+        reads.buffered(SHARD_CONCURRENCY).try_collect().await.map(Candidates::new)
+    };
+    let mut candidates = read_candidates(shards.clone()).await?;
+    let earlier_maps = &maps[..maps.partition_point(|object| object.epoch.0 < map_number)];
+    if let Some(merged) = merge_dropped_splits(packs, earlier_maps, &state, &candidates).await? {
+        let shards = shards.into_iter().chain(merged.data_shards().map(|(id, _)| id)).collect();
+        let merged_candidates = read_candidates(shards).await?;
+        if merged_candidates.list_uncovered_ranges(&merged).is_empty() {
+            (state, candidates) = (merged, merged_candidates);
+        }
+    }
 
     let (mut manifests, mut missing_shards, mut backup_time_us) = (BTreeMap::new(), Vec::new(), 0);
     for (id, shard) in state.data_shards() {

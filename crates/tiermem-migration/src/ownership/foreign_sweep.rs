@@ -32,7 +32,7 @@ pub(super) async fn run_foreign_sweeps(manager: &Arc<ClaimManager>) {
     }
 }
 
-/// Sweeps the shards that `swept` lacks, and adds them. A shard that fails delays only the end of the sweep.
+/// Sweeps the shards that `swept` lacks, and adds them. A shard that fails delays no other shard of the map.
 async fn sweep_foreign_shards(
     manager: &Arc<ClaimManager>,
     ownership: &ArchiveOwnership,
@@ -40,9 +40,12 @@ async fn sweep_foreign_shards(
 ) -> Result<()> {
     // The last claim of that history may precede its last splits.
     let (last_listed_id, mut result) = (manager.store.packs.find_last_shard_id().await?, Ok(()));
-    for shard in
-        (1..=last_listed_id.max(find_last_shard_id(&manager.member.get_map()))).map(ShardId)
-    {
+    let last_reserved_id = find_last_shard_id(&manager.member.get_map());
+    for shard in (1..=last_listed_id.max(last_reserved_id)).map(ShardId) {
+        if shard.0 == last_reserved_id + 1 {
+            result.clone()?;
+            replace_unreserved_backups(manager, shard.0..=last_listed_id).await?;
+        }
         manager.replicas.get_led_shard(ShardId::CONTROL)?;
         if !swept.contains(&shard) {
             result = result.and(sweep_shard(manager, shard).await.map(|()| swept.extend([shard])));
@@ -52,6 +55,19 @@ async fn sweep_foreign_shards(
         propose_command(manager, OwnershipCommand::FinishForeignSweep).await?;
     }
     result
+}
+
+/// Has all shards backed up if one of `shard_ids` has a backup, which may be the only one of its keys.
+async fn replace_unreserved_backups(
+    manager: &ClaimManager,
+    shard_ids: std::ops::RangeInclusive<u32>,
+) -> Result<()> {
+    for shard in shard_ids.map(ShardId) {
+        if !manager.store.packs.list_backup_objects(shard).await?.is_empty() {
+            return tiermem_backup::replace_all_backups(&manager.replicas).await;
+        }
+    }
+    Ok(())
 }
 
 async fn sweep_shard(manager: &Arc<ClaimManager>, shard: ShardId) -> Result<()> {

@@ -145,11 +145,12 @@ async fn read(
             return Ok((create_omitted_response(), None));
         }
         let stale_slots = reader.list_stale_slots(&record, &slices);
-        let source = PlanSource { record, stale_slots, inline_source };
+        let mut source = PlanSource { record, stale_slots, inline_source };
         if large_data == LargeData::Streamed && data_bytes > INLINE_BYTES {
             response.streamed = true;
             let reader = Reader { flow: flow.to_stream_flow(), ..reader };
             node.store.admission.check_delay(Resource::Bulk, reader.flow)?;
+            node.member.check_index(source.inline_source.release_snapshot(&slices))?;
             let data = reader.stream(slices, source, permits.into_memory_permit());
             return Ok((response, Some(spawn_relay(&node.member.tasks, data, Bytes::len))));
         }

@@ -257,3 +257,21 @@ async fn pipeline_that_precedes_the_cluster_serves_large_reads() {
     }
     assert!(read_count > 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_download_of_an_inline_payload_delays_no_purge_of_the_index() {
+    let fixture = Fixture::start(8 * MIB).await;
+    let service = fixture.nodes[0].gateway.get_service().unwrap();
+    let index = service.get_node().unwrap().member.environment.index.clone();
+    index.flush().await.unwrap();
+    let (mut commit, mut read) = (create_commit("agent", "inline".into()), create_read());
+    commit.puts[0].name = "title".into();
+    read.objects.push(api::ObjectRead { name: "title".into(), ..Default::default() });
+    let mut stub = MemoryClient::new(fixture.nodes[0].connect_with_small_window().await);
+    stub.commit(commit).await.unwrap();
+    let parts = stub.read_stream(read).await.unwrap().into_inner();
+    timeout(TIMEOUT / 2, index.purge()).await.expect("the purge has timed out").unwrap();
+    let parts: Vec<_> = parts.try_collect().await.unwrap();
+    let last_part = &parts.last().unwrap().part;
+    assert!(matches!(last_part, Some(read_part::Part::Data(data)) if data.ends_with(b"inline")));
+}

@@ -74,6 +74,8 @@ pub(super) struct BucketAccess {
     pub lacks_versioning: AtomicBool,
     /// The reply to an upload or a read has named a version. Some services do so without versioning.
     pub has_version_ids: AtomicBool,
+    /// The latest conclusive probe has shown that the bucket has no versioning.
+    pub has_passed_probe: AtomicBool,
 }
 
 /// Adds the deletion of versions, and the correction of the signing time, to the clients of `connector`.
@@ -274,11 +276,9 @@ impl VersionService {
             Err(error @ VersionError::Refused { status: StatusCode::FORBIDDEN, .. })
                 if has_version_ids =>
             {
-                if self.probe_versioning(url).await? {
-                    Err(error)
-                } else {
-                    Ok(())
-                }
+                let is_versioned = self.probe_versioning(url).await?;
+                self.bucket.has_passed_probe.store(!is_versioned, Ordering::Relaxed);
+                if is_versioned { Err(error) } else { Ok(()) }
             }
             Ok(_) | Err(VersionError::Refused { .. }) => Ok(()),
             Err(error) => Err(error),
@@ -297,8 +297,13 @@ impl VersionService {
             200..300 => {}
             // A policy that requires headers, such as those for encryption, refuses the probe.
             403 => return Ok(true),
-            // Only deletions make space in a full bucket. The reply to the DELETE of the pack then decides.
-            400 | 507 => return Ok(false),
+            // Only deletions make space in a full bucket.
+            400 | 507 if self.bucket.has_passed_probe.load(Ordering::Relaxed) => return Ok(false),
+            400 | 507 => {
+                return Err(describe_failure(
+                    "the bucket refuses an empty probe for versioning; allow s3:GetBucketVersioning, or add space",
+                ));
+            }
             code => return Err(describe_failure(format_args!("status {code}"))),
         }
         let response = self.execute_request(RequestKind::Delete, &probe_url).await?;

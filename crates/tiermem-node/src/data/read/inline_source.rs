@@ -3,23 +3,49 @@
 //! An overwrite deletes the row of an inline payload at once, and no pin of a file can keep it. A
 //! read therefore keeps the snapshot of its plan, so that a writer cannot make it restart or fail.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use tiermem_proto::Result;
 use tiermem_proto::fault::{Bug, is_planted};
-use tiermem_shard::get_inline_payload;
 use tiermem_shard::query::Slice;
+use tiermem_shard::{Slot, get_inline_payload};
 use tiermem_storage::index::Keyspace;
 
 use super::Reader;
 
-/// The snapshot of a plan. It is absent without inline payloads, because the index keeps the old
-/// versions of all rows for it.
-pub(super) struct InlineSource(Option<Keyspace>);
+/// Where a read finds the inline payloads of its plan.
+pub(super) enum InlineSource {
+    /// The index keeps the old versions of all rows for it, so erasure waits.
+    Snapshot(Keyspace),
+    Copies(BTreeMap<Slot, Bytes>),
+}
 
 impl InlineSource {
     /// `slices` must have been planned in `rows`.
     pub fn new(rows: &Keyspace, slices: &[Slice]) -> Self {
-        Self(slices.iter().any(|slice| slice.payload.is_inline()).then(|| rows.clone()))
+        match slices.iter().any(|slice| slice.payload.is_inline()) {
+            true => Self::Snapshot(rows.clone()),
+            false => Self::Copies(BTreeMap::new()),
+        }
+    }
+
+    /// Replaces the snapshot by the payloads of `slices`, for a stream whose client sets its duration.
+    pub fn release_snapshot(&mut self, slices: &[Slice]) -> tiermem_storage::Result<()> {
+        let inline = slices.iter().filter(|slice| slice.payload.is_inline());
+        let mut copies = BTreeMap::new();
+        for slot in BTreeSet::from_iter(inline.map(|slice| slice.slot)) {
+            copies.extend(self.read_payload(slot)?.map(|data| (slot, data)));
+        }
+        *self = Self::Copies(copies);
+        Ok(())
+    }
+
+    fn read_payload(&self, slot: Slot) -> tiermem_storage::Result<Option<Bytes>> {
+        Ok(match self {
+            Self::Snapshot(rows) => get_inline_payload(rows, slot)?.map(|payload| payload.data),
+            Self::Copies(copies) => copies.get(&slot).cloned(),
+        })
     }
 }
 
@@ -31,12 +57,12 @@ impl Reader {
         slices: &[Slice],
         values: &mut [Option<Bytes>],
     ) -> Result<()> {
-        let current = is_planted(Bug::UnpinnedInlineRead).then(|| self.shard.take_snapshot().rows);
-        let Some(rows) = current.as_ref().or(source.0.as_ref()) else { return Ok(()) };
+        let current = is_planted(Bug::UnpinnedInlineRead)
+            .then(|| InlineSource::Snapshot(self.shard.take_snapshot().rows));
+        let source = current.as_ref().unwrap_or(source);
         for (slice, value) in slices.iter().zip(values) {
             if value.is_none() && slice.payload.is_inline() {
-                let payload = self.node.member.check_index(get_inline_payload(rows, slice.slot))?;
-                *value = payload.map(|payload| payload.data);
+                *value = self.node.member.check_index(source.read_payload(slice.slot))?;
             }
         }
         Ok(())

@@ -3,6 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::Tier;
 use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_storage::Payload;
+use tiermem_storage::pack::{PackBuilder, PackStore};
+use tiermem_storage::scheduler::Priority;
 use tiermem_verify::simulation::CopyKind;
 
 use super::erasure::{create_erasure_options, force_erasure, is_in_archive};
@@ -160,6 +163,42 @@ fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
         ensure!(!is_in_archive(scenario, &copy, 1).await?, "the archive has the group");
         copy.audit_copy()?;
         copy.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn restore_adopts_a_split_that_the_newest_map_lacks() -> Result<()> {
+    run_script_with_options(create_options(30, 10), async |scenario| {
+        let source = &scenario.cluster;
+        let packs = PackStore::new(Arc::new(source.archive.clone()), source.get_cluster_id());
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        let (mut map_object, _) = packs.list_backup_objects(ShardId::CONTROL).await?[0];
+        let mut builder = PackBuilder::default();
+        for entry in packs.read_directory(map_object).await? {
+            let data =
+                packs.read(map_object, &[entry.extent], Priority::Foreground).await?.remove(0);
+            builder.add(
+                &entry.group,
+                Payload { id: entry.id, checksum: entry.extent.checksum, data },
+            )?;
+        }
+        split_after_group(scenario, 0).await?;
+        sleep_seconds(10).await;
+        source.create_backup().await?;
+        sleep_seconds(40).await;
+        let expected = read_groups(scenario, source).await?;
+
+        let clone = create_isolated_nodes(scenario);
+        map_object.epoch.0 += 1 << 20;
+        PackStore::new(Arc::new(clone.archive.clone()), source.get_cluster_id())
+            .upload(map_object, builder)
+            .await?;
+        clone.restore(CLONE).await?;
+        ensure!(clone.list_shard_ids() == source.list_shard_ids(), "the clone lacks the split");
+        check_groups(scenario, &clone, &expected).await?;
+        clone.power_off_all();
         Ok(())
     })
 }

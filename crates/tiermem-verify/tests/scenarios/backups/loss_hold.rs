@@ -1,7 +1,7 @@
 //! The start and the end of the hold on deletions that follows an accepted loss.
 
-use tiermem_proto::Tier;
 use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{BackupObjectKind, PackId, Tier};
 use tiermem_verify::simulation::ArchiveFaults;
 
 use super::discarded_histories::{archive_unrecorded_group, drop_backed_up_group};
@@ -99,7 +99,8 @@ fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
         fill_archive(10).await?;
         sleep_seconds(120).await;
         check_backup_at(scenario, max_time_us, &expected).await?;
-        fill_archive(150).await?;
+        // Smaller uploads succeed between the refusals of a nearly full archive.
+        fill_archive(10).await?;
         let hold = get_leader_service(&scenario.cluster, 0)?.get_map()?.extension.loss_hold;
         ensure!(hold.released_term_sum > 0, "hold={hold:?}");
         force_erasure(&scenario.cluster).await
@@ -140,6 +141,20 @@ fn shard_without_members_delays_no_erasure_of_other_shards_beyond_the_deadline()
                     .iter()
                     .any(|id| map.nodes[id].info.name == cluster.get_machine(*index).name())
             }));
+            // They stand for a split of the lost shard that the survivors have missed.
+            let packs = tiermem_storage::pack::PackStore::new(
+                Arc::new(cluster.archive.clone()),
+                cluster.get_cluster_id(),
+            );
+            let dropped_objects = [0, 9].map(|shard| {
+                PackId::for_backup(
+                    ShardId(shard),
+                    0,
+                    Default::default(),
+                    BackupObjectKind::Manifest,
+                    0,
+                )
+            });
             cluster.accept_payload_loss();
             cluster.skip_deletion_audits();
             machines.iter().for_each(|index| cluster.destroy(*index));
@@ -151,6 +166,9 @@ fn shard_without_members_delays_no_erasure_of_other_shards_beyond_the_deadline()
             service
                 .declare_lost(&api::DeclareLostRequest { names, accept_data_loss: true })
                 .await?;
+            for object in dropped_objects {
+                packs.upload(object, Default::default()).await?;
+            }
             sleep_seconds(30).await;
             if takes_ownership {
                 service.take_archive_ownership().await?;
@@ -160,6 +178,9 @@ fn shard_without_members_delays_no_erasure_of_other_shards_beyond_the_deadline()
             scenario.delete_group(group).await?;
             sleep_seconds(DEADLINE_SECONDS).await;
             ensure!(!is_in_archive(scenario, cluster, group).await?, "the archive has the group");
+            for object in dropped_objects {
+                ensure!(packs.fetch_size(object).await? > 0, "{object:?} was deleted");
+            }
             anyhow::bail!("the script has passed")
         });
         let message = format!("{:#}", result.unwrap_err());

@@ -1,0 +1,59 @@
+"""operations.md: an archive that stays full for 90 s ends the hold with which a restored cluster
+starts, so deletions make space without an operator.
+
+Trigger: the archive of a restored cluster has no space for another pack. An archived group is
+deleted to make space, and a client repeats the move of another group. Small commits continue, whose
+backups still fit.
+
+Expected: the move succeeds within TIMEOUT_S.
+With --control, there are no small commits.
+"""
+
+import os
+import time
+
+from _deployment import run_scenario, start_deployment
+
+import tiermem
+
+CONFIG = 'archive.emulator.capacity = "12 MiB"\n'
+TIMEOUT_S = 150
+
+
+def check_move(is_control: bool) -> bool:
+    with start_deployment(CONFIG) as deployment:
+        source = deployment.create_cluster("--shards", "1")
+        group = tiermem.Client(source.endpoints, timeout=60).group("app", "old")
+        group.commit(puts={"state": os.urandom(8 << 20)})
+        group.set_target("archive")
+        group.move("archive")
+        source.run_command("backup")
+        source.kill_all_nodes()
+        cluster = deployment.restore_cluster()
+        client = tiermem.Client(cluster.endpoints, timeout=5)
+        client.group("app", "old").delete()
+        time.sleep(3)
+        cluster.run_command("backup")
+        client.group("app", "new").commit(puts={"state": os.urandom(5 << 20)})
+        start_time = time.monotonic()
+        while (elapsed_s := time.monotonic() - start_time) < TIMEOUT_S:
+            try:
+                client.group("app", "new").move("archive")
+                print(f"the move succeeded after {elapsed_s:.0f} s")
+                return False
+            except tiermem.TiermemError as error:
+                last_error = error
+            if not is_control:
+                small_group = client.group("app", f"small-{elapsed_s:.0f}")
+                small_group.commit(puts={"state": b"value"})
+                try:
+                    small_group.move("archive")
+                except tiermem.TiermemError as error:
+                    print(f"{elapsed_s:.0f} s: {error}")
+            time.sleep(10)
+        print(cluster.try_command("status").stdout)
+        print(f"expected: the move succeeds within {TIMEOUT_S} s\nactual:   {last_error}")
+        return True
+
+
+run_scenario(check_move)
