@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::CommittedCommand;
 use tiermem_control::RowRepair;
 use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
-use tiermem_proto::{Error, GroupKey, Membership, NodeId, ShardId, VOTER_COUNT, codec};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Membership, NodeId, ShardId, VOTER_COUNT, codec};
 use tiermem_shard::{list_damaged_groups, rebuild_derived_rows};
 use tiermem_storage::index::{Changes, IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError, catch_violation};
@@ -99,11 +99,18 @@ impl ReplicaHost {
         };
         let lost = self.member.cluster.get_lost_nodes();
         let nodes = map.nodes.keys().filter(|id| !lost.contains_key(id));
-        let calls = nodes.map(async |id| {
-            Some((*id, self.member.call(*id, DescribeHalt(shard), CALL_TIMEOUT).await.ok()?))
-        });
-        let reports =
-            BTreeMap::from_iter(join_all(Vec::from_iter(calls)).await.into_iter().flatten());
+        let calls = nodes
+            .map(async |id| (*id, self.member.call(*id, DescribeHalt(shard), CALL_TIMEOUT).await));
+        let mut missing_ids = BTreeSet::from_iter(lost.keys().copied());
+        let mut reports = BTreeMap::new();
+        for (id, result) in join_all(Vec::from_iter(calls)).await {
+            match result {
+                Ok(report) if report.applied_index > 0 => drop(reports.insert(id, report)),
+                Err(error) if error.kind() != ErrorKind::NotLeader => {}
+                // The node has an empty replica, or none.
+                _ => drop(missing_ids.insert(id)),
+            }
+        }
         let index = match request.log_index {
             0 => reports.values().filter_map(|report| report.failed_index).max().unwrap_or(0),
             index => index,
@@ -112,7 +119,7 @@ impl ReplicaHost {
         let halted_count = halted().count();
         let newest = reports.values().max_by_key(|report| report.applied_index);
         let mut extensions = halted().map(|(_, r)| r).chain(newest).map(|r| &r.extension);
-        let mut halves = match extensions.find(|extension| !extension.voters.is_empty()) {
+        let halves = match extensions.find(|extension| !extension.voters.is_empty()) {
             Some(extension) => [extension.voters.clone(), extension.outgoing_voters.clone()],
             // A build of cluster version 4 names no voters.
             None => [
@@ -126,33 +133,38 @@ impl ReplicaHost {
                 [].into(),
             ],
         };
-        halves.iter_mut().for_each(|half| half.retain(|id| !lost.contains_key(id)));
         let repair = RowRepair { shard, index, accept_data_loss: request.accept_data_loss };
         // A retry may reach a node whose map lacks the repair of the first attempt.
         let attempts = reports.values().flat_map(|report| report.attempts.keys());
         let authorized = BTreeSet::from_iter(attempts.chain(&map.extension.row_repairs));
+        let is_applied = reports.values().any(|report| report.applied_index >= index);
         if request.log_index == 0 && !authorized.contains(&repair) {
-            let halted_ids = BTreeSet::from_iter(halted().map(|(id, _)| *id));
+            // A lost or empty voter prevents a quorum like a halted one.
+            let halted_ids = &missing_ids | &halted().map(|(id, _)| *id).collect();
             let has_majority = has_halted_majority(&halves, &halted_ids);
             let mut silent_ids = &halves[0] | &halves[1];
-            silent_ids.retain(|id| !reports.contains_key(id));
-            if !has_majority && has_halted_majority(&halves, &(&halted_ids | &silent_ids)) {
-                let silent_count = silent_ids.len();
+            silent_ids.retain(|id| !reports.contains_key(id) && !missing_ids.contains(id));
+            let silent_count = silent_ids.len();
+            // Silent voters may also have applied the entry, so the halted ones must outnumber them.
+            if (!has_majority || silent_count >= halted_count.max(1))
+                && has_halted_majority(&halves, &(&halted_ids | &silent_ids))
+            {
                 return Err(Error::unavailable(format!(
                     "{silent_count} voters of shard {shard} have not reported whether they have halted"
                 )));
             }
             // The replicas may have resumed between two attempts of the command.
-            if reports.values().all(|report| report.extension.is_running)
+            if !has_majority
+                && reports.values().all(|report| report.extension.is_running)
                 && authorized.iter().any(|repair| repair.shard == shard)
             {
                 return Ok(RepairShardResponse::default());
             }
-            if !has_majority || reports.values().any(|report| report.applied_index >= index) {
+            if halted_count == 0 || !has_majority || is_applied {
                 return Err(Error::invalid_argument(format!(
                     "{halted_count} of the {} replicas of shard {shard} have halted at one log entry; a \
-                     repair needs a majority of the voters, and no replica that has applied that entry; see \
-                     \"Violated invariants\" in docs/operations.md",
+                     repair needs a majority of halted, lost or empty voters, and no replica that has \
+                     applied that entry; see \"Violated invariants\" in docs/operations.md",
                     halves[0].len()
                 )));
             }
@@ -162,6 +174,9 @@ impl ReplicaHost {
             Some(cause) => {
                 Err(Error::invalid_argument(format!("cannot repair shard {shard}: {cause}")))
             }
+            None if halted_count == 0 && !is_applied => Err(Error::unavailable(format!(
+                "no answering replica of shard {shard} has applied log entry {index}"
+            ))),
             None => Ok(RepairShardResponse { log_index: index, halted_count: halted_count as u32 }),
         }
     }

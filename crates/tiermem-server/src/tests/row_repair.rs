@@ -99,9 +99,13 @@ async fn shard_that_halts_with_three_running_voters_is_repaired_after_the_map_ha
     verify_recovery(&client).await;
 }
 
-/// Sends the first request of `shard repair` to `node`, without a retry.
-async fn request_repair(node: &TestNode, shard_id: u32) -> Result<api::RepairShardResponse, Error> {
-    let request = api::RepairShardRequest { shard_id, ..Default::default() };
+/// Sends one request of `shard repair` to `node`. The first one has a `log_index` of 0.
+async fn request_repair(
+    node: &TestNode,
+    shard_id: u32,
+    log_index: u64,
+) -> Result<api::RepairShardResponse, Error> {
+    let request = api::RepairShardRequest { shard_id, log_index, accept_data_loss: false };
     node.gateway.get_service().unwrap().get_node()?.replicas.repair_shard(request).await
 }
 
@@ -121,7 +125,61 @@ async fn repair_is_unavailable_while_silent_voters_may_be_a_halted_majority() {
     let (mut nodes, client) = start_cluster(root.path()).await;
     let shard_id = halt_shard(&nodes, &client, NAMESPACE_TABLE).await;
     futures::future::join_all(nodes.drain(2..).map(TestNode::stop)).await;
-    let error = request_repair(&nodes[0], shard_id).await.unwrap_err();
+    let error = request_repair(&nodes[0], shard_id, 0).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
     assert!(error.message.contains("have not reported"), "{error}");
+}
+
+/// Returns five nodes and the ID of a shard that has halted on the first three. The others lack the
+/// failed entry.
+async fn halt_three_voters(root: &Path) -> (Vec<TestNode>, Client, u32) {
+    let (mut nodes, client) = start_cluster(root).await;
+    let stopped = futures::future::join_all(nodes.drain(3..).map(TestNode::stop)).await;
+    let shard_id = halt_shard(&nodes, &client, NAMESPACE_TABLE).await;
+    for options in stopped {
+        nodes.push(TestNode::start(options).await.unwrap());
+    }
+    let is_control_complete =
+        |replica: &api::ReplicaStatus| replica.shard_id == 0 && replica.active_voter_count == 5;
+    wait_for_status(&client, |status| {
+        let replicas = || status.nodes.iter().flat_map(|node| &node.replicas);
+        replicas().any(is_control_complete)
+            && replicas().filter(|replica| replica.shard_id == 0 && replica.active).count() == 5
+    })
+    .await;
+    (nodes, client, shard_id)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shard_is_repaired_after_one_of_three_halted_voters_is_lost_or_wiped() {
+    for is_wiped in [false, true] {
+        let root = tempfile::tempdir().unwrap();
+        let (mut nodes, client, shard_id) = halt_three_voters(root.path()).await;
+        let options = nodes.remove(0).stop().await;
+        if is_wiped {
+            std::fs::remove_dir_all(&options.data_directory).unwrap();
+            let seed_endpoints = vec![nodes[0].get_endpoint()];
+            nodes.push(TestNode::start(ServerOptions { seed_endpoints, ..options }).await.unwrap());
+        } else {
+            let request =
+                api::DeclareLostRequest { names: vec![options.name], accept_data_loss: false };
+            client.declare_lost(request).await.unwrap();
+        }
+        client.repair_shard(shard_id, false).await.unwrap();
+        let snapshot = client.group("namespace", "b").read().object("object").await.unwrap();
+        assert_eq!(snapshot.data("object"), Some(&Bytes::from("b")), "is_wiped={is_wiped}");
+        futures::future::join_all(nodes.into_iter().map(TestNode::stop)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repair_is_not_confirmed_while_no_answering_replica_has_passed_the_entry() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client, shard_id) = halt_three_voters(root.path()).await;
+    let replicas = client.get_status().await.unwrap().nodes.into_iter().flat_map(|n| n.replicas);
+    let applied_indexes = replicas.filter(|r| r.shard_id == shard_id).map(|r| r.applied_index);
+    let log_index = applied_indexes.max().unwrap() + 1;
+    futures::future::join_all(nodes.drain(..3).map(TestNode::stop)).await;
+    let error = request_repair(&nodes[0], shard_id, log_index).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
 }
