@@ -9,3 +9,12 @@ exit at the first heartbeat of the majority. Until then, a client of the majorit
 
 **Rejected.** A join could wait until the archive or every node knows of it. Then no failed node could be replaced while the archive is down, also if one
 machine had both.
+
+**Second attempt.** The two phases of QUORUM-49 do not help, because the two nodes cannot ask nodes that they do not know. A prototype refused a join unless all nodes
+that are not lost answered, or the archive accepted a write. It prevented this scenario, and failed no unrelated simulation test. It was dropped for these reasons:
+
+- With a full or unreachable archive, one failed or retired node blocks every join.
+- The remedy is to declare the cut-off nodes lost, after which the same second quorum can form.
+- Two rolled-back disks, or an archive that was started empty, still hide the joins.
+
+Admitting two such joins would keep the replacement of failed nodes, but those and one returning `down` node are a quorum too.

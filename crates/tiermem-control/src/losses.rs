@@ -29,7 +29,7 @@ pub struct ReplicaSummary {
     pub last_entry: LogPosition,
     /// The entry that removed an earlier replica.
     pub tombstone: LogPosition,
-    /// The current term.
+    /// The current term, or the `resume_term` of the rows if that is higher.
     pub term: u64,
     /// The members as of `applied`.
     pub membership: Arc<Membership>,

@@ -82,8 +82,15 @@ impl ReplicaHost {
         let mut summaries =
             receiver.await.map_err(|_| Error::unavailable("the node is stopping"))?;
         for shard in self.list_data_shards() {
-            let holders = query::list_holders(&shard.take_snapshot().rows);
-            summaries.entry(shard.id).or_default().holders = self.member.check_index(holders)?;
+            let (summary, snapshot) =
+                (summaries.entry(shard.id).or_default(), shard.take_snapshot());
+            summary.holders = self.member.check_index(query::list_holders(&snapshot.rows))?;
+            // Restored rows have the `resume_term` of their source, which a new loss must exceed.
+            if snapshot.applied.index > 0 {
+                let extension =
+                    self.member.check_index(query::get_shard_extension(&snapshot.rows))?;
+                summary.term = summary.term.max(extension.resume_term);
+            }
             tokio::task::yield_now().await;
         }
         Ok(summaries)

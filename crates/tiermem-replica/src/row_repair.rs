@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tiermem_consensus::CommittedCommand;
+use tiermem_consensus::{CommittedCommand, Standing};
 use tiermem_control::RowRepair;
 use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Membership, NodeId, ShardId, VOTER_COUNT, codec};
@@ -63,6 +63,8 @@ struct HaltExtension {
     outgoing_voters: BTreeSet<NodeId>,
     /// False after any halt, also one without a failed entry.
     is_running: bool,
+    /// Whether the replica has rejoined in this boot, and so has passed all earlier entries.
+    is_active: bool,
 }
 
 pub(crate) fn start(host: &Arc<ReplicaHost>) {
@@ -75,7 +77,8 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
             failed.map_or_else(|| shard.get_membership(), |command| command.membership);
         let Membership { voters, outgoing_voters, .. } = Membership::clone(&membership);
         let is_running = shard.get_halt_cause().is_none();
-        let extension = HaltExtension { voters, outgoing_voters, is_running }.into();
+        let is_active = shard.get_view().standing == Standing::Active;
+        let extension = HaltExtension { voters, outgoing_voters, is_running, is_active }.into();
         let attempts = shard.halt.lock().attempts.clone();
         Ok(HaltReport {
             applied_index: shard.get_view().applied.index,
@@ -153,11 +156,14 @@ impl ReplicaHost {
                     "{silent_count} voters of shard {shard} have not reported whether they have halted"
                 )));
             }
+            let are_running = reports.values().all(|report| report.extension.is_running);
+            if are_running && !reports.values().any(|report| report.extension.is_active) {
+                return Err(Error::unavailable(format!(
+                    "no replica of shard {shard} has halted or rejoined since its start"
+                )));
+            }
             // The replicas may have resumed between two attempts of the command.
-            if !has_majority
-                && reports.values().all(|report| report.extension.is_running)
-                && authorized.iter().any(|repair| repair.shard == shard)
-            {
+            if are_running && authorized.iter().any(|repair| repair.shard == shard) {
                 return Ok(RepairShardResponse::default());
             }
             if halted_count == 0 || !has_majority || is_applied {

@@ -86,29 +86,31 @@ pub(super) async fn run_activations(node: Arc<Node>) {
     }
 }
 
-/// Whether `id` is draining, and no shard has it as a member or a holder. Such a node stays in the map
-/// after it has stopped. The moves of the map end later, and omit the target of a redirected move, so
-/// they count only for a shard without a report.
+/// Whether `id` is draining and unused. Such a node stays in the map after it has stopped.
 fn is_drained(map: &ClusterMap, reports: &ReplicaReports, id: NodeId) -> bool {
-    map.nodes[&id].state == NodeState::Draining
-        && map.shards.iter().all(|(shard_id, shard)| {
-            let replicas = reports.values().filter_map(|replicas| replicas.get(shard_id));
-            match replicas.filter(|r| r.applied.index > 0).max_by_key(|r| r.applied) {
-                _ if shard.replicas.contains(&id) => false,
-                Some(newest) => {
-                    !newest.membership.members.contains_key(&id)
-                        && !newest.holders.contains_key(&id)
-                }
-                None => shard.moves.iter().all(|change| change.source != id),
+    map.nodes[&id].state == NodeState::Draining && is_unused(map, reports, id)
+}
+
+/// Whether no shard has `id` as a member or a holder. The moves of the map end later, and omit the
+/// target of a redirected move, so they count only for a shard without a report.
+fn is_unused(map: &ClusterMap, reports: &ReplicaReports, id: NodeId) -> bool {
+    map.shards.iter().all(|(shard_id, shard)| {
+        let replicas = reports.values().filter_map(|replicas| replicas.get(shard_id));
+        match replicas.filter(|r| r.applied.index > 0).max_by_key(|r| r.applied) {
+            _ if shard.replicas.contains(&id) => false,
+            Some(newest) => {
+                !newest.membership.members.contains_key(&id) && !newest.holders.contains_key(&id)
             }
-        })
+            None => shard.moves.iter().all(|change| change.source != id),
+        }
+    })
 }
 
 /// Fails while a shard depends on a loss that was accepted at cluster version 4, which no commit
 /// floor records.
-fn check_accepted_losses(map: &ClusterMap) -> Result<()> {
+fn check_accepted_losses(map: &ClusterMap, reports: &ReplicaReports) -> Result<()> {
     let unreplaced = map.nodes.iter().find(|(id, node)| {
-        node.state == NodeState::Lost { accept_data_loss: true } && !map.is_node_replaced(**id)
+        node.state == NodeState::Lost { accept_data_loss: true } && !is_unused(map, reports, **id)
     });
     match unreplaced.filter(|_| map.extension.cluster_version < ClusterVersion::V5) {
         None => Ok(()),
@@ -126,7 +128,7 @@ fn select_version(
     map: &ClusterMap,
     replicas: &ReplicaReports,
 ) -> Result<ClusterVersion> {
-    check_accepted_losses(map)?;
+    check_accepted_losses(map, replicas)?;
     nodes.retain(|node| !map.find_node(&node.name).is_some_and(|id| is_drained(map, replicas, id)));
     let version = ClusterVersion(nodes.iter().map(|node| node.max_version).max().unwrap_or(0));
     let describe_obstacle = |node: &api::NodeVersions| {
@@ -154,7 +156,7 @@ impl NodeService {
         Ok(self.collect_versions().await?.0)
     }
 
-    /// Also returns the replicas of all nodes, if any node is draining.
+    /// Also returns the replicas of all nodes, if [`select_version`] needs them.
     async fn collect_versions(&self) -> Result<(api::ClusterVersions, ReplicaReports)> {
         let (node, map) = (self.get_node()?, self.get_map()?);
         let members =
@@ -163,8 +165,13 @@ impl NodeService {
         let fetch_report =
             |id| async move { (id, node.member.call(id, GetVersions, CALL_TIMEOUT).await) };
         let reports = stream::iter(ids).map(fetch_report).buffered(MAX_CONCURRENT_CALLS);
+        let needs_reports = |state| {
+            state == NodeState::Draining
+                || state == NodeState::Lost { accept_data_loss: true }
+                    && map.extension.cluster_version < ClusterVersion::V5
+        };
         let replicas = async {
-            match map.nodes.values().any(|record| record.state == NodeState::Draining) {
+            match map.nodes.values().any(|record| needs_reports(record.state)) {
                 true => collect_replica_reports(node).await,
                 false => ReplicaReports::new(),
             }

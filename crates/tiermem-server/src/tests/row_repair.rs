@@ -106,7 +106,7 @@ async fn request_repair(
     log_index: u64,
 ) -> Result<api::RepairShardResponse, Error> {
     let request = api::RepairShardRequest { shard_id, log_index, accept_data_loss: false };
-    node.gateway.get_service().unwrap().get_node()?.replicas.repair_shard(request).await
+    node.gateway.get_service()?.get_node()?.replicas.repair_shard(request).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -182,4 +182,23 @@ async fn repair_is_not_confirmed_while_no_answering_replica_has_passed_the_entry
     futures::future::join_all(nodes.drain(..3).map(TestNode::stop)).await;
     let error = request_repair(&nodes[0], shard_id, log_index).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repair_is_unavailable_until_restarted_replicas_have_halted_or_rejoined() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, _) = start_cluster(root.path()).await;
+    let stopped = futures::future::join_all(nodes.into_iter().map(TestNode::stop)).await;
+    let starts = stopped.into_iter().take(4).map(TestNode::start);
+    let nodes = futures::future::try_join_all(starts).await.unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        assert!(Instant::now() < deadline, "the replicas have not answered");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let error = request_repair(&nodes[0], 1, 0).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+        if error.message.contains("rejoined") {
+            break;
+        }
+    }
 }

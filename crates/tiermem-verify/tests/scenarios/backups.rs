@@ -1,5 +1,6 @@
 //! Backups, restores and clones.
 
+mod accepted_losses;
 mod chains;
 mod completeness;
 mod costs;

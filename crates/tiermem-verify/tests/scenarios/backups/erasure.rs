@@ -42,7 +42,11 @@ pub(super) async fn is_in_archive(
 }
 
 pub(super) async fn force_erasure(cluster: &Cluster) -> Result<()> {
-    let service = cluster.get_machine(0).get_service().context("the first node does not run")?;
+    let service = cluster
+        .list_machines()
+        .iter()
+        .find_map(|machine| machine.get_service())
+        .context("no node runs")?;
     let is_erased =
         async || service.erase(1).await.is_ok_and(|response| response.pending.is_empty());
     let (result, pending) =

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::api;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::simulation::ClusterOptions;
 
 use super::{declare_lost, ensure_unavailable, wait_for_replacement};
@@ -287,5 +288,21 @@ fn accepted_loss_spares_a_shard_that_moves_during_the_command() -> Result<()> {
         let version = scenario.commit(0, scenario.build_turn()).await?;
         ensure!(version < 1 << 32, "the shard has resumed at version {version}");
         Ok(())
+    })
+}
+
+#[test]
+fn upgrade_is_finalized_as_soon_as_the_cluster_is_healthy_after_an_accepted_loss() -> Result<()> {
+    let options = ClusterOptions { initial_version: ClusterVersion(4), ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        (2..5).for_each(|machine| scenario.cluster.destroy(machine));
+        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        sleep_seconds(10).await;
+        let result = scenario.get_service(0)?.finalize_upgrade().await;
+        ensure!(format!("{result:?}").contains("is replaced"), "result: {result:?}");
+        (0..3).for_each(|_| drop(scenario.cluster.add_machine()));
+        scenario.wait_until_healthy().await?;
+        scenario.get_service(0)?.finalize_upgrade().await?;
+        scenario.write_turn(0).await
     })
 }
