@@ -257,7 +257,8 @@ impl ClaimKeeper {
                 let _ = manager.store.packs.delete_claim(id).await;
             }
         }
-        let mut last_foreign_shard = 0;
+        // An accepted loss may have dropped a shard that no claim records.
+        let mut last_foreign_shard = u32::from(resume_term.is_some());
         for id in &foreign_claims {
             if !ownership.foreign_claims.contains(id) {
                 let foreign = manager.store.packs.read_claim(*id).await?.unwrap_or_default();
