@@ -1,6 +1,6 @@
 //! The changes between two versions of the cluster map.
 //!
-//! Invariant: no shard ever leaves the map, and a node only through an accepted loss in the control
+//! Invariant: a node or a shard leaves the map only through an accepted loss in the control
 //! group. Any other delta only adds and replaces entries.
 //! A shard that a node has learned of from a split in its own log has no version yet. It is part
 //! neither of a delta nor of the result of one.
@@ -82,13 +82,13 @@ impl ClusterMap {
         }
         let MapDelta { base_version, changes: mut map } = delta;
         (base_version..map.version).contains(&self.version).then(|| {
-            // A delta across an accepted loss has all nodes whose joins have not been dropped.
+            // A delta across an accepted loss has all nodes and shards that it has not dropped.
             if map.extension.resume_term == self.extension.resume_term {
                 add_missing(&mut map.nodes, &self.nodes);
                 add_missing(&mut map.entry_versions.nodes, &self.entry_versions.nodes);
+                add_missing(&mut map.shards, &self.shards);
+                add_missing(&mut map.entry_versions.shards, &self.entry_versions.shards);
             }
-            add_missing(&mut map.shards, &self.shards);
-            add_missing(&mut map.entry_versions.shards, &self.entry_versions.shards);
             map.shards.retain(|id, _| map.entry_versions.shards.contains_key(id));
             map.close_range_gaps();
             map

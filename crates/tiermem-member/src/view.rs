@@ -22,6 +22,8 @@ use crate::prepared_loss::PreparedLoss;
 /// A zero byte and the version of the row. A row of format 3 starts with a node ID, which is not 0.
 const ROW_HEADER: [u8; 2] = [0, 4];
 
+const MAX_ABORTED_LOSS_COUNT: usize = 64;
+
 /// The row that makes a node a member of a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterRecord {
@@ -42,6 +44,9 @@ struct RecordExtension {
     /// None of them is superseded by `commit_floors`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     prepared_losses: Vec<PreparedLoss>,
+    /// The request IDs of the latest aborted losses, oldest first, each with its coordinator.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    aborted_losses: Vec<(u64, NodeId)>,
 }
 
 impl ClusterRecord {
@@ -82,7 +87,7 @@ impl ClusterRecord {
     /// Adds the lost nodes and the floors of `map`. A node must have the same name in both maps,
     /// because later nodes reuse the IDs of the joins that an accepted loss has dropped.
     fn merge_declarations(&mut self, map: &ClusterMap) {
-        let RecordExtension { commit_floors, prepared_losses } = &mut self.extension.0;
+        let RecordExtension { commit_floors, prepared_losses, .. } = &mut self.extension.0;
         commit_floors.merge_floors(&map.extension.commit_floors);
         prepared_losses.retain(|loss| !loss.is_superseded(commit_floors));
         let lost_names = BTreeSet::from_iter(commit_floors.iterate_lost_names());
@@ -254,7 +259,21 @@ impl ClusterView {
             if let Err(refusal) = check_readable(map.extension.cluster_version) {
                 return drop(self.version_refusal.set(refusal));
             }
-            map.merge_shards(&record.map);
+            if map.extension.resume_term == record.map.extension.resume_term {
+                map.merge_shards(&record.map);
+            } else {
+                // The accepted loss has dropped each split of which `map` has no request.
+                for request in map.split_requests.clone().into_values() {
+                    if record
+                        .map
+                        .shards
+                        .get(&request.child)
+                        .is_some_and(|child| child.range.start == request.key)
+                    {
+                        map.insert_shard(request.child, &request.key);
+                    }
+                }
+            }
             record.replace_map(Arc::new(map));
             let mut rows = vec![record.to_row()];
             if get_ownership(&record.map).lineage.position.generation != position.generation {
@@ -278,7 +297,9 @@ impl ClusterView {
     pub async fn merge_declarations(&self, declared: &ClusterMap) -> Result<()> {
         {
             let mut record = self.record.write();
-            Arc::make_mut(&mut record.map).merge_shards(declared);
+            if declared.extension.resume_term >= record.map.extension.resume_term {
+                Arc::make_mut(&mut record.map).merge_shards(declared);
+            }
             record.merge_declarations(declared);
             self.index.write(vec![record.to_row()]);
         }
@@ -290,21 +311,37 @@ impl ClusterView {
         self.record.read().extension.prepared_losses.clone()
     }
 
-    /// Records `loss`, unless the floors supersede it. The caller flushes the index.
+    /// Records `loss`, unless it is superseded or aborted. The caller flushes the index.
     pub fn insert_prepared_loss(&self, loss: PreparedLoss) {
         let mut record = self.record.write();
-        let RecordExtension { commit_floors, prepared_losses } = &mut record.extension.0;
-        if !loss.is_superseded(commit_floors) && !prepared_losses.contains(&loss) {
+        let RecordExtension { commit_floors, prepared_losses, aborted_losses } =
+            &mut record.extension.0;
+        if !loss.is_superseded(commit_floors)
+            && !prepared_losses.contains(&loss)
+            && !aborted_losses.contains(&(loss.request_id, loss.coordinator))
+        {
             prepared_losses.push(loss);
             self.index.write(vec![record.to_row()]);
         }
     }
 
-    /// Discards the aborted `loss`.
-    pub fn remove_prepared_loss(&self, loss: &PreparedLoss) {
+    /// The request IDs of the aborted losses of `coordinator`.
+    pub fn list_aborted_losses(&self, coordinator: NodeId) -> Vec<u64> {
+        let record = self.record.read();
+        let losses = record.extension.aborted_losses.iter();
+        losses.filter(|(_, node)| *node == coordinator).map(|(id, _)| *id).collect()
+    }
+
+    /// Records that `coordinator` never commits the loss with `request_id`.
+    pub fn abort_loss(&self, request_id: u64, coordinator: NodeId) {
         let mut record = self.record.write();
-        record.extension.prepared_losses.retain(|prepared| prepared != loss);
-        self.index.write(vec![record.to_row()]);
+        let RecordExtension { prepared_losses, aborted_losses, .. } = &mut record.extension.0;
+        if !aborted_losses.contains(&(request_id, coordinator)) {
+            prepared_losses.retain(|prepared| prepared.request_id != request_id);
+            aborted_losses.push((request_id, coordinator));
+            aborted_losses.drain(..aborted_losses.len().saturating_sub(MAX_ABORTED_LOSS_COUNT));
+            self.index.write(vec![record.to_row()]);
+        }
     }
 
     /// Durably records a declaration of cluster version 4, or that this node itself is lost.

@@ -200,7 +200,7 @@ pub(super) async fn call_peers<C: PeerCall>(
 }
 
 /// Asks all nodes that are not lost for their replicas. A build of cluster version 4 does not answer.
-pub(super) async fn collect_replica_reports(node: &Node) -> ReplicaReports {
+pub(crate) async fn collect_replica_reports(node: &Node) -> ReplicaReports {
     let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
     let peers = Vec::from_iter(map.nodes.keys().filter(|id| !lost.contains_key(id)));
     let request = PrepareDeclaration { request_id: 0, nodes: BTreeSet::new() };

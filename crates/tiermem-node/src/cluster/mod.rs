@@ -32,7 +32,7 @@ pub(crate) use admission::{
 };
 pub use changes::convert_to_unknown_outcome;
 pub(crate) use control_leader::FailureDetector;
-pub(crate) use declarations::{RunningDeclarations, declare_lost};
+pub(crate) use declarations::{RunningDeclarations, collect_replica_reports, declare_lost};
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
 pub(crate) use heartbeat::PeerContact;

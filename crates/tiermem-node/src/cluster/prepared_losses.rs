@@ -4,7 +4,7 @@
 //! A prepared node takes no part in the groups of the loss until it knows the outcome, so it
 //! acknowledges no entry that a late commit would drop.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +20,9 @@ use super::declarations::{call_peers, fetch_declarations};
 use crate::node::Node;
 
 const PROBLEM_CODE: &str = "loss_undecided";
-/// Covers an index flush.
-const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers an index flush, within the default timeout of the operator's call.
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(4);
+const BROADCAST_INTERVAL: Duration = Duration::from_millis(500);
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Makes a node store a prepared loss.
@@ -33,7 +34,16 @@ impl PeerCall for PrepareLoss {
     type Reply = ();
 }
 
-/// Asks a participant what it knows of a prepared loss.
+/// Tells a node the request IDs of the aborted losses of a coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct AbortLosses(Vec<u64>, NodeId);
+
+impl PeerCall for AbortLosses {
+    const NAME: &str = "AbortLosses";
+    type Reply = ();
+}
+
+/// Asks a node what it knows of a prepared loss.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct GetLossState(PreparedLoss);
 
@@ -50,8 +60,10 @@ enum LossState {
     Prepared,
     /// The floors of the node supersede the prepared loss.
     Committed,
-    /// The node has not prepared the loss, and never will, or has learned of its abort.
+    /// The coordinator never commits the loss.
     Aborted,
+    /// The node has no record of the loss, possibly because its disk was wiped or rolled back.
+    Unknown,
 }
 
 pub(super) fn start(node: &Arc<Node>) {
@@ -62,7 +74,12 @@ pub(super) fn start(node: &Arc<Node>) {
     node.member
         .calls
         .register(node, |node, GetLossState(loss)| async move { Ok(report_state(&node, &loss)) });
+    node.member.calls.register(&node.member, |member, AbortLosses(ids, coordinator)| async move {
+        ids.into_iter().for_each(|id| member.cluster.abort_loss(id, coordinator));
+        Ok(member.environment.index.flush().await?)
+    });
     node.member.tasks.spawn(run_resolutions(node.clone()));
+    node.member.tasks.spawn(run_abort_broadcasts(node.clone()));
 }
 
 fn insert_prepared_loss(node: &Node, loss: PreparedLoss) -> Result<()> {
@@ -83,13 +100,16 @@ fn report_state(node: &Node, loss: &PreparedLoss) -> LossState {
     let is_prepared = cluster.list_prepared_losses().contains(loss);
     if loss.is_superseded(&cluster.get_map_with_lost_nodes().extension.commit_floors) {
         LossState::Committed
-    } else if !is_prepared {
-        requests.remove(&loss.request_id);
+    } else if is_prepared {
+        if is_running { LossState::Running } else { LossState::Prepared }
+    } else if cluster.list_aborted_losses(loss.coordinator).contains(&loss.request_id)
+        // Only the boot that has sent the report knows that it has never prepared the loss.
+        || loss.participants.contains(&node.member.id) && requests.remove(&loss.request_id).is_some()
+    {
+        cluster.abort_loss(loss.request_id, loss.coordinator);
         LossState::Aborted
-    } else if is_running {
-        LossState::Running
     } else {
-        LossState::Prepared
+        LossState::Unknown
     }
 }
 
@@ -103,8 +123,9 @@ pub(super) async fn commit_loss(
     let prepare_on = |id: NodeId| async move {
         node.member.call(id, PrepareLoss(loss.clone()), PREPARE_TIMEOUT).await.map_err(|error| {
             let name = declared.nodes.get(&id).map_or("", |record| &record.info.name);
-            Error::unavailable(format!(
-                "no node was declared lost, because node {name:?} has not prepared the loss: {error}"
+            Error::invalid_argument(format!(
+                "no node was declared lost, because node {name:?} has not stored the accepted \
+                 loss: {error}; check its disk, and repeat the command"
             ))
         })
     };
@@ -114,9 +135,26 @@ pub(super) async fn commit_loss(
         prepare_on(loss.coordinator).await?;
         try_join_all(Vec::from_iter(peers.into_iter().copied().map(prepare_on))).await
     };
-    preparation.await.inspect_err(|_| node.member.cluster.remove_prepared_loss(loss))?;
+    preparation
+        .await
+        .inspect_err(|_| node.member.cluster.abort_loss(loss.request_id, loss.coordinator))?;
     reach_failpoint(node.member.id, "Declaration.before_commit").await;
     Ok(node.member.cluster.merge_declarations(declared).await?)
+}
+
+/// Sends the aborts of this coordinator to each node, so that any of them can tell a late participant.
+async fn run_abort_broadcasts(node: Arc<Node>) {
+    let (member, mut confirmed_ids) = (&node.member, BTreeMap::<NodeId, u64>::new());
+    loop {
+        member.activity.sleep_until_tick(BROADCAST_INTERVAL).await;
+        let request_ids = member.cluster.list_aborted_losses(member.id);
+        let Some(&last_id) = request_ids.last() else { continue };
+        let lost = member.cluster.get_lost_nodes();
+        let mut peers = Vec::from_iter(member.get_map().nodes.keys().copied());
+        peers.retain(|id| !lost.contains_key(id) && confirmed_ids.get(id) != Some(&last_id));
+        let replies = call_peers(&node, &peers, &AbortLosses(request_ids, member.id)).await;
+        confirmed_ids.extend(replies.into_iter().map(|(peer, ())| (peer, last_id)));
+    }
 }
 
 async fn run_resolutions(node: Arc<Node>) {
@@ -141,23 +179,32 @@ async fn resolve_loss(node: &Node, loss: &PreparedLoss) {
     }
     let lost = BTreeSet::from_iter(cluster.get_lost_nodes().keys().copied());
     let participants = &loss.participants - &lost;
-    replies.extend(call_peers(node, &(&participants - &[loss.coordinator].into()), &query).await);
+    let map = cluster.get_map();
+    let nodes = &BTreeSet::from_iter(map.nodes.keys().copied()) - &lost;
+    replies.extend(call_peers(node, &(&nodes - &[loss.coordinator].into()), &query).await);
+    // A lost coordinator may have committed too, so only a repeated command replaces its answer.
+    let is_repeated = lost.contains(&loss.coordinator)
+        && loss
+            .lost_names
+            .iter()
+            .filter_map(|name| map.find_node(name))
+            .all(|id| lost.contains(&id));
+    let mut required = participants.clone();
+    required.extend((!is_repeated).then_some(loss.coordinator));
     let find_peer = |state| replies.iter().find(|reply| reply.1 == state).map(|reply| reply.0);
     if let Some(peer) = find_peer(LossState::Committed) {
         if let Err(error) = fetch_declarations(node, peer).await {
             tracing::debug!(%error, "cannot fetch a committed loss");
         }
     } else if find_peer(LossState::Aborted).is_some()
-        || participants.is_subset(&replies.iter().map(|(peer, _)| *peer).collect())
+        || required.is_subset(&replies.iter().map(|(peer, _)| *peer).collect())
     {
         node.declarations.requests.lock().remove(&loss.request_id);
-        cluster.remove_prepared_loss(loss);
+        cluster.abort_loss(loss.request_id, loss.coordinator);
     } else if cluster.list_prepared_losses().contains(loss) {
         report_undecided_loss(node, loss);
         if participants.contains(&node.member.id) {
-            let nodes = BTreeSet::from_iter(cluster.get_map().nodes.keys().copied());
-            call_peers(node, &(&(&nodes - &lost) - &participants), &PrepareLoss(loss.clone()))
-                .await;
+            call_peers(node, &(&nodes - &participants), &PrepareLoss(loss.clone())).await;
         }
     }
 }
@@ -170,8 +217,8 @@ fn report_undecided_loss(node: &Node, loss: &PreparedLoss) {
         Vec::from_iter(&loss.lost_names)
     );
     let remedy = format!(
-        "repeat the command; or start node {name:?} and all other unreachable nodes, or declare \
-         them lost"
+        "start node {name:?} and the other nodes that ran during the command; if one never returns, \
+         stop the named nodes and repeat the command"
     );
     node.member.warnings.set(Warning::new(PROBLEM_CODE, cause, remedy).mark_unhealthy());
 }

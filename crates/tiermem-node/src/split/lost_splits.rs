@@ -5,11 +5,22 @@ use tiermem_proto::ShardId;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_shard::Command;
 
+use crate::cluster::collect_replica_reports;
 use crate::node::Node;
 
 /// Whether `shard` lacks three voters since an accepted loss. A new child would have no quorum.
 pub(super) fn is_resuming(node: &Node, shard: ShardId) -> bool {
     node.member.cluster.get_quorum_inputs(shard).1.is_resuming
+}
+
+/// Whether any node has a replica of `child`. It is `None` if only a silent node may have one.
+async fn find_child_state(node: &Node, child: ShardId) -> Option<bool> {
+    let reports = collect_replica_reports(node).await;
+    let mut replicas = reports.values().filter_map(|replicas| replicas.get(&child));
+    let has_state = replicas.any(|replica| replica.applied.index > 0);
+    let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
+    let is_complete = map.nodes.keys().all(|id| reports.contains_key(id) || lost.contains_key(id));
+    (has_state || is_complete).then_some(has_state)
 }
 
 /// Makes each led shard give up the keys of the last other shard within its range.
@@ -24,8 +35,15 @@ pub(super) async fn repeat_lost_splits(node: &Node, map: &ClusterMap) {
         };
         // A child with replicas of its own must not get a second first state. A split that names
         // the parent as its child creates none.
-        let is_lost = get_loss(child).is_some_and(|other| other == loss);
-        let child = if is_lost { child } else { shard.id };
+        let has_state = match get_loss(child) == Some(loss) {
+            true => Some(false),
+            // Without the accepted loss, a new child needs three active voters.
+            false => find_child_state(node, child)
+                .await
+                .filter(|has_state| *has_state || !is_resuming(node, shard.id)),
+        };
+        let Some(has_state) = has_state else { continue };
+        let child = if has_state { shard.id } else { child };
         reach_failpoint(node.member.id, "Split.before_repetition").await;
         if let Err(error) = shard.propose(&Command::Split { child, key }).await {
             tracing::debug!(shard = %shard.id, %error, "cannot repeat a split");

@@ -98,3 +98,44 @@ fn dropped_declarations_do_not_apply_to_nodes_that_reuse_their_ids() -> Result<(
         })
     })
 }
+
+#[test]
+fn late_node_with_a_dropped_split_makes_the_parent_discard_no_keys() -> Result<()> {
+    [false, true].into_iter().try_for_each(|returns_before_resumption| {
+        run_without_failure_detection(async |scenario| {
+            let cluster = &scenario.cluster;
+            add_drained_machine(scenario).await?;
+            scenario.write_turn(0).await?;
+            scenario.move_group(0, tiermem_proto::Tier::Archive).await?;
+            sleep_seconds(6).await;
+            (0..2).for_each(|machine| cluster.power_off(machine));
+            sleep_seconds(15).await;
+            let (namespace, _) = scenario.workload.name_group(0);
+            let request = api::SplitShardRequest { namespace, ..Default::default() };
+            scenario.get_service(2)?.split_shard(&request).await?;
+            join_and_lose_machine(cluster).await?;
+            sleep_seconds(10).await;
+            cluster.power_off(5);
+            (2..5).for_each(|machine| cluster.destroy(machine));
+            (0..2).for_each(|machine| cluster.power_on(machine));
+            sleep_seconds(5).await;
+            accept_loss(cluster).await?;
+            if returns_before_resumption {
+                cluster.partition(&[1]);
+                cluster.power_on(5);
+                sleep_seconds(20).await;
+                cluster.partition(&[]);
+            }
+            (0..3).for_each(|_| drop(cluster.add_machine()));
+            sleep_seconds(60).await;
+            cluster.power_on(5);
+            sleep_seconds(30).await;
+            let shard_counts = [0, 5].map(|machine| {
+                Some(scenario.get_service(machine).ok()?.get_map().ok()?.shards.len())
+            });
+            ensure!(shard_counts[0] == shard_counts[1], "shard_counts={shard_counts:?}");
+            scenario.write_turn(0).await
+        })
+        .with_context(|| format!("returns_before_resumption={returns_before_resumption}"))
+    })
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use super::outdated_survivors::{add_drained_machine, run_without_failure_detection};
 use super::{declare_lost, ensure_unavailable};
@@ -129,14 +129,18 @@ fn unprepared_participant_aborts_a_loss_without_the_coordinator() -> Result<()> 
 }
 
 #[test]
-fn declaration_of_the_coordinator_aborts_a_prepared_loss() -> Result<()> {
+fn declaration_of_the_coordinator_aborts_no_prepared_loss() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let destroy_coordinator = || scenario.cluster.destroy(5);
         interrupt_at(scenario, "Declaration.before_commit", false, destroy_coordinator).await?;
         scenario.cluster.heal();
         sleep_seconds(20).await;
         declare_lost(scenario, 0, &[5], false).await?;
-        ensure_aborted(scenario).await
+        ensure_unavailable(scenario, &[0, 2], 10).await?;
+        (2..5).for_each(|machine| scenario.cluster.destroy(machine));
+        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        (0..3).for_each(|_| drop(scenario.cluster.add_machine()));
+        Ok(())
     })
 }
 
@@ -150,5 +154,53 @@ fn repeated_command_replaces_the_prepared_loss_of_a_destroyed_coordinator() -> R
         scenario.read(0).await?;
         (0..3).for_each(|_| drop(scenario.cluster.add_machine()));
         Ok(())
+    })
+}
+
+#[test]
+fn wiped_participant_aborts_no_prepared_loss() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        interrupt_at(scenario, "Declaration.before_commit", false, || cluster.power_off(5)).await?;
+        cluster.wipe(1);
+        cluster.power_on(1);
+        cluster.partition(&[]);
+        sleep_seconds(20).await;
+        ensure_unavailable(scenario, &[0, 2], 3).await?;
+        ensure_aborted(scenario).await
+    })
+}
+
+#[test]
+fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        add_drained_machine(scenario).await?;
+        cluster.partition(&[0, 1, 5]);
+        sleep_seconds(5).await;
+        let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
+        let isolate_participant = async {
+            let _hit = breakpoint.wait_for_hit().await;
+            cluster.partition(&[1, 5]);
+            cluster.power_off(0);
+        };
+        let stop_participant = async {
+            isolate_participant.await;
+            sleep_seconds(1).await;
+            cluster.power_off(1);
+        };
+        let start_time = tokio::time::Instant::now();
+        let (result, ()) =
+            tokio::join!(declare_lost(scenario, 5, &[2, 3, 4], true), stop_participant);
+        let (error, duration) =
+            (result.err().context("the loss was accepted")?, start_time.elapsed());
+        ensure!(error.to_string().contains("node-0"), "error: {error}");
+        ensure!(duration < Duration::from_secs(10), "duration={duration:?}");
+        cluster.partition(&[]);
+        sleep_seconds(10).await;
+        cluster.power_off(5);
+        cluster.power_on(1);
+        sleep_seconds(15).await;
+        scenario.write_turn(0).await
     })
 }
