@@ -79,7 +79,6 @@ pub(super) fn start(node: &Arc<Node>) {
         Ok(member.environment.index.flush().await?)
     });
     node.member.tasks.spawn(run_resolutions(node.clone()));
-    node.member.tasks.spawn(run_abort_broadcasts(node.clone()));
 }
 
 fn insert_prepared_loss(node: &Node, loss: PreparedLoss) -> Result<()> {
@@ -159,7 +158,12 @@ async fn run_abort_broadcasts(node: Arc<Node>) {
 
 async fn run_resolutions(node: Arc<Node>) {
     let (cluster, warnings) = (&node.member.cluster, &node.member.warnings);
+    let mut is_broadcasting = false;
     loop {
+        if !is_broadcasting && !cluster.list_aborted_losses(node.member.id).is_empty() {
+            is_broadcasting = true;
+            node.member.tasks.spawn(run_abort_broadcasts(node.clone()));
+        }
         let losses = cluster.list_prepared_losses();
         join_all(Vec::from_iter(losses.iter().map(|loss| resolve_loss(&node, loss)))).await;
         if cluster.list_prepared_losses().is_empty() {

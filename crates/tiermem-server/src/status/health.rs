@@ -37,7 +37,7 @@ impl Problem {
         match self {
             Self::NoQuorum => (
                 "no_quorum",
-                "no quorum, so reads and commits fail".into(),
+                "no quorum, so the requests that need it fail".into(),
                 "restart or reconnect the unreachable nodes; if they run, the answering node is cut \
                  off and the shards may serve, so ask one of them"
                     .into(),
