@@ -101,7 +101,7 @@ def delete_namespace(
     if request_id is not None:
         check_string("request_id", request_id)
     for observer in deletion_observers:
-        observer(namespace, None)
+        observer(namespace, None, [("", "", "")])
     yield self._native.delete_namespace(check_string("namespace", namespace), request_id)
 
 

@@ -48,8 +48,8 @@ from ._types import (
 
 _UPLOAD_CHUNK_BYTES = 1 << 20
 
-deletion_observers: list[Callable[[str, str | None], None]] = []
-"""Called before a deletion is sent, with its namespace and its group name, or `None` for all."""
+deletion_observers: list[Callable[[str, str | None, list[_native.NameRange]], None]] = []
+"""Called before a deletion is sent, with its namespace, group name (`None` for all) and ranges."""
 
 
 class GroupBase:
@@ -157,7 +157,9 @@ def commit(
     }
     if delete_group or request["deletes"] or request["delete_ranges"]:
         for observer in deletion_observers:
-            observer(self.namespace, self.name)
+            ranges = [("", name, f"{name}\0") for name in request["deletes"]]
+            ranges += [("", "", "")] if delete_group else request["delete_ranges"]
+            observer(self.namespace, self.name, ranges)
     call = self._client.commit(self._address, request)
     try:
         if uploads:

@@ -28,7 +28,7 @@ from . import _group
 from ._errors import ConflictError, TiermemError
 from ._operation import Operation, run_async
 from ._session_callers import ENCRYPTION_MODULE
-from ._session_items import Tail, read_tail
+from ._session_items import Tail, overlaps_items, read_tail
 from ._session_undo import Caller, ClassRollback, UndoLog, contains_items
 
 if TYPE_CHECKING:
@@ -292,14 +292,25 @@ class Compaction:
                         _restored_items.pop(address, None)
                         raise
         repaired_logs = [log for log in self.logs.copy().values() if log.repair]
-        if (
-            rollback
-            and repaired_logs
-            and not contains_items(await self._read_view(), rollback.view)
-        ):
+        if rollback and repaired_logs:
+            is_readable = await self._can_read_history(rollback)
             for log in repaired_logs:
-                with _log_failure(repr(log.group)):
-                    await run_async(log.revert_repair())
+                if not is_readable or (log.needs_uncached_read and log.view_count is None):
+                    with _log_failure(repr(log.group)):
+                        await run_async(log.revert_repair())
+
+    async def _can_read_history(self, rollback: ClassRollback) -> bool:
+        """Return whether the class has the view from before the repair, or before the clear."""
+        # A transient error must not count as a failure to decode the items.
+        view = await self._read_view() or await self._read_view()
+        previous = self.previous_items
+        if contains_items(view, rollback.view) or contains_items(view, previous):
+            return True
+        # The appends of another writer move a window of a fixed length.
+        return len(view) == len(rollback.view) == len(previous) and any(
+            item == view[0] and previous[index:] == view[: len(view) - index]
+            for index, item in enumerate(previous)
+        )
 
     def revise_callers(self, error: BaseException) -> None:
         """Attribute the writes of the replacement again, now that it has failed with `error`."""
@@ -443,8 +454,10 @@ def _ends_with_tail(items: list[Any], tail: Tail) -> bool:
     return len(items) == count or (len(items) < count and items[-1:] == tail.items)
 
 
-def _record_deletion(namespace: str, name: str | None) -> None:
+def _record_deletion(namespace: str, name: str | None, ranges: list[tuple[str, str, str]]) -> None:
     """Record a deletion of this process in the group `name`, or in all groups if it is `None`."""
+    if not any(overlaps_items(*name_range) for name_range in ranges):
+        return
     for address in _restored_items.copy():
         if address[-2] == namespace and name in (None, address[-1]) and not _is_undoing():
             _restored_items.pop(address, None)

@@ -74,6 +74,13 @@ def _decode_item(stored: Object) -> Any:
     return None
 
 
+def overlaps_items(prefix: str, start: str, end: str) -> bool:
+    """Return whether the `NameRange` with these fields may contain the name of an item."""
+    first_name = max(prefix, start, _ITEM_RANGE.start)
+    is_before_end = first_name < _ITEM_RANGE.end and (not end or first_name < end)
+    return is_before_end and first_name.startswith(prefix)
+
+
 def _assign_names(values: list[bytes], first_index: int) -> dict[str, bytes]:
     return {f"{index:012}": value for index, value in enumerate(values, first_index)}
 

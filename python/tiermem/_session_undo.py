@@ -73,6 +73,7 @@ class UndoLog:
         partial_copies: The appends whose items together equal a prefix of the requested items.
         repair: The caller of the append that has replaced the class's version of the history, and
             the values of that version.
+        needs_uncached_read: `repair` may stay only if the class then reads the stored items.
     """
 
     group: GroupBase
@@ -93,6 +94,7 @@ class UndoLog:
     has_requested_append: bool = False
     partial_copies: list[tuple[Caller, int]] = field(default_factory=list)
     repair: tuple[Caller, list[bytes]] | None = None
+    needs_uncached_read: bool = False
 
     def read_history(self) -> Operation[None]:
         """Raise `ConflictError` if the items differ from the input."""
@@ -260,12 +262,17 @@ class UndoLog:
         self, new_values: list[bytes], deleted_count: int, kept_count: int, rollback: ClassRollback
     ) -> bool:
         """Return whether the original items may replace `new_values`, which the class has added."""
-        if len(new_values) > (deleted_count or kept_count):
-            # The class had items that were not stored.
+        is_verifiable = self.view_count is not None and bool(rollback.view)
+        extra_count = len(new_values) - (deleted_count or kept_count)
+        if extra_count > max(len(rollback.view) - (self.view_count or 0), 0):
+            # The class had items that were not stored, and that `get_items` does not generate.
             return False
+        if extra_count > 0 or (self.may_be_deleted_directly and not deleted_count):
+            # The original items may be incomplete, or hidden by a soft deletion.
+            self.needs_uncached_read = True
+            return is_verifiable
         # Its clear may have changed the encoding, which only a read through the class can detect.
         is_encoded = new_values != session_items.encode_items(rollback.items)
-        is_verifiable = self.view_count is not None and bool(rollback.view)
         return is_verifiable or not is_encoded or len(new_values) != deleted_count
 
     def _replace_items(
