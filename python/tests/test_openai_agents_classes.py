@@ -131,7 +131,7 @@ def open_session(client, namespace, encrypt_session):
 
 
 async def delete_in_process(client, namespace, target):
-    command = [sys.executable, "-c", CLEAR_PROGRAM, client._endpoints, namespace, target]
+    command = [sys.executable, "-P", "-c", CLEAR_PROGRAM, client._endpoints, namespace, target]
     await asyncio.to_thread(subprocess.run, command, check=True)
 
 
