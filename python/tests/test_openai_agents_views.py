@@ -165,7 +165,6 @@ def test_direct_deletion_of_the_items_is_a_clear(client, namespace, stored, dele
     assert read_items(stored) == [SUMMARY]
 
 
-@expect_failure("ADAPTER-104: the read that verifies the repair is answered from the cache")
 def test_repair_is_reverted_if_a_cache_hides_a_new_encoding(stored):
     class EpochSession(HookedSession):
         epoch = cache = None

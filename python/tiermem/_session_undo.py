@@ -267,13 +267,14 @@ class UndoLog:
         if extra_count > max(len(rollback.view) - (self.view_count or 0), 0):
             # The class had items that were not stored, and that `get_items` does not generate.
             return False
-        if extra_count > 0 or (self.may_be_deleted_directly and not deleted_count):
-            # The original items may be incomplete, or hidden by a soft deletion.
-            self.needs_uncached_read = True
-            return is_verifiable
-        # Its clear may have changed the encoding, which only a read through the class can detect.
+        # Only a read through the class detects that its clear has changed an offset or an encoding.
         is_encoded = new_values != session_items.encode_items(rollback.items)
-        return is_verifiable or not is_encoded or len(new_values) != deleted_count
+        self.needs_uncached_read = (
+            extra_count > 0
+            or (self.may_be_deleted_directly and not deleted_count)
+            or (is_encoded and len(new_values) == deleted_count)
+        )
+        return is_verifiable or not self.needs_uncached_read
 
     def _replace_items(
         self, caller: Caller, items: list[StoredItem], values: list[bytes]
