@@ -101,6 +101,8 @@ enum Phase {
 #[derive(Debug, Default)]
 struct CopyPlan {
     visited_group_count: usize,
+    /// The index after the last unfinished group whose round has fit into `budget`.
+    planned_group_end: Option<usize>,
     budget: Budget,
     tasks: Vec<CopyTask>,
 }
@@ -111,6 +113,9 @@ pub struct Attempt {
     epoch: Epoch,
     phase: Phase,
     groups: BTreeMap<GroupKey, Progress>,
+    /// If set, the groups below this index finish before the others continue. Small groups thus need no
+    /// staging, however many payloads the batch has.
+    active_group_end: Option<usize>,
     copy_plan: CopyPlan,
     pack_sizes: BTreeMap<PackId, u64>,
     /// The groups of the entry that awaits its result.
@@ -121,12 +126,25 @@ impl Attempt {
     /// Starts `jobs`, which have distinct groups, after their `BeginMigration` yielded `epoch`.
     pub fn new(epoch: Epoch, jobs: Vec<Job>) -> Self {
         let groups = jobs.into_iter().map(|job| (job.group.clone(), Progress::new(job))).collect();
-        let (copy_plan, pack_sizes, proposed) = Default::default();
-        Self { epoch, phase: Phase::Copying, groups, copy_plan, pack_sizes, proposed }
+        let (active_group_end, copy_plan, pack_sizes, proposed) = Default::default();
+        Self {
+            epoch,
+            phase: Phase::Copying,
+            groups,
+            active_group_end,
+            copy_plan,
+            pack_sizes,
+            proposed,
+        }
     }
 
     /// Decides the next step. `index` includes all earlier entries of the attempt.
     pub fn plan_step(&mut self, index: &dyn IndexRead, context: &Context<'_>) -> Result<Action> {
+        let mut active_groups = self.groups.values().take(self.count_active_groups());
+        if self.active_group_end.is_some() && active_groups.all(|group| group.outcome.is_some()) {
+            (self.active_group_end, self.copy_plan) = Default::default();
+            self.phase = Phase::Copying;
+        }
         if self.phase == Phase::Staging {
             let staged = self.collect_entry(context, |progress| Ok(progress.stage_copies()))?;
             if !staged.is_empty() {
@@ -134,25 +152,37 @@ impl Attempt {
             }
             self.phase = Phase::Copying;
         }
-        let epoch = self.epoch;
+        let (epoch, active_count) = (self.epoch, self.count_active_groups());
         if self.phase == Phase::Copying {
-            let CopyPlan { visited_group_count, budget, tasks } = &mut self.copy_plan;
-            let unvisited = self.groups.values_mut().skip(*visited_group_count);
+            let CopyPlan { visited_group_count, planned_group_end, budget, tasks } =
+                &mut self.copy_plan;
+            let unvisited = self.groups.values_mut().take(active_count).skip(*visited_group_count);
             for progress in unvisited.take(STEP_GROUP_COUNT) {
                 progress.plan_copies(index, epoch, context, budget, tasks)?;
                 *visited_group_count += 1;
+                if progress.outcome.is_none() && !budget.is_exhausted() {
+                    *planned_group_end = Some(*visited_group_count);
+                }
             }
-            if *visited_group_count < self.groups.len() && !budget.is_exhausted() {
+            if *visited_group_count < active_count && !budget.is_exhausted() {
                 return Ok(Action::Yield);
             }
-            let CopyPlan { budget, tasks, .. } = std::mem::take(&mut self.copy_plan);
+            let CopyPlan { planned_group_end, budget, tasks, .. } =
+                std::mem::take(&mut self.copy_plan);
             if budget.is_exhausted() {
-                self.phase = Phase::Staging;
+                // A holder keeps an uncommitted copy only briefly, so it cannot wait for other groups.
+                let adds_local_copies = tasks.iter().any(|task| !task.additions.holders.is_empty());
+                match (self.active_group_end, planned_group_end) {
+                    (None, Some(_)) if !adds_local_copies => {
+                        self.active_group_end = planned_group_end
+                    }
+                    _ => self.phase = Phase::Staging,
+                }
             }
             if !tasks.is_empty() {
                 return Ok(Action::Copy(tasks));
             }
-            if self.groups.values().any(Progress::is_copying) {
+            if self.groups.values().take(active_count).any(Progress::is_copying) {
                 return Ok(Action::Yield);
             }
             self.phase = Phase::CuttingOver;
@@ -204,6 +234,10 @@ impl Attempt {
         self.groups.iter().map(|(group, progress)| (group.clone(), get_outcome(progress))).collect()
     }
 
+    fn count_active_groups(&self) -> usize {
+        self.active_group_end.unwrap_or(self.groups.len())
+    }
+
     fn collect_entry(
         &mut self,
         context: &Context<'_>,
@@ -211,7 +245,9 @@ impl Attempt {
     ) -> Result<Vec<GroupRelocation>> {
         let (mut groups, mut change_count, mut max_change_count) =
             (Vec::new(), 0, ENTRY_CHANGE_COUNT);
-        for progress in self.groups.values_mut().filter(|progress| progress.outcome.is_none()) {
+        let active_count = self.count_active_groups();
+        let active_groups = self.groups.values_mut().take(active_count);
+        for progress in active_groups.filter(|progress| progress.outcome.is_none()) {
             if change_count >= max_change_count {
                 break;
             }

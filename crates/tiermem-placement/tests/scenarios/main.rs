@@ -373,7 +373,6 @@ fn settled_payloads_follow_a_change_of_the_warm_copy_count() {
 
 /// The scheduler charges each change as one uploaded object, so a second one halves the rate.
 #[test]
-#[should_panic(expected = "payloads have been changed twice")]
 fn upload_of_many_tiny_objects_changes_each_payload_once() {
     let mut shard = TestShard::new(&Config::default());
     for index in 0..200 {
