@@ -7,18 +7,24 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::{join_all, try_join_all};
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, FuturesOrdered, StreamExt};
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::retry::is_empty_object_error;
+
+/// A read asks the other services after this long without an answer. One `PROGRESS_TIMEOUT` covers all of
+/// them, so their latencies must not add up.
+const FAN_OUT_DELAY: Duration = Duration::from_millis(500);
 
 /// An extension of `PutOptions` that sends the object to every service.
 #[derive(Clone)]
@@ -98,8 +104,16 @@ impl ObjectStore for StripedStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let (mut reported_error, mut tombstone) = (None, None);
-        for store in self.rank_stores(path) {
-            match store.get_opts(path, options.clone()).await {
+        let (stores, mut requests) = (self.rank_stores(path), FuturesOrdered::new());
+        requests.push_back(stores[0].get_opts(path, options.clone()));
+        let first_result = timeout(FAN_OUT_DELAY, requests.next()).await.ok().flatten();
+        // No request is sent before `requests` is polled again.
+        for store in &stores[1..] {
+            requests.push_back(store.get_opts(path, options.clone()));
+        }
+        let mut results = stream::iter(first_result).chain(requests);
+        while let Some(result) = results.next().await {
+            match result {
                 Ok(object) if object.meta.size > 0 => return Ok(object),
                 Err(error) if !is_empty_object_error(&error) => {
                     if matches!(reported_error, None | Some(Error::NotFound { .. })) {
@@ -158,7 +172,9 @@ impl ObjectStore for StripedStore {
 #[cfg(test)]
 mod tests {
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
+    use super::super::retry::PROGRESS_TIMEOUT;
     use super::*;
 
     #[tokio::test]
@@ -180,6 +196,24 @@ mod tests {
             assert_eq!(all.get(path).await.unwrap().bytes().await.unwrap(), path.to_string());
             all.delete(path).await.unwrap();
             assert!(matches!(first_three.head(path).await, Err(Error::NotFound { .. })));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn latencies_of_slow_services_do_not_add_up() {
+        let config =
+            ThrottleConfig { wait_get_per_call: Duration::from_secs(3), ..Default::default() };
+        for holder_index in [None, Some(0), Some(1), Some(2)] {
+            let stores = [(); 3].map(|()| {
+                Arc::new(ThrottledStore::new(InMemory::new(), config)) as Arc<dyn ObjectStore>
+            });
+            let (all, path) = (stripe_stores(stores.to_vec()), Path::from("pack"));
+            if let Some(index) = holder_index {
+                stores[index].put(&path, "value".into()).await.unwrap();
+            }
+            let result =
+                timeout(PROGRESS_TIMEOUT, all.get(&path)).await.expect("the GET has timed out");
+            assert_eq!(result.is_ok(), holder_index.is_some(), "holder_index={holder_index:?}");
         }
     }
 
