@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, Command, ControlBackup};
 use tiermem_holder::PayloadStore;
 use tiermem_member::get_ownership;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BackupObjectKind, BootId, KeyRange, PackId, Result, ShardId, codec};
 use tiermem_storage::pack::PackBuilder;
 use tiermem_transport::PeerCall;
@@ -26,6 +27,7 @@ use crate::calls::{BackupCall, call_ranges, list_shard_ranges};
 use crate::format::{ControlManifest, add_block, is_manifest};
 use crate::host::ArchiveAuthority;
 use crate::listing::list_objects;
+use crate::map_requests::MapRequests;
 use crate::schedule::{Schedule, check_backups_enabled, is_copy};
 
 /// Exceeds the time after which a request to an unreachable archive fails.
@@ -42,10 +44,22 @@ impl PeerCall for BackUpMap {
     type Reply = u64;
 }
 
+/// Replaces [`BackUpMap`] from cluster version 5. The caller repeats it while the reply is `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct PollMapBackup {
+    request_id: u64,
+}
+
+impl PeerCall for PollMapBackup {
+    const NAME: &str = "PollMapBackup";
+    type Reply = Option<u64>;
+}
+
 /// The part of one node in the backups of the cluster map.
 pub(crate) struct ControlBackups {
     store: Arc<PayloadStore>,
     authority: Arc<dyn ArchiveAuthority>,
+    requests: MapRequests,
     /// Serializes the changes of the record. It has the last listing after which the record was accurate.
     last_listing: tokio::sync::Mutex<Option<Listing>>,
     /// The archive may have backups of the map that the record does not name.
@@ -88,6 +102,7 @@ impl ControlBackups {
         Arc::new(Self {
             store,
             authority,
+            requests: MapRequests::default(),
             last_listing: None.into(),
             needs_cleanup: true.into(),
             unchecked_ranges: Default::default(),
@@ -101,6 +116,18 @@ impl ControlBackups {
             .member
             .calls
             .register(self, |backups, BackUpMap| async move { backups.write_backup().await });
+        self.store.member.calls.register(
+            self,
+            |backups, PollMapBackup { request_id }| async move {
+                backups.store.replicas.get_led_shard(ShardId::CONTROL)?;
+                let writer = backups.clone();
+                let attempt = async move { writer.write_backup().await };
+                backups
+                    .requests
+                    .poll_request(request_id, &backups.store.member.tasks, attempt)
+                    .await
+            },
+        );
         let backups = self.clone();
         self.store.member.tasks.spawn_background(async move {
             // Deletions have their own loop, so that they delay no backup.
@@ -130,8 +157,24 @@ impl ControlBackups {
         {
             return Ok(version);
         }
+        let request_id = self.store.member.draw_random();
+        loop {
+            if let Some(number) = self.poll_map_backup(request_id).await? {
+                return Ok(number);
+            }
+        }
+    }
+
+    /// Returns the number of a backup of the map that the control leader has written or verified since the
+    /// first call with the random `request_id`, or `None` while that is in progress.
+    pub async fn poll_map_backup(&self, request_id: u64) -> Result<Option<u64>> {
         let replicas = &self.store.replicas;
-        replicas.call_leader_within(ShardId::CONTROL, BackUpMap, LEADER_CALL_TIMEOUT).await
+        if self.store.member.get_map().extension.cluster_version < ClusterVersion::V5 {
+            let call =
+                replicas.call_leader_within(ShardId::CONTROL, BackUpMap, LEADER_CALL_TIMEOUT);
+            return call.await.map(Some);
+        }
+        replicas.call_leader(ShardId::CONTROL, PollMapBackup { request_id }).await
     }
 
     /// On the control leader: an upper bound of the age of the changes since the last backup of the map.

@@ -19,6 +19,7 @@ mod format;
 mod host;
 mod leader;
 mod listing;
+mod map_requests;
 mod replacement;
 pub mod restore;
 mod schedule;

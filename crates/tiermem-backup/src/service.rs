@@ -27,8 +27,14 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// In the cursor of `Admin.CreateBackup`, the counter of a range that has not answered yet.
 const UNKNOWN_COUNTER: u64 = u64::MAX;
+/// While the map is being backed up, the cursor is this prefix and a request ID. No list of ranges has that encoding.
+const MAP_CURSOR_PREFIX: &[u8] = b"map:";
 const INCOMPLETE_BACKUP_REMEDY: &str = "wait for the repairs that `tiermem status` lists, or follow its \
     remedy for lost payloads; then run `tiermem backup`";
+
+fn parse_map_cursor(cursor: &[u8]) -> Option<u64> {
+    Some(u64::from_be_bytes(cursor.strip_prefix(MAP_CURSOR_PREFIX)?.try_into().ok()?))
+}
 
 /// The backups of one node.
 pub struct BackupService {
@@ -255,9 +261,18 @@ impl BackupService {
     pub async fn create_backup(&self, cursor: &[u8]) -> Result<api::CreateBackupResponse> {
         let replicas = &self.store.replicas;
         check_backups_enabled(&self.store.member)?;
+        let map_request_id = match cursor {
+            [] => Some(self.store.member.draw_random()),
+            _ => parse_map_cursor(cursor),
+        };
         // Each range waits for a backup that begins after its counter.
-        let previous: Vec<(KeyRange, u64)> = if cursor.is_empty() {
-            self.control.back_up_map(u64::MAX).await?;
+        let previous: Vec<(KeyRange, u64)> = if let Some(request_id) = map_request_id {
+            if self.control.poll_map_backup(request_id).await?.is_none() {
+                return Ok(api::CreateBackupResponse {
+                    pending_shard_count: list_shard_ranges(replicas).len() as u32,
+                    cursor: [MAP_CURSOR_PREFIX, &request_id.to_be_bytes()].concat().into(),
+                });
+            }
             list_shard_ranges(replicas).into_iter().map(|range| (range, UNKNOWN_COUNTER)).collect()
         } else {
             codec::decode(cursor)

@@ -54,7 +54,8 @@ struct Shared {
 pub struct SimulatedArchive(Arc<Shared>);
 
 impl SimulatedArchive {
-    pub(super) fn new(seed: u64) -> Self {
+    /// Creates an empty archive whose latencies and faults derive from `seed`.
+    pub fn new(seed: u64) -> Self {
         Self::with_objects(InMemory::new(), seed)
     }
 

@@ -11,6 +11,7 @@ mod maps;
 mod partial_outages;
 mod restores;
 mod resumption;
+mod slow_archive;
 
 use std::sync::Arc;
 use std::time::Duration;
