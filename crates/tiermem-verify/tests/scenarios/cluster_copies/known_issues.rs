@@ -90,3 +90,25 @@ fn original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum()
     });
     result.unwrap();
 }
+
+/// Four nodes contradict the fifth, as after a drill, but it has the only copy of acknowledged writes.
+#[test]
+fn four_rolled_back_nodes_do_not_resume_without_the_fifth() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        cluster.power_off_all();
+        let twin = cluster.create_copy(CopyKind::Identical);
+        start_cluster(cluster).await?;
+        scenario.write_turns().await?;
+        sleep_seconds(10).await;
+        cluster.power_off_all();
+        twin.set_foreign_machine(Some(0));
+        twin.take_disk(0, &cluster.create_copy(CopyKind::Identical));
+        twin.heal();
+        sleep_seconds(20).await;
+        let leader = twin.find_leader(1);
+        twin.power_off_all();
+        ensure!(leader.is_none(), "the shard has resumed without its acknowledged writes");
+        start_cluster(cluster).await
+    })
+}
