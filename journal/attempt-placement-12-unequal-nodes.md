@@ -16,3 +16,16 @@
 **Open.** `utilizations_of_unequal_nodes_differ_by_at_most_ten_points` still fails, now because the nodes of 32 MiB stay emptier than those of 128 MiB. About three points
 are their larger reserve, which is an eighth of the capacity instead of a sixteenth. Copies that await their upload or a compaction probably explain the rest. A tolerance of 3 points
 failed with 3 seeds, and one of 8 with 6.
+
+## A second attempt
+
+| Change | Seeds | Seeds over 10 points | Largest spread |
+|---|---|---|---|
+| The reserve counts as free space | 12 | 1 | 11 |
+| The same, with a tolerance of 3 points | 12 | 1 | 11 |
+| The same, without a tolerance | 24 | 1 | 12 |
+| No tolerance alone | 24 | 6 | 16 |
+| None, but four times the capacities and the files | 12 | 0 | 6 |
+
+The tolerance is thus not the cause. The deficit is a few MiB, which matters on a tier of 32 MiB, and no longer on one of 128 MiB. No change was kept.
+A fix would probably compare holders without their garbage and the copies that await an upload, which their heartbeats do not report.

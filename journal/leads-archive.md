@@ -9,7 +9,7 @@
 | The first path segment of an endpoint counts as the bucket. | A mock service | ARCHIVE-13 |
 | `copy_unverified` lasts over 60 s. | The code | The budget of the scrub allowed one listing in 3.5 s. The first check no longer uses that budget. |
 | A restarted drill shows the original's endpoint of a draining node. | The code | It does, but that node refuses calls with the identity of the drill. |
-| With two services at 3 s of latency, neither `backup` nor `erase` finishes. | `packs_are_deleted_on_two_slow_services`, and one run of each command after the fix | ARCHIVE-25. `erase` then took 48 s. `backup` had not finished after 170 s, for an unknown cause. |
+| With two services at 3 s of latency, neither `backup` nor `erase` finishes. | `packs_are_deleted_on_two_slow_services`, and one run of each command after the fix | ARCHIVE-25. `erase` then took 48 s. `backup` had not finished after 170 s; see BACKUP-28. |
 | A queued `take-ownership` applies long after its timeout. | The code | It waits for the running listing, and can apply during the 300 s of the peer call. The outcome of a command that has timed out is unknown, and `archive claims` shows it. |
 | A running client follows a drill on block snapshots without a device identifier, at the addresses of its stopped original. | The code | It does. Those nodes have all inputs of a restart, which is the open part of COPY-8. |
 

@@ -9,7 +9,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
-| ARCHIVE | With two services at 3 s of latency, `backup --timeout 120s` had not finished after 170 s in one run. |
 | BACKUP | BACKUP-34 may remain if the survivors give the ID of the dropped child to a new shard, or if a split of a resumed shard was dropped too. |
 | ERASE | An export that is read slowly keeps a snapshot of the index, for which erasure may wait without a limit. |
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
