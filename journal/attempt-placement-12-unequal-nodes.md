@@ -24,7 +24,7 @@ failed with 3 seeds, and one of 8 with 6.
 | The reserve counts as free space | 12 | 1 | 11 |
 | The same, with a tolerance of 3 points | 12 | 1 | 11 |
 | The same, without a tolerance | 24 | 1 | 12 |
-| No tolerance alone | 24 | 6 | 16 |
+| No tolerance alone | 24 | 7 | 16 |
 | None, but four times the capacities and the files | 12 | 0 | 6 |
 
 The tolerance is thus not the cause. The deficit is a few MiB, which matters on a tier of 32 MiB, and no longer on one of 128 MiB. No change was kept.
