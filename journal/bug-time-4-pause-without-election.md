@@ -18,7 +18,7 @@ misses those that fail during the pause.
 an invalid varint, which earlier builds already read as absent.
 
 **Not covered.** TIME-8: a commit that is proposed before the first message after the resume, and whose call then ends without
-an answer, keeps its early start until it is retried. `cancelled_commit_does_not_expire_before_a_late_retry` shows that.
+an answer, can keep its early start until it is retried. See `attempt-time-8-cancelled-commit.md`.
 At cluster version 4, all commits that are proposed before that message keep it.
 
 **Tests.** `leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past` and

@@ -193,7 +193,7 @@ impl Client {
     fn get_cluster_time(&self, py: Python<'_>) -> PyResult<Call> {
         let client = self.get_client(py)?;
         Ok(Call::new(async move {
-            let now = client.get_cluster_time().await?;
+            let now = client.refresh_cluster_time().await?;
             Ok((export_time(now.time), now.is_confirmed))
         }))
     }

@@ -11,7 +11,7 @@ from tiermem._operation import Operation
 def replace_cluster_time(
     monkeypatch: pytest.MonkeyPatch, get_time: Callable[[], float], is_confirmed: bool = True
 ) -> None:
-    def get_cluster_time(_: Namespace) -> Operation[tuple[float, bool]]:
+    def get_cluster_time(_: Namespace, **_options: bool) -> Operation[tuple[float, bool]]:
         yield from ()
         return get_time(), is_confirmed
 

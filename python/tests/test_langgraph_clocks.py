@@ -52,3 +52,17 @@ def test_unconfirmed_time_decides_no_ttl(client, namespace, monkeypatch, skew_se
         store.put(("user",), "replaced", {"n": 1})
         assert store.get(("user",), "replaced").value == {"n": 1}
     assert [item.key for item in store.search(("user",))] == ["expiring", "replaced"]
+
+
+@pytest.mark.parametrize("skew_seconds", [-7200, 7200])
+def test_wrong_cached_time_deletes_no_item(client, namespace, monkeypatch, skew_seconds):
+    store = TiermemStore(client, namespace=namespace)
+    store.put(("user",), "before", {}, ttl=60)
+    native = mock.Mock(wraps=client._native)
+    native.get_cached_cluster_time = lambda: time.time() + skew_seconds
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "_native", native)
+        store.put(("user",), "during", {}, ttl=60)
+        store.get(("user",), "before", refresh_ttl=True)
+        assert store.sweep_ttl() == 0
+    assert [item.key for item in store.search(("user",))] == ["before", "during"]

@@ -41,9 +41,13 @@ class Namespace:
     def get_group(self, name: str) -> GroupBase:
         return GroupBase(self._client._native, self._name, name)
 
-    def get_cluster_time(self) -> Operation[tuple[float, bool]]:
-        """Return the Unix time of the cluster, and whether a quorum of clocks has confirmed it."""
-        if (now := self._client._native.get_cached_cluster_time()) is not None:
+    def get_cluster_time(self, *, refresh: bool = False) -> Operation[tuple[float, bool]]:
+        """Return the Unix time of the cluster, and whether a quorum of clocks has confirmed it.
+
+        A write that starts or ends a TTL needs `refresh`, because the cached time can miss a pause
+        of this machine.
+        """
+        if not refresh and (now := self._client._native.get_cached_cluster_time()) is not None:
             return now, True
         return (yield from run_call(self._client._native.get_cluster_time()))
 

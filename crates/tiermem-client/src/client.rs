@@ -147,10 +147,13 @@ impl Client {
 
     /// Fetches the shard map and the cluster time from any node.
     pub async fn get_routing(&self) -> Result<Routing> {
+        self.fetch_routing(GetRoutingRequest::default()).await
+    }
+
+    pub(crate) async fn fetch_routing(&self, request: GetRoutingRequest) -> Result<Routing> {
         let state = RetryState::new(Semantics::Read, None);
         self.call_unary(Target::AnyNode, state, |attempt| async move {
-            let response =
-                attempt.create_memory_stub().get_routing(GetRoutingRequest::default()).await?;
+            let response = attempt.create_memory_stub().get_routing(request).await?;
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
             Ok(response)
         })

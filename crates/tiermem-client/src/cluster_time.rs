@@ -38,6 +38,13 @@ fn is_within_tolerance(left: SystemTime, right: SystemTime) -> bool {
     left.duration_since(right).unwrap_or_else(|error| error.duration()) < TOLERANCE
 }
 
+/// Whether the nodes have confirmed the time of `routing`, alone or together with the local clock.
+pub(crate) fn has_confirmed_time(routing: &Routing) -> bool {
+    let TimeSample { cluster_time, local_time, .. } = TimeSample::new(routing);
+    !routing.is_time_unconfirmed
+        || routing.is_time_verifiable && is_within_tolerance(cluster_time, local_time)
+}
+
 impl TimeSample {
     fn new(routing: &Routing) -> Self {
         let cluster_time = SystemTime::UNIX_EPOCH + Duration::from_micros(routing.unix_time_us);
@@ -61,15 +68,24 @@ impl Client {
         if let Some(time) = self.get_cached_cluster_time() {
             return Ok(ClusterTime { time, is_confirmed: true });
         }
-        let mut routing = self.fetch_best_time().await?;
-        let TimeSample { cluster_time, local_time, .. } = TimeSample::new(&routing);
-        // Either the local clock is wrong, or the node has not noticed a pause of its machine yet.
-        if !routing.is_time_unconfirmed && !is_within_tolerance(cluster_time, local_time) {
+        self.refresh_cluster_time().await
+    }
+
+    /// As [`Self::get_cluster_time`], but it always sends a request. The start of a TTL needs that, because
+    /// a pause of this machine can stop both its clocks.
+    pub async fn refresh_cluster_time(&self) -> Result<ClusterTime> {
+        let routing = self.fetch_best_time().await?;
+        let (mut sample, mut is_confirmed) =
+            (TimeSample::new(&routing), has_confirmed_time(&routing));
+        let expected_time = self.get_cached_cluster_time().unwrap_or(sample.local_time);
+        // Either the local clocks are wrong, or the node has not noticed a pause of its machine yet.
+        if is_confirmed && !is_within_tolerance(sample.cluster_time, expected_time) {
             let request = GetRoutingRequest { verify_time: true, ..Default::default() };
-            let verified = self.fetch_confirmed_time(request).await;
-            routing = verified.unwrap_or(Routing { is_time_unconfirmed: true, ..routing });
+            match self.fetch_confirmed_time(request).await {
+                Ok(verified) => sample = TimeSample::new(&verified),
+                Err(_) => is_confirmed = false,
+            }
         }
-        let (sample, is_confirmed) = (TimeSample::new(&routing), !routing.is_time_unconfirmed);
         *self.time_sample.lock() = is_confirmed.then_some(sample);
         let time = self.get_cached_cluster_time().unwrap_or(sample.cluster_time);
         Ok(ClusterTime { time, is_confirmed })
@@ -77,8 +93,12 @@ impl Client {
 
     /// Fetches the routing of a node with a confirmed time, or of another node if there is none.
     pub(crate) async fn fetch_best_time(&self) -> Result<Routing> {
-        let first = self.get_routing().await?;
-        if !first.is_time_unconfirmed {
+        // A sample implies an earlier complete routing, which the selection of an identity needs.
+        let has_sample = self.get_cached_cluster_time().is_some();
+        let known_map_version = if has_sample { self.router.get_known_map_version() } else { 0 };
+        let first =
+            self.fetch_routing(GetRoutingRequest { known_map_version, verify_time: false }).await?;
+        if has_confirmed_time(&first) {
             return Ok(first);
         }
         let confirmed = self.fetch_confirmed_time(GetRoutingRequest::default());
@@ -92,9 +112,9 @@ impl Client {
         self.call_unary(Target::AnyNode, state, |attempt| async move {
             let response = attempt.create_memory_stub().get_routing(request).await?;
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
-            match response.get_ref().is_time_unconfirmed {
-                true => Err(Error::unavailable("the cluster time is unconfirmed").into()),
-                false => Ok(response),
+            match has_confirmed_time(response.get_ref()) {
+                true => Ok(response),
+                false => Err(Error::unavailable("the cluster time is unconfirmed").into()),
             }
         })
         .await

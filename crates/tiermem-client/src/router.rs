@@ -128,6 +128,10 @@ impl Router {
         self.get_cluster_time_us().filter(|_| is_confirmed)
     }
 
+    pub fn get_known_map_version(&self) -> u64 {
+        self.state.read().map.get_known_version(Instant::now())
+    }
+
     pub fn set_cluster_time_us(&self, time_us: u64) {
         self.state.write().clock = Some((time_us, Instant::now()));
     }
@@ -268,7 +272,7 @@ impl Router {
             // The selection of another identity needs a complete routing.
             let known_version = match probe.0.has_foreign_identity() {
                 true => 0,
-                false => router.state.read().map.get_known_version(Instant::now()),
+                false => router.get_known_map_version(),
             };
             if let Some(routing) = probe.fetch_routing(known_version).await {
                 router.merge_routing(&probe.0, &routing);
@@ -286,9 +290,10 @@ impl Router {
         {
             return;
         }
-        if !routing.is_time_unconfirmed || state.clock.is_none() {
+        let is_confirmed = crate::cluster_time::has_confirmed_time(routing);
+        if is_confirmed || state.clock.is_none() {
             state.clock = Some((routing.cluster_time_us, now));
-            state.is_clock_confirmed = !routing.is_time_unconfirmed;
+            state.is_clock_confirmed = is_confirmed;
         }
         if routing.is_partial {
             return;

@@ -59,7 +59,9 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         map.extension.cluster_version >= tiermem_proto::codec::version::ClusterVersion::V5;
     node.member.clock.detect_wall_clock_step();
     let verified_time_us = node.member.clock.get_verified_time_us();
-    let unix_time_us = verified_time_us.unwrap_or_else(|| node.member.get_unix_time_us());
+    let verifiable_time_us =
+        verified_time_us.or_else(|| node.member.clock.get_verifiable_time_us());
+    let unix_time_us = verifiable_time_us.unwrap_or_else(|| node.member.get_unix_time_us());
     api::Routing {
         map_version: map.version,
         deduplication_window_us: if can_replace_ids {
@@ -68,6 +70,7 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
             0
         },
         is_time_unconfirmed: verified_time_us.is_none(),
+        is_time_verifiable: verifiable_time_us.is_some(),
         cluster_time_us: map.convert_to_request_time(unix_time_us),
         unix_time_us,
         nodes: nodes.collect(),

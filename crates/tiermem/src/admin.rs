@@ -120,7 +120,7 @@ fn find_drain_failure(node: &NodeStatus) -> Option<(&'static str, &'static str)>
         () if !node.reachable => Some(("unreachable", "restart it")),
         () if is_stalled => Some(("unable to write its Raft log", "repair its disk")),
         () if node.is_disconnected => {
-            Some(("disconnected from its peers", "reconnect its peer port"))
+            Some(("disconnected from the control leader", "reconnect its peer port"))
         }
         () => None,
     }

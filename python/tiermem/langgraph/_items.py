@@ -49,8 +49,8 @@ class UnconfirmedTime(float):
     """A cluster time that may be wrong by any amount, so no TTL may depend on it."""
 
 
-def read_time(namespace: Namespace) -> Operation[float]:
-    now, is_confirmed = yield from namespace.get_cluster_time()
+def read_time(namespace: Namespace, *, refresh: bool = False) -> Operation[float]:
+    now, is_confirmed = yield from namespace.get_cluster_time(refresh=refresh)
     return now if is_confirmed else UnconfirmedTime(now)
 
 

@@ -49,6 +49,14 @@ async fn unconfirmed_time_of_the_seed_is_not_used() {
 }
 
 #[tokio::test]
+async fn verifiable_time_is_confirmed_only_by_a_matching_local_clock() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().verifiable_skews = Some([3600, 3600, 0].map(Duration::from_secs));
+    let now = cluster.connect().get_cluster_time().await.unwrap();
+    assert!(now.is_confirmed && now.time <= SystemTime::now(), "{now:?}");
+}
+
+#[tokio::test]
 async fn time_that_contradicts_the_local_clock_is_verified() {
     let cluster = MockCluster::start([]).await;
     cluster.state.lock().has_outdated_time = true;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -46,6 +46,8 @@ pub struct State {
     pub unconfirmed_node_id: u32,
     /// Each node reports the time 0 as confirmed, unless the request has `verify_time`.
     pub has_outdated_time: bool,
+    /// Each node reports the local time plus its skew, as unconfirmed but verifiable.
+    pub verifiable_skews: Option<[Duration; 3]>,
     /// The identities in the routing of nodes 1, 2 and 3.
     pub identities: [Option<routing::Identity>; 3],
     /// The cluster identity in the latest call that was no probe, and not in a pipeline.
@@ -216,12 +218,17 @@ impl Memory for MockNode {
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
         let nodes = nodes.collect();
         let identity = self.cluster.state.lock().identities[self.node_id as usize - 1].clone();
+        let skews = self.cluster.state.lock().verifiable_skews;
+        let time_us = skews.map_or(time_us, |skews| {
+            (UNIX_EPOCH.elapsed().unwrap() + skews[self.node_id as usize - 1]).as_micros() as u64
+        });
         Ok(Response::new(Routing {
             identity,
             map_version: 1,
             cluster_time_us: time_us,
             unix_time_us: time_us,
-            is_time_unconfirmed,
+            is_time_unconfirmed: is_time_unconfirmed || skews.is_some(),
+            is_time_verifiable: skews.is_some(),
             nodes,
             shards,
             ..Routing::default()

@@ -21,10 +21,24 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    /// The lowest and the highest offset that the two clocks of the node allow, if its time is confirmed.
-    pub fn compute_offset_range(&self) -> Option<(i64, i64)> {
-        let (wall_us, confirmed_us) = (self.wall_offset_us, self.confirmed_offset_us?);
-        Some((wall_us.min(confirmed_us), wall_us.max(confirmed_us) + self.round_trip_us))
+    /// The offset that both clocks of the node have reached, if its time is confirmed.
+    pub fn compute_min_offset_us(&self) -> Option<i64> {
+        Some(self.wall_offset_us.min(self.confirmed_offset_us?))
+    }
+
+    /// The offset that neither clock of the node has passed.
+    pub fn compute_max_offset_us(&self) -> i64 {
+        self.wall_offset_us.max(self.get_best_offset_us()) + self.round_trip_us
+    }
+
+    /// The offset of the confirmed time of the node, or without one that of its wall clock.
+    pub fn get_best_offset_us(&self) -> i64 {
+        self.confirmed_offset_us.unwrap_or(self.wall_offset_us)
+    }
+
+    /// Whether `clock_offset_us`, which stems from this sample, is within `TOLERANCE_US` of `offset_us`.
+    pub fn matches_offset(&self, clock_offset_us: i64, offset_us: i64) -> bool {
+        (-TOLERANCE_US..=self.round_trip_us + TOLERANCE_US).contains(&(offset_us - clock_offset_us))
     }
 }
 
@@ -63,7 +77,7 @@ impl Estimate {
 
 /// Returns the highest offset that `count` clocks have reached, and the lowest that `count` clocks
 /// have not passed. `count` must be a majority of `samples`, so that the two are in order.
-fn compute_bounds(samples: &[Sample], count: usize) -> (i64, i64) {
+pub(super) fn compute_bounds(samples: &[Sample], count: usize) -> (i64, i64) {
     let (mut lower, mut upper): (Vec<_>, Vec<_>) = (samples.iter())
         .map(|sample| (sample.wall_offset_us, sample.wall_offset_us + sample.round_trip_us))
         .unzip();
@@ -94,9 +108,18 @@ pub(super) fn update_estimate(
     let mut peer_offsets_us: Vec<_> =
         precise_samples.filter_map(|sample| sample.confirmed_offset_us).collect();
     peer_offsets_us.sort_unstable();
+    // The monotonic clocks of two peers may have jumped, so a time that is ahead of the local wall clock
+    // needs a quorum.
+    let can_adopt = |offset_us: &i64| {
+        let has_reached =
+            |sample: &Sample| sample.compute_max_offset_us() + TOLERANCE_US >= *offset_us;
+        has_reached(&samples[0])
+            || samples.iter().copied().filter(has_reached).count() >= quorum_size
+    };
+    peer_offsets_us.truncate(peer_offsets_us.len() / 2 + 1);
     let confirmed_offset_us = (previous.and_then(Estimate::get_confirmed_offset_us))
         .or((max_offset_us - min_offset_us <= TOLERANCE_US).then_some(median_offset_us))
-        .or(peer_offsets_us.get(peer_offsets_us.len() / 2).copied());
+        .or(peer_offsets_us.into_iter().rfind(can_adopt));
     Some(match confirmed_offset_us {
         Some(offset_us) => {
             Estimate::Confirmed { offset_us: offset_us.clamp(min_offset_us, max_offset_us) }

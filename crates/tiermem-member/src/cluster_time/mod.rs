@@ -7,7 +7,8 @@
 //!
 //! The monotonic clock can stop or jump too, without any local sign. A confirmed time is then wrong
 //! until a fourth node answers. The time of one node may therefore only delay a deletion:
-//! - A lifetime starts at the highest time of any peer. Each message carries the time of its sender.
+//! - A lifetime starts at the highest time of any peer that no quorum has refuted. Each message carries
+//!   the time of its sender.
 //! - A lifetime ends at a time that all nodes of a quorum have reached.
 
 mod estimate;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use estimate::{Estimate, QUORUM_SIZE, Sample, TOLERANCE_US};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use state::{Round, State};
+use state::{Agreement, Round, State};
 use tiermem_proto::{Error, NodeId, Result};
 use tiermem_transport::CALL_TIMEOUT;
 use tokio::sync::Notify;
@@ -43,6 +44,8 @@ const MAX_ROUND_AGE: Duration = Duration::from_secs(15);
 const RECENT_ROUND_AGE: Duration = Duration::from_micros(TOLERANCE_US as u64);
 /// How long a caller waits for the samples of a quorum.
 const ROUND_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(2);
+/// How long commits wait for samples that end a disagreement about the time.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a forward step of the time, the commits in flight have this long to raise their TTL starts.
 const EXPIRY_DELAY_AFTER_STEP: Duration = Duration::from_secs(3);
 /// Keeps the sums and differences of offsets from overflowing.
@@ -101,11 +104,20 @@ impl ClusterClock {
     /// The confirmed time, if most nodes have agreed with it lately, after the latest sign of a
     /// suspension.
     pub fn get_verified_time_us(&self) -> Option<u64> {
+        self.get_agreed_time_us(Agreement::Sufficient)
+    }
+
+    /// As [`Self::get_verified_time_us`], or a time that the clock of one more machine would verify.
+    pub fn get_verifiable_time_us(&self) -> Option<u64> {
+        self.get_agreed_time_us(Agreement::Partial)
+    }
+
+    fn get_agreed_time_us(&self, min_agreement: Agreement) -> Option<u64> {
         let state = *self.state.read();
         let time_us = self.convert_to_time(state.get_confirmed_offset_us()?);
         let is_verified = state.is_current()
             && state.round.peer_report_count == state.peer_report_count
-            && !state.is_contradicted
+            && state.agreement >= min_agreement
             && self.measure_age(state.round.start_time) <= MAX_ROUND_AGE;
         is_verified.then_some(time_us)
     }
@@ -194,14 +206,38 @@ impl ClusterClock {
         }
     }
 
-    /// As [`Self::get_upper_bound_us`], but after a local sign of a suspension it waits for new samples
-    /// of a quorum, and fails with `Unavailable` without them.
+    /// As [`Self::resolve_upper_bound_us`], but after a local sign of a suspension it waits for new
+    /// samples of a quorum, and fails with `Unavailable` without them.
     pub async fn wait_for_upper_bound_us(&self) -> Result<u64> {
         self.detect_wall_clock_step();
         self.check_estimate()?;
         let generation = self.state.read().generation;
         self.wait_until(|round| round.generation >= generation).await?;
-        self.get_upper_bound_us()
+        self.resolve_upper_bound_us().await
+    }
+
+    /// As [`Self::get_upper_bound_us`], but if the clocks of this node or a peer may have jumped, samples get
+    /// `AGREEMENT_TIMEOUT` to refute that time. All calls during one disagreement share the deadline.
+    pub async fn resolve_upper_bound_us(&self) -> Result<u64> {
+        loop {
+            let state_change = self.state_change.notified();
+            let state = *self.state.read();
+            let offset_us = state.get_upper_offset_us().ok_or_else(create_unconfirmed_error)?;
+            let time_us = self.convert_to_time(offset_us);
+            if state.get_confirmed_offset_us().is_none()
+                || state.is_unanimous() && self.measure_age(state.round.start_time) <= MAX_ROUND_AGE
+                || state.agreement_deadline.is_some_and(|deadline| deadline <= Instant::now())
+            {
+                return Ok(time_us);
+            }
+            let deadline = *self.state.write().agreement_deadline.get_or_insert_with(|| {
+                self.sampling_request.notify_one();
+                Instant::now() + AGREEMENT_TIMEOUT
+            });
+            if timeout_at(deadline, state_change).await.is_err() {
+                return self.get_upper_bound_us();
+            }
+        }
     }
 
     /// Waits for the samples of a round that has started at most `max_age` before this call, and fails
@@ -246,7 +282,7 @@ impl ClusterClock {
             state.max_peer_offset_us = state.max_peer_offset_us.max(Some(offset_us));
             state.peer_report_count += 1;
             drop(state);
-            self.request_round(RECENT_ROUND_AGE);
+            self.sampling_request.notify_one();
         }
     }
 

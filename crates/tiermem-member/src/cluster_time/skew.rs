@@ -2,10 +2,13 @@
 
 use super::ClusterClock;
 use super::estimate::{Estimate, TOLERANCE_US};
+use super::state::Agreement;
 use crate::warnings::{Warning, Warnings};
 
 const SKEW_CODE: &str = "clock_skew";
 const UNCONFIRMED_CODE: &str = "cluster_time_unconfirmed";
+const UNCONFIRMED_REMEDY: &str =
+    "start the nodes that are down, and synchronize all clocks with NTP";
 /// A smaller skew may be the error of the estimate.
 const MAX_IGNORED_SKEW_US: i64 = 2 * TOLERANCE_US;
 
@@ -15,10 +18,16 @@ pub(super) fn update_warnings(clock: &ClusterClock, warnings: &Warnings) {
         return warnings.set(Warning::new(
             UNCONFIRMED_CODE,
             "fewer than three reachable clocks agree, so the shards that this node leads expire no TTL",
-            "start the nodes that are down, and synchronize all clocks with NTP",
+            UNCONFIRMED_REMEDY,
         ));
     };
-    warnings.clear(UNCONFIRMED_CODE);
+    let agreement = clock.state.read().agreement;
+    if agreement == Agreement::Sufficient {
+        warnings.clear(UNCONFIRMED_CODE);
+    } else {
+        let cause = "at least half of the reachable nodes disagree with the time of this node, so TTLs may end late";
+        warnings.set(Warning::new(UNCONFIRMED_CODE, cause, UNCONFIRMED_REMEDY));
+    }
     let skew_us = clock.measure_wall_offset_us() - offset_us;
     if skew_us.abs() <= MAX_IGNORED_SKEW_US {
         return warnings.clear(SKEW_CODE);

@@ -2,7 +2,7 @@
 
 use tokio::time::Instant;
 
-use super::estimate::{Estimate, Sample, TOLERANCE_US, update_estimate};
+use super::estimate::{Estimate, Sample, TOLERANCE_US, compute_bounds, update_estimate};
 
 /// The start of a round of samples. A later round compares as greater.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -10,6 +10,37 @@ pub(super) struct Round {
     pub generation: u64,
     pub peer_report_count: u64,
     pub start_time: Instant,
+}
+
+/// How many nodes of a round agree with the confirmed time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Agreement {
+    Insufficient,
+    /// One more clock would complete a quorum.
+    Partial,
+    /// Most nodes have this time, or the wall clocks alone prove it.
+    Sufficient,
+}
+
+impl Agreement {
+    /// The first of `samples` is that of this node, which precedes its new `offset_us`.
+    fn compute(samples: &[Sample], quorum_size: usize, offset_us: i64) -> Self {
+        let matches_time =
+            |sample: &Sample| sample.matches_offset(sample.get_best_offset_us(), offset_us);
+        let matches_any_clock = |sample: &Sample| {
+            matches_time(sample) || sample.matches_offset(sample.wall_offset_us, offset_us)
+        };
+        let (peers, majority) = (samples[1..].iter().copied(), samples.len() / 2 + 1);
+        let (min_us, max_us) = compute_bounds(samples, quorum_size.max(majority));
+        let is_proven = (max_us - offset_us).max(offset_us - min_us) <= TOLERANCE_US;
+        if is_proven || 1 + peers.clone().filter(matches_time).count() >= majority {
+            Self::Sufficient
+        } else if 1 + peers.filter(matches_any_clock).count() >= quorum_size - 1 {
+            Self::Partial
+        } else {
+            Self::Insufficient
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -28,12 +59,13 @@ pub(super) struct State {
     /// Counts the messages that have raised `max_peer_offset_us`.
     pub peer_report_count: u64,
     /// The highest offset that both the wall clock and the confirmed time of one node have reached,
-    /// in `round` or in a later message.
+    /// in `round` or in a later message, as far as no quorum has refuted it.
     pub max_peer_offset_us: Option<i64>,
     /// The lowest offset that neither clock of one node had passed in `round`.
     min_peer_offset_us: Option<i64>,
-    /// In `round`, both clocks of at least half of the nodes contradicted `estimate`.
-    pub is_contradicted: bool,
+    pub agreement: Agreement,
+    /// When commits stop waiting for the end of the current disagreement.
+    pub agreement_deadline: Option<Instant>,
 }
 
 impl State {
@@ -48,7 +80,8 @@ impl State {
             peer_report_count: 0,
             max_peer_offset_us: None,
             min_peer_offset_us: None,
-            is_contradicted: false,
+            agreement: Agreement::Insufficient,
+            agreement_deadline: None,
         }
     }
 
@@ -106,18 +139,25 @@ impl State {
         if step_us > Some(TOLERANCE_US) {
             self.forward_step_time = Some(now);
         }
-        let ranges: Vec<_> = samples.iter().filter_map(Sample::compute_offset_range).collect();
-        let contradicts = |(min_us, max_us): &&(i64, i64)| {
-            new_us.is_some_and(|us| !(min_us - TOLERANCE_US..=max_us + TOLERANCE_US).contains(&us))
-        };
-        self.is_contradicted = 2 * ranges.iter().filter(contradicts).count() >= samples.len();
+        self.agreement = new_us
+            .map_or(Agreement::Insufficient, |us| Agreement::compute(samples, quorum_size, us));
+        let min_offsets_us =
+            Vec::from_iter(samples.iter().filter_map(Sample::compute_min_offset_us));
+        let mut max_offsets_us = Vec::from_iter(samples.iter().map(Sample::compute_max_offset_us));
+        max_offsets_us.sort_unstable();
         // Only a quorum that has answered after a message includes a node that can refute it.
         let keeps_report =
-            round.peer_report_count < self.peer_report_count || ranges.len() < quorum_size;
+            round.peer_report_count < self.peer_report_count || min_offsets_us.len() < quorum_size;
         let reported_us = self.max_peer_offset_us.filter(|_| keeps_report);
-        self.max_peer_offset_us = ranges.iter().map(|range| range.0).chain(reported_us).max();
-        self.min_peer_offset_us = ranges.iter().map(|range| range.1).min();
+        // A time that no clock of a quorum has reached is in the future.
+        let sampled_us =
+            min_offsets_us.into_iter().max().min(Some(max_offsets_us[quorum_size - 1]));
+        self.max_peer_offset_us = sampled_us.max(reported_us);
+        self.min_peer_offset_us = Some(max_offsets_us[0]);
         (self.estimate, self.round) = (estimate, round);
+        if self.is_unanimous() {
+            self.agreement_deadline = None;
+        }
         true
     }
 }

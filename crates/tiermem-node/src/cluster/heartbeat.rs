@@ -38,7 +38,7 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Three times `IDLE_ROTATION_INTERVAL`.
 const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// When another node, or this one as the control leader, last answered a heartbeat of this node.
+/// When the control leader last answered a heartbeat of this node.
 pub(crate) struct PeerContact(parking_lot::Mutex<Instant>);
 
 impl Default for PeerContact {
@@ -131,7 +131,7 @@ pub(super) async fn send_heartbeat(
     };
     let request = Heartbeat { from: node.member.id, info, map_version, node_report, reports };
     let reply: HeartbeatReply = node.member.call(to, request, HEARTBEAT_TIMEOUT).await?;
-    if to != node.member.id || reply.control_leader == Some(to) {
+    if reply.control_leader == Some(to) {
         *node.peer_contact.0.lock() = Instant::now();
     }
     if let Some(map) = reply.delta.and_then(|delta| node.member.get_map().apply_delta(delta)) {

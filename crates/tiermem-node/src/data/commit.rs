@@ -164,7 +164,7 @@ pub(super) struct PreparedCommit {
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
         let Self { group, request, scope, digest, header, values, cached, mut inline_data } = self;
-        let ttl_start = TtlStart::read_clock(node, shard, &group, request).await?;
+        let mut ttl_start = TtlStart::read_clock(node, shard, &group, request).await?;
         // A write time in the future is repaired later, but one in the past would demote the group.
         let now_us = node.member.clock.get_upper_bound_us()?;
         let now = node.member.get_map().clock.convert(now_us);
@@ -207,9 +207,14 @@ impl PreparedCommit {
         let mut command = Command::Commit(commit);
         let mut pin = None;
         for _ in 0..MAX_COPY_ROUNDS {
+            ttl_start.needs_check = true;
             let outcome = match needs_long_scan {
                 true => Box::pin(propose_long_scan(node, shard, &group, request, &command)).await,
                 false => propose_write(node, shard, request, &command).await,
+            };
+            ttl_start.needs_check = match &outcome {
+                Ok(outcome) => matches!(outcome, WriteOutcome::Applied { .. }),
+                Err(error) => error.kind() == ErrorKind::OutcomeUnknown,
             };
             match outcome? {
                 WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
@@ -228,6 +233,7 @@ impl PreparedCommit {
                     }
                     node.store.dram.remove_payloads(&group, &dropped_payloads);
                     ttl_start.correct_commit().await?;
+                    ttl_start.needs_check = false;
                     reach_failpoint(node.member.id, "Commit.before_reply").await;
                     return Ok(convert_receipt(receipt));
                 }

@@ -3,6 +3,7 @@
 //! A leader that has kept its term during a pause of its machine has no local sign of that pause. The
 //! responses that commit its entry carry the time of a quorum, so it checks the start afterwards.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::codec::version::ClusterVersion;
@@ -17,30 +18,62 @@ use crate::node::Node;
 const MAX_ERROR: Duration = Duration::from_secs(1);
 
 pub(super) struct TtlStart<'a> {
-    node: &'a Node,
+    node: &'a Arc<Node>,
     shard: &'a Shard,
     group: &'a GroupKey,
     request: api::RequestId,
     pub time: AgingTime,
     /// The monotonic time at which `time` was read.
     read_time: Instant,
+    /// The commit may be applied, and its start is unchecked. A drop then leaves the check to a task.
+    pub needs_check: bool,
+}
+
+impl Drop for TtlStart<'_> {
+    fn drop(&mut self) {
+        if !self.needs_check {
+            return;
+        }
+        let (node, shard_id, group) = (self.node.clone(), self.shard.id, self.group.clone());
+        let Self { request, time, read_time, .. } = *self;
+        self.node.member.tasks.spawn(async move {
+            let Some(shard) = node.replicas.get_shard(shard_id) else { return };
+            let (node, shard, group) = (&node, &*shard, &group);
+            let start =
+                TtlStart { node, shard, group, request, time, read_time, needs_check: false };
+            // The responses to this round of heartbeats carry the times of a quorum.
+            if shard.take_linearizable_snapshot().await.is_ok()
+                && let Err(error) = start.correct_commit().await
+            {
+                tracing::warn!(shard = %shard_id, %error, "the TTL of a commit may end early");
+            }
+        });
+    }
 }
 
 impl<'a> TtlStart<'a> {
     pub async fn read_clock(
-        node: &'a Node,
+        node: &'a Arc<Node>,
         shard: &'a Shard,
         group: &'a GroupKey,
         request: api::RequestId,
     ) -> Result<Self> {
         let time = node.member.get_ttl_start_time().await?;
-        Ok(Self { node, shard, group, request, time, read_time: Instant::now() })
+        Ok(Self {
+            node,
+            shard,
+            group,
+            request,
+            time,
+            read_time: Instant::now(),
+            needs_check: false,
+        })
     }
 
     /// Raises the TTL start of the group if `self.time` was in the past. The commit must be applied.
     pub async fn correct_commit(&self) -> Result<()> {
-        let (member, map) = (&self.node.member, self.node.member.get_map());
-        let now = map.convert_to_ttl_time(member.clock.get_upper_bound_us()?);
+        let now_us = self.node.member.clock.resolve_upper_bound_us().await?;
+        let now = self.node.member.get_map().convert_to_ttl_time(now_us);
         if now > self.time + self.read_time.elapsed() + MAX_ERROR {
             Box::pin(self.raise_start(now)).await?;
         }
@@ -51,8 +84,8 @@ impl<'a> TtlStart<'a> {
     /// its correction, in which case the stored start precedes the issue time of the request ID.
     pub async fn correct_duplicate(&self) -> Result<()> {
         self.correct_commit().await?;
+        let now_us = self.node.member.clock.resolve_upper_bound_us().await?;
         let (member, map) = (&self.node.member, self.node.member.get_map());
-        let now_us = member.clock.get_upper_bound_us()?;
         let age_us = map.convert_to_request_time(now_us).checked_sub(self.request.issue_time_us);
         let record = query::get_group(&self.shard.take_snapshot().rows, self.group);
         if let Some((record, age_us)) = member.check_index(record)?.zip(age_us) {

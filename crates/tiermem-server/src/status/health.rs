@@ -141,7 +141,8 @@ fn list_down_nodes(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Ve
     };
     let describe_node = |NodeStatus { name, reachable, .. }: &NodeStatus| {
         if *reachable {
-            let cause = format!("node {name} runs, but its peers get no heartbeat from it");
+            let cause =
+                format!("node {name} runs, but the control leader gets no heartbeat from it");
             return Warning::new("node_down", cause, "reconnect its peer port").into();
         }
         let (_, cause, remedy) = Problem::UnreachableVoter(name.clone()).describe();

@@ -67,13 +67,19 @@ fn leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past() -> Resu
 }
 
 /// Cancels a commit to a resumed leader after its proposal, and retries it `retry_delay_seconds` later.
-fn retry_cancelled_commit(retry_delay_seconds: u64) -> Result<()> {
+fn retry_cancelled_commit(retry_delay_seconds: u64, crashes_leader: bool) -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
-        let leader = scenario.get_service(pause_leader_without_election(scenario).await?)?;
+        let machine = pause_leader_without_election(scenario).await?;
+        let leader = scenario.get_service(machine)?;
         let issue_time_us = scenario.cluster.get_unix_time_us();
         let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low: 1 });
         let request = api::CommitRequest { request_id, ..build_put("a", "state", 100) };
         ensure!(leader.commit(DEFAULT_TENANT, &request).now_or_never().is_none());
+        drop(leader);
+        if crashes_leader {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            scenario.cluster.power_off(machine);
+        }
         scenario.cluster.heal();
         sleep_seconds(retry_delay_seconds).await;
         scenario.client.commit(request).await?;
@@ -83,13 +89,18 @@ fn retry_cancelled_commit(retry_delay_seconds: u64) -> Result<()> {
 
 #[test]
 fn retry_raises_the_ttl_start_of_a_cancelled_commit() -> Result<()> {
-    retry_cancelled_commit(1)
+    retry_cancelled_commit(1, false)
+}
+
+#[test]
+fn cancelled_commit_does_not_expire_before_a_late_retry() -> Result<()> {
+    retry_cancelled_commit(15, false)
 }
 
 #[test]
 #[should_panic(expected = "has expired early")]
-fn cancelled_commit_does_not_expire_before_a_late_retry() {
-    retry_cancelled_commit(15).unwrap();
+fn commit_of_a_crashed_leader_does_not_expire_before_a_late_retry() {
+    retry_cancelled_commit(15, true).unwrap();
 }
 
 #[test]
@@ -126,9 +137,7 @@ fn jump_of_a_monotonic_clock_deletes_no_group_and_no_request_result() -> Result<
             let request = build_identified_put(scenario, "a")?;
             let response = scenario.client.commit(request.clone()).await?;
             power_off_followers(scenario, down_count)?;
-            let leader = scenario.cluster.get_machine(scenario.find_leader()?);
-            leader.set_clock_skew(3600 * SECOND_US);
-            leader.set_monotonic_skew(3600 * SECOND_US);
+            shift_both_clocks(scenario, scenario.find_leader()?, 3600);
             sleep_seconds(20).await;
             ensure!(has_group(scenario, "a").await?, "down_count={down_count}: the TTL has ended");
             scenario.cluster.heal();
@@ -138,4 +147,108 @@ fn jump_of_a_monotonic_clock_deletes_no_group_and_no_request_result() -> Result<
         })?;
     }
     Ok(())
+}
+
+fn shift_both_clocks(scenario: &Scenario, machine: usize, seconds: i64) {
+    let machine = scenario.cluster.get_machine(machine);
+    machine.set_clock_skew(seconds * SECOND_US);
+    machine.set_monotonic_skew(seconds * SECOND_US);
+}
+
+/// Commits to groups with a TTL of 20 s right after a jump of the leader or a follower.
+fn commit_after_jump(is_leader: bool, down_count: usize) -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        set_namespace_ttl(scenario, 20 * SECOND_US).await?;
+        let machine =
+            if is_leader { scenario.find_leader()? } else { scenario.list_followers()?[3] };
+        power_off_followers(scenario, down_count)?;
+        shift_both_clocks(scenario, machine, 3600);
+        let groups = Vec::from_iter((0..20).map(|index| format!("group-{index}")));
+        for group in &groups {
+            write_group(scenario, group).await?;
+        }
+        scenario.cluster.heal();
+        expect_expiry(scenario, &groups[19], 20).await?;
+        for group in &groups {
+            ensure!(!has_group(scenario, group).await?, "group {group:?} has not expired");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn jump_of_a_follower_starts_no_ttl_in_the_future() -> Result<()> {
+    commit_after_jump(false, 0)
+}
+
+#[test]
+fn jump_of_the_leader_starts_no_ttl_in_the_future() -> Result<()> {
+    commit_after_jump(true, 1)
+}
+
+#[test]
+#[should_panic(expected = "has not expired")]
+fn jump_of_one_of_three_machines_starts_no_ttl_in_the_future() {
+    commit_after_jump(false, 2).unwrap();
+}
+
+#[test]
+fn restarted_nodes_adopt_no_future_time() -> Result<()> {
+    for restarts in [vec![2..3, 3..4], vec![2..4, 2..4]] {
+        run_script(async |scenario| {
+            set_namespace_ttl(scenario, 600 * SECOND_US).await?;
+            write_group(scenario, "a").await?;
+            scenario.cluster.power_off(4);
+            (0..2).for_each(|machine| shift_both_clocks(scenario, machine, 3600));
+            for machines in &restarts {
+                machines.clone().for_each(|machine| scenario.cluster.power_off(machine));
+                machines.clone().for_each(|machine| scenario.cluster.power_on(machine));
+                sleep_seconds(15).await;
+            }
+            for machine in 0..4 {
+                let error_us = measure_reported_error_us(scenario, machine)?;
+                ensure!(error_us < Some(SECOND_US), "machine={machine}: error_us={error_us:?}");
+            }
+            // After two concurrent restarts, the restart rule stops the shard until machine 4 returns.
+            scenario.cluster.power_on(4);
+            ensure!(has_group(scenario, "a").await?, "restarts={restarts:?}: the TTL has ended");
+            scenario.cluster.heal();
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn wrong_wall_clock_does_not_confirm_the_jump_of_a_peer() -> Result<()> {
+    for skew_us in [DAY_US, 3600 * SECOND_US] {
+        run_script(async |scenario| {
+            (3..5).for_each(|machine| scenario.cluster.power_off(machine));
+            set_skews(scenario, &[1], skew_us);
+            shift_both_clocks(scenario, 0, 3600);
+            sleep_seconds(15).await;
+            let error_us = measure_reported_error_us(scenario, 0)?;
+            ensure!(error_us.is_none(), "skew_us={skew_us}: error_us={error_us:?}");
+            ensure!(measure_reported_error_us(scenario, 2)?.is_some_and(|us| us < SECOND_US));
+            scenario.cluster.heal();
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn two_paused_machines_of_four_leave_the_confirmation_to_clients() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.cluster.power_off(4);
+        tokio::join!(scenario.pause_virtual_machine(0, 3), scenario.pause_virtual_machine(1, 3));
+        sleep_seconds(15).await;
+        for machine in 0..4 {
+            ensure!(has_warning(scenario, machine, "cluster_time_unconfirmed")?);
+            let routing = scenario.get_service(machine)?.get_routing()?;
+            ensure!(routing.is_time_unconfirmed && routing.is_time_verifiable, "machine={machine}");
+        }
+        scenario.cluster.heal();
+        Ok(())
+    })
 }

@@ -57,7 +57,7 @@ fn upgrade_waits_for_a_draining_node_that_is_still_a_voter() -> Result<()> {
 }
 
 #[test]
-fn node_is_disconnected_only_while_no_peer_answers_it() -> Result<()> {
+fn node_is_disconnected_only_while_no_control_leader_answers_it() -> Result<()> {
     run_script_with_options(ClusterOptions::new(0), async |scenario| {
         let list_flags = || {
             Vec::from_iter(
@@ -67,6 +67,10 @@ fn node_is_disconnected_only_while_no_peer_answers_it() -> Result<()> {
         scenario.cluster.partition(&[0]);
         sleep_seconds(40).await;
         ensure!(list_flags() == [true, false, false, false, false], "{:?}", list_flags());
+        scenario.cluster.heal();
+        scenario.cluster.partition(&[0, 1]);
+        sleep_seconds(40).await;
+        ensure!(list_flags() == [true, true, false, false, false], "{:?}", list_flags());
         scenario.cluster.heal();
         sleep_seconds(5).await;
         ensure!(list_flags() == [false; 5], "{:?}", list_flags());
