@@ -224,9 +224,6 @@ impl DirectoryHistory {
         // The row follows the adoption of the leader's map, so it must be read before the map.
         let has_fingerprint_row = self.has_written_row();
         let map = &cluster.get_map();
-        if map.extension.cluster_version >= ClusterVersion::V5 {
-            self.served_generations.write_row(index);
-        }
         let ArchiveOwnership { lineage, starts, .. } = get_ownership(map);
         let may_end_hold = !self.start_hold.has_ended()
             && cluster
@@ -240,12 +237,17 @@ impl DirectoryHistory {
             has_fingerprint_row,
             peer_start_sum: self.peer_start_counts.lock().iter().flat_map(BTreeMap::values).sum(),
         };
+        let is_start_confirmed = state.confirmed_start_count == state.start_count;
+        let may_serve = has_fingerprint_row && (is_start_confirmed || !self.is_new_copy(map));
+        if map.extension.cluster_version >= ClusterVersion::V5 {
+            let generation = self.get_generations().1.or(may_serve.then_some(state.generation));
+            self.served_generations.write_row(index, generation);
+        }
         if state != *self.flushed.lock() && index.flush().await.is_err() {
             return;
         }
         *self.flushed.lock() = state;
-        let is_start_confirmed = state.confirmed_start_count == state.start_count;
-        if has_fingerprint_row && (is_start_confirmed || !self.is_new_copy(map)) {
+        if may_serve {
             self.first_served_generation.get_or_init(|| state.generation);
         }
         if has_fingerprint_row && is_start_confirmed && may_end_hold {

@@ -2,8 +2,8 @@
 //! client that has missed a move can still follow it.
 
 use std::collections::BTreeMap;
-use std::sync::Once;
 
+use parking_lot::Mutex;
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
 
@@ -16,9 +16,9 @@ pub(crate) struct ServedGenerations {
     pub with_files: Option<u32>,
     /// With these files at this address; `None` if either has changed since the last boot.
     pub with_address: Option<u32>,
-    /// Both values, by hashes that no copy of the files has.
-    row: BTreeMap<u64, u32>,
-    row_write: Once,
+    /// The keys of both values in the row, which no copy of the files has.
+    hashes: [u64; 2],
+    written_row: Mutex<Option<BTreeMap<u64, u32>>>,
 }
 
 impl ServedGenerations {
@@ -33,19 +33,28 @@ impl ServedGenerations {
     ) -> Result<Self> {
         let stored: BTreeMap<u64, u32> =
             load_row(index, SERVED_GENERATIONS_KEY)?.unwrap_or_default();
-        let create_entry = |(address, is_valid): (&str, bool)| {
-            let hash = identity.compute_hash(address);
-            is_valid.then(|| (hash, stored.get(&hash).map_or(generation, |g| generation.min(*g))))
-        };
-        let entries = [("", has_original_files), (peer_address, is_unchanged)].map(create_entry);
-        let [with_files, with_address] = entries.map(|entry| entry.map(|(_, value)| value));
-        let row = entries.into_iter().flatten().collect();
-        Ok(Self { with_files, with_address, row, row_write: Once::new() })
+        let hashes = ["", peer_address].map(|address| identity.compute_hash(address));
+        let [with_files, with_address] =
+            hashes.map(|hash| stored.get(&hash).map_or(generation, |first| generation.min(*first)));
+        Ok(Self {
+            with_files: has_original_files.then_some(with_files),
+            with_address: is_unchanged.then_some(with_address),
+            hashes,
+            written_row: Mutex::default(),
+        })
     }
 
-    /// Needs cluster version 5. Only the first call has an effect.
-    pub fn write_row(&self, index: &dyn Index) {
-        self.row_write
-            .call_once(|| index.write(vec![encode_row(SERVED_GENERATIONS_KEY, &self.row)]));
+    /// Needs cluster version 5. New files and a new address count from the `first_served_generation` of
+    /// this boot.
+    pub fn write_row(&self, index: &dyn Index, first_served_generation: Option<u32>) {
+        let entries = self.hashes.into_iter().zip([self.with_files, self.with_address]);
+        let row = BTreeMap::from_iter(
+            entries.filter_map(|(hash, first)| Some((hash, first.or(first_served_generation)?))),
+        );
+        let mut written_row = self.written_row.lock();
+        if written_row.as_ref() != Some(&row) {
+            index.write(vec![encode_row(SERVED_GENERATIONS_KEY, &row)]);
+            *written_row = Some(row);
+        }
     }
 }

@@ -246,7 +246,8 @@ impl Store {
     /// staged data will be dropped in exchange.
     pub fn stage_data(&self, size: u64, replaced_bytes: u64) -> Result<(File, StagedData)> {
         let limit = self.capacity.saturating_add(replaced_bytes);
-        let reserve = |stored: u64| stored.checked_add(size).filter(|total| *total <= limit);
+        let reserve =
+            |stored: u64| stored.checked_add(size).filter(|total| size == 0 || *total <= limit);
         self.stored_bytes.fetch_update(SeqCst, SeqCst, reserve).map_err(|stored| {
             StoreError::Full { required: size, stored, capacity: self.capacity }
         })?;

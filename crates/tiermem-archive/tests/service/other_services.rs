@@ -271,8 +271,11 @@ async fn slow_upload_completes_on_a_service_that_locks_its_key() {
 
 #[tokio::test]
 async fn deleted_claim_leaves_no_version_unless_the_bucket_refuses_that() {
-    for (is_refused, expected_count) in [(false, 0), (true, 2)] {
+    for (is_suspended, is_refused, expected_count) in
+        [(false, false, 0), (true, false, 0), (false, true, 2)]
+    {
         let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().omits_version_header = is_suspended;
         bucket.lock().is_versioned = true;
         bucket.lock().select_refusal = Some(Box::new(move |request| {
             (is_refused && request.uri.query().is_some()).then_some((403, "AccessDenied"))

@@ -324,11 +324,10 @@ impl ClaimKeeper {
             self.replacement = None;
         }
         match self.refresh_claims(manager, Instant::now()).await {
-            // Only deletions make space, so another claim identifies the archive until then.
+            // Only deletions make space, so the claim has no content until then.
             Err(ClaimError::Archive(StorageError::Full(_))) if takes_ownership => {
-                let mut listed = manager.store.packs.list_claims().await?;
-                listed.truncate(1);
-                self.adopt_claims(manager, listed).await?;
+                let claim = get_ownership(manager).claim.ok_or_else(|| Error::not_leader(None))?;
+                manager.store.packs.write_empty_claim(claim).await?;
                 self.refresh_claims(manager, Instant::now()).await?;
             }
             result => result?,
@@ -360,9 +359,7 @@ impl ClaimKeeper {
                 ));
             }
         };
-        let deleted_claims = Vec::from_iter(claims.iter().filter(|id| !ownership.has_claim(**id)));
-        try_join_all(deleted_claims.into_iter().map(|id| manager.store.packs.delete_claim(*id)))
-            .await?;
+        try_join_all(claims.iter().map(|id| manager.store.packs.delete_claim(*id))).await?;
         Ok(propose_command(manager, OwnershipCommand::ForgetClaims { claims, takes_ownership })
             .await?)
     }

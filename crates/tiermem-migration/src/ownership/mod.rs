@@ -52,7 +52,7 @@ const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the serial requests of a call to a slow archive, and those of the call before it.
 const RESPONSIVE_LEADER_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long the first upload of a boot waits for the election of a control leader.
+/// How long an upload waits for the election of a control leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A call to the control leader.

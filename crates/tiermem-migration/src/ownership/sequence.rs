@@ -1,6 +1,6 @@
 //! Writes sequence markers after the changes of the archive, so that its earlier copies are refused.
 //!
-//! Invariants, while the control leader answers and the archive takes markers:
+//! Invariants, while a control leader answers within `ELECTION_TIMEOUT` and the archive takes markers:
 //! - A pack becomes the only copy of a payload only after these steps, in order: its PUT, an advance
 //!   whose markers the map has recorded, and its verification.
 //! - Each other change is followed by an advance within `MIN_ADVANCE_INTERVAL` and `CHECK_INTERVAL`.
@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep};
 
 use super::claims::{CHECK_INTERVAL, ClaimError};
 use super::{
-    ClaimManager, call_responsive_leader, get_ownership, has_version_5, propose_archive_command,
+    ClaimManager, ELECTION_TIMEOUT, TICK_INTERVAL, call_responsive_leader, get_ownership,
+    has_version_5, propose_archive_command,
 };
 
 /// Limits the advances that no migration waits for. Each changes the map.
@@ -29,6 +30,8 @@ const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The markers of this many advances share one listing for their deletion.
 const MAX_OBSOLETE_COUNT: u64 = 16;
+/// Limits the attempts of an advance that conflicts with those of other nodes.
+const MAX_ATTEMPT_COUNT: usize = 8;
 
 /// Asks the control leader for an advance.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +46,19 @@ impl PeerCall for AdvanceMarkers {
     const NAME: &str = "AdvanceMarkers";
     /// The recorded markers, if an advance has followed the change.
     type Reply = Result<Option<(u64, SequenceMarkers)>, StorageError>;
+}
+
+/// Makes the control leader propose [`ArchiveCommand::RecordMarkers`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RecordMarkers {
+    sequence: u64,
+    markers: SequenceMarkers,
+}
+
+impl PeerCall for RecordMarkers {
+    const NAME: &str = "RecordMarkers";
+    /// The recorded markers after the command.
+    type Reply = (u64, SequenceMarkers);
 }
 
 /// The time of the latest change of the archive, unless an advance has followed it.
@@ -62,9 +78,20 @@ impl PendingChange {
 
     /// Waits for an advance after the change, unless no control leader answers or the archive is full.
     pub async fn wait_for_advance(&self, manager: &ClaimManager) -> Result<(), StorageError> {
-        match self.call_for_advance(manager, true).await {
-            Err(StorageError::Full(_)) => Ok(()),
-            result => result,
+        loop {
+            match self.call_for_advance(manager, true).await {
+                Ok(()) | Err(ClaimError::Archive(StorageError::Full(_))) => return Ok(()),
+                Err(ClaimError::Archive(error)) => return Err(error),
+                Err(ClaimError::Cluster(_)) => {}
+            }
+            // The calls in the background detect the end of the outage.
+            manager.record_archive_change();
+            let start_time =
+                *manager.sequence.outage_start_time.lock().get_or_insert_with(Instant::now);
+            if start_time.elapsed() >= ELECTION_TIMEOUT {
+                return Ok(());
+            }
+            sleep(TICK_INTERVAL).await;
         }
     }
 
@@ -72,25 +99,36 @@ impl PendingChange {
         &self,
         manager: &ClaimManager,
         is_urgent: bool,
-    ) -> Result<(), StorageError> {
+    ) -> Result<(), ClaimError> {
         let change_time = *self.0.lock();
         let Some(change_time) = change_time.filter(|_| has_version_5(manager)) else {
             return Ok(());
         };
-        let request = AdvanceMarkers { change_age: change_time.elapsed(), is_urgent };
-        if let Ok(reply) = call_responsive_leader(manager, request, UNRESPONSIVE_TIMEOUT).await
-            && let Some((sequence, markers)) = reply?
-        {
-            manager.store.packs.require_markers(sequence, markers);
-            self.0.lock().take_if(|time| *time == change_time);
+        let create_request = || AdvanceMarkers { change_age: change_time.elapsed(), is_urgent };
+        let reply = call_responsive_leader(manager, create_request(), UNRESPONSIVE_TIMEOUT).await?;
+        *manager.sequence.outage_start_time.lock() = None;
+        match reply {
+            Ok(Some((sequence, markers))) => manager.store.packs.require_markers(sequence, markers),
+            Ok(None) => return Ok(()),
+            // The archive may be unreachable only from the control leader.
+            Err(error)
+                if !matches!(error, StorageError::Full(_))
+                    && !manager.replicas.is_control_leader() =>
+            {
+                if !advance_markers(manager, create_request(), Instant::now()).await? {
+                    return Ok(());
+                }
+            }
+            Err(error) => return Err(error.into()),
         }
+        self.0.lock().take_if(|time| *time == change_time);
         Ok(())
     }
 }
 
-/// The advances of this boot as the control leader.
+/// The advances of this boot.
 #[derive(Default)]
-struct LeaderState {
+struct AdvanceState {
     writer: SequenceWriter,
     /// The start time and the result of the latest advance.
     last_advance: Option<(Instant, Result<(), StorageError>)>,
@@ -100,26 +138,37 @@ struct LeaderState {
 pub(super) struct SequenceState {
     /// The changes by this node, which an advance follows in the background.
     pub pending_change: PendingChange,
-    leader: tokio::sync::Mutex<LeaderState>,
+    advances: tokio::sync::Mutex<AdvanceState>,
+    /// Since when no control leader has answered. All migrations share one `ELECTION_TIMEOUT`.
+    outage_start_time: Mutex<Option<Instant>>,
 }
 
 pub(super) fn start(manager: &Arc<ClaimManager>) {
     manager.member.calls.register(manager, |manager, request: AdvanceMarkers| async move {
-        let result = ClaimError::split_result(advance_as_leader(&manager, request).await)?;
+        let call_time = Instant::now();
+        manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
+        let result = ClaimError::split_result(advance_markers(&manager, request, call_time).await)?;
         Ok(result
             .map(|has_advanced| has_advanced.then(|| manager.store.packs.get_recorded_markers())))
     });
+    manager.member.calls.register(
+        manager,
+        |manager, RecordMarkers { sequence, markers }| async move {
+            propose_archive_command(&manager, ArchiveCommand::RecordMarkers { sequence, markers })
+                .await?;
+            Ok(manager.store.packs.get_recorded_markers())
+        },
+    );
     manager.member.tasks.spawn(run_maintenance(manager.clone()));
 }
 
 /// Returns whether an advance has followed the change of `request`. Waiting callers share one.
-async fn advance_as_leader(
+async fn advance_markers(
     manager: &ClaimManager,
-    request: AdvanceMarkers,
+    AdvanceMarkers { change_age, is_urgent }: AdvanceMarkers,
+    call_time: Instant,
 ) -> Result<bool, ClaimError> {
-    let (AdvanceMarkers { change_age, is_urgent }, call_time) = (request, Instant::now());
-    manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
-    let mut state = manager.sequence.leader.lock().await;
+    let mut state = manager.sequence.advances.lock().await;
     match &state.last_advance {
         Some((time, Ok(()))) if *time + change_age > call_time => return Ok(true),
         Some((time, Err(error))) if *time > call_time => return Err(error.clone().into()),
@@ -143,22 +192,28 @@ async fn advance_as_leader(
 
 async fn record_new_markers(
     manager: &ClaimManager,
-    state: &mut LeaderState,
+    state: &mut AdvanceState,
     is_adoption: bool,
 ) -> Result<(), ClaimError> {
-    let (packs, new_id) = (&manager.store.packs, manager.member.draw_random());
-    let sequence = packs.get_recorded_markers().0 + 1;
-    let markers = packs.advance_sequence(&mut state.writer, new_id, is_adoption).await?;
-    if !is_adoption && markers == packs.get_recorded_markers().1 {
-        return Err(StorageError::Full("no service takes a sequence marker".to_owned()).into());
+    let packs = &manager.store.packs;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let (sequence, new_id) = (packs.get_recorded_markers().0 + 1, manager.member.draw_random());
+        let markers = packs.advance_sequence(&mut state.writer, new_id, is_adoption).await?;
+        if !is_adoption && markers == packs.get_recorded_markers().1 {
+            return Err(StorageError::Full("no service takes a sequence marker".to_owned()).into());
+        }
+        let request = RecordMarkers { sequence, markers: markers.clone() };
+        // A writer that has missed the reply could add two later markers to a copy without these.
+        let writer = std::mem::take(&mut state.writer);
+        let recorded = call_responsive_leader(manager, request, UNRESPONSIVE_TIMEOUT).await?;
+        state.writer = writer;
+        packs.require_markers(recorded.0, recorded.1.clone());
+        // Otherwise another node has recorded markers that this attempt has not checked.
+        if recorded == (sequence, markers) {
+            return Ok(());
+        }
     }
-    let command = ArchiveCommand::RecordMarkers { sequence, markers: markers.clone() };
-    propose_archive_command(manager, command).await?;
-    // Another leader has recorded markers that this advance has not checked.
-    if packs.get_recorded_markers() != (sequence, markers) {
-        return Err(Error::not_leader(None).into());
-    }
-    Ok(())
+    Err(Error::unavailable("the sequence markers conflict with those of other nodes").into())
 }
 
 /// As the control leader, makes the archive current, whatever it lacks.
@@ -166,7 +221,7 @@ pub(super) async fn adopt_sequence(manager: &ClaimManager) -> Result<(), ClaimEr
     if !has_version_5(manager) {
         return Ok(());
     }
-    record_new_markers(manager, &mut *manager.sequence.leader.lock().await, true).await
+    record_new_markers(manager, &mut *manager.sequence.advances.lock().await, true).await
 }
 
 async fn run_maintenance(manager: Arc<ClaimManager>) {

@@ -103,8 +103,7 @@ async fn running_client_gets_only_the_status_of_a_drill_at_all_its_endpoints() {
 }
 
 /// Returns the nodes after the move, and a client that has written before it.
-async fn move_three_nodes(root: &Path) -> (Vec<TestNode>, Client) {
-    let nodes = start_original(root).await;
+async fn move_three_nodes(nodes: Vec<TestNode>) -> (Vec<TestNode>, Client) {
     let endpoints = list_endpoints(&nodes);
     let client = create_client(&endpoints);
     write_value(&client, "before").await.unwrap();
@@ -121,7 +120,7 @@ async fn move_three_nodes(root: &Path) -> (Vec<TestNode>, Client) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn running_client_follows_a_move_of_three_nodes() {
     let root = tempfile::tempdir().unwrap();
-    let (nodes, client) = move_three_nodes(root.path()).await;
+    let (nodes, client) = move_three_nodes(start_original(root.path()).await).await;
     wait_for_status(&client, |status| status.healthy).await;
     write_value(&client, "after").await.unwrap();
     assert_eq!(read_value(&create_client(&list_endpoints(&nodes))).await.unwrap(), "after");
@@ -158,6 +157,21 @@ async fn idle_client_follows_an_exchange_of_addresses_and_a_restart() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn idle_client_follows_a_move_of_three_nodes_and_a_restart() {
     let root = tempfile::tempdir().unwrap();
-    let (nodes, client) = move_three_nodes(root.path()).await;
+    let (nodes, client) = move_three_nodes(start_original(root.path()).await).await;
+    check_idle_client_after_restart(nodes, &client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_client_follows_the_second_move_of_copied_directories() {
+    let root = tempfile::tempdir().unwrap();
+    let originals =
+        join_all(start_original(root.path()).await.into_iter().map(TestNode::stop)).await;
+    let copies =
+        originals.iter().map(|options| copy_directory(options, &format!("moved-{}", options.name)));
+    let nodes = try_join_all(copies.map(TestNode::start)).await.unwrap();
+    let client = create_client(&list_endpoints(&nodes));
+    wait_for_status(&client, |status| status.healthy).await;
+    client.take_archive_ownership().await.unwrap();
+    let (nodes, client) = move_three_nodes(nodes).await;
     check_idle_client_after_restart(nodes, &client).await;
 }

@@ -125,7 +125,15 @@ impl PackStore {
 
     /// Creates or replaces the claim `id`.
     pub async fn write_claim(&self, id: u64, claim: Claim) -> Result<()> {
-        let body = PutPayload::from(codec::encode(&(FORMAT_VERSION, claim)));
+        self.put_claim(id, codec::encode(&(FORMAT_VERSION, claim)).into()).await
+    }
+
+    /// Creates the claim `id` without content, which needs no capacity.
+    pub async fn write_empty_claim(&self, id: u64) -> Result<()> {
+        self.put_claim(id, PutPayload::new()).await
+    }
+
+    async fn put_claim(&self, id: u64, body: PutPayload) -> Result<()> {
         let path = self.format_claim_path(id);
         let put = || self.client.store.put(&path, body.clone());
         self.run_claim_request(ArchiveOperation::Write, &path, put).await.map(drop)

@@ -331,6 +331,38 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn lagging_node_accepts_an_adopted_archive_once_it_knows_the_adoption() {
+        let [lost, adopted] = [(); 2].map(|()| Arc::new(InMemory::new()));
+        let mut predecessor = Leader::new(&[&lost], None);
+        for _ in 0..10 {
+            predecessor.advance_sequence(false).await.unwrap();
+        }
+        let [mut leader, lagging] = [(); 2].map(|()| Leader::new(&[&adopted], Some(&predecessor)));
+        leader.advance_sequence(true).await.unwrap();
+        lagging.packs.check_sequence().await.unwrap_err();
+        let (sequence, markers) = leader.packs.get_recorded_markers();
+        lagging.packs.require_markers(sequence, markers);
+        for _ in 0..4 {
+            lagging.packs.check_sequence().await.unwrap();
+            leader.advance_sequence(false).await.unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_clusters_accept_two_shared_services_after_any_order_of_advances() {
+        for schedule in 0..64 {
+            let [first, second] = [(); 2].map(|()| Arc::new(InMemory::new()));
+            let mut leaders = [(); 2].map(|()| Leader::new(&[&first, &second], None));
+            for step in 0..6 {
+                leaders[(schedule >> step) & 1].advance_sequence(false).await.unwrap();
+                try_join_all(leaders.iter().map(|leader| leader.packs.check_sequence()))
+                    .await
+                    .unwrap();
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn two_clusters_accept_a_shared_archive_and_refuse_the_fork_of_the_other() {
         for (schedule, is_shared) in (1..63).flat_map(|bits| [(bits, false), (bits, true)]) {
             let service = Arc::new(InMemory::new());

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,10 +20,13 @@ use object_store::client::{
 use reqwest::header::{CONTENT_LENGTH, IF_NONE_MATCH};
 use reqwest::{Method, StatusCode, Url};
 use serde::Deserialize;
+use tokio::time::Instant;
 
 use super::client::ArchiveClient;
 use super::prefix_listing::{filter_prefix_listing, is_prefix_listing};
 use super::signing_time::SigningTimeService;
+
+const VERSIONING_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
 tokio::task_local! {
     /// The requests of each [`RequestKind`] of the current call, beyond the one that its caller counts.
@@ -76,6 +80,8 @@ pub(super) struct BucketAccess {
     pub has_version_ids: AtomicBool,
     /// The latest conclusive probe has shown that the bucket has no versioning.
     pub has_passed_probe: AtomicBool,
+    /// When the deletion of a claim or a sequence marker last asked for the versioning state.
+    pub versioning_check_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 /// Adds the deletion of versions, and the correction of the signing time, to the clients of `connector`.
@@ -159,11 +165,15 @@ impl std::fmt::Debug for VersionService {
 impl HttpService for VersionService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_pack = request.uri().path().ends_with(".pack");
+        let is_control_object =
+            ["/claims/", "/sequence/"].iter().any(|part| request.uri().path().contains(part));
         let is_overwrite = !request.headers().contains_key(IF_NONE_MATCH);
         let selection = match *request.method() {
             Method::DELETE if is_pack => Selection::AllVersions,
             Method::PUT if is_pack && is_overwrite => Selection::NoncurrentVersions,
-            Method::DELETE => return self.delete_control_object(request).await,
+            Method::DELETE if is_control_object => {
+                return self.delete_control_object(request).await;
+            }
             Method::GET if is_prefix_listing(&request) => {
                 return filter_prefix_listing(self.client.execute(request).await?).await;
             }
@@ -224,12 +234,22 @@ impl VersionService {
         let url = Url::parse(&request.uri().to_string()).map_err(describe_failure)?;
         let response = self.client.execute(request).await?;
         if response.status().is_success()
-            && (has_version(&response) || self.bucket.is_versioned.load(Ordering::Relaxed))
+            && (has_version(&response) || self.detect_versioning(&url).await)
             && let Err(error) = self.delete_versions(&url, Selection::AllVersions).await
         {
             tracing::debug!(%error, path = url.path(), "cannot delete the versions of an object");
         }
         Ok(response)
+    }
+
+    /// Whether the bucket is known to have versioning. A reply need not show suspended versioning.
+    async fn detect_versioning(&self, url: &Url) -> bool {
+        let mut check_time = self.bucket.versioning_check_time.lock().await;
+        if check_time.is_none_or(|time| time.elapsed() >= VERSIONING_CHECK_INTERVAL) {
+            *check_time = Some(Instant::now());
+            let _ = self.may_have_versioning(url).await;
+        }
+        self.bucket.is_versioned.load(Ordering::Relaxed)
     }
 
     /// Splits the `url` of an object into that of its bucket and its encoded key.

@@ -38,6 +38,8 @@ pub struct ObjectFaults {
     pub damages_uploads: bool,
     /// The object whose reads fail.
     pub unreadable_path: Option<String>,
+    /// [`ArchiveFaults::is_full`] does not apply to empty objects.
+    pub accepts_empty_objects: bool,
 }
 
 struct Shared {
@@ -47,11 +49,12 @@ struct Shared {
     random: Mutex<SmallRng>,
     deletion_count: AtomicU64,
     object_faults: Mutex<ObjectFaults>,
+    disconnected_machine: Mutex<Option<usize>>,
 }
 
-/// The archive that all simulated nodes share.
+/// The archive that all simulated nodes share, and the index of the machine that uses this handle.
 #[derive(Clone)]
-pub struct SimulatedArchive(Arc<Shared>);
+pub struct SimulatedArchive(Arc<Shared>, Option<usize>);
 
 impl SimulatedArchive {
     /// Creates an empty archive whose latencies and faults derive from `seed`.
@@ -65,14 +68,25 @@ impl SimulatedArchive {
     }
 
     fn with_objects(objects: InMemory, seed: u64) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Shared {
             objects,
             faults: Mutex::default(),
             object_faults: Mutex::default(),
             latency_ms: Mutex::new(100..200),
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             deletion_count: AtomicU64::new(0),
-        }))
+            disconnected_machine: Mutex::default(),
+        };
+        Self(Arc::new(shared), None)
+    }
+
+    pub(super) fn connect_machine(&self, index: usize) -> Self {
+        Self(self.0.clone(), Some(index))
+    }
+
+    /// Makes all requests of the machine `index` fail without an effect.
+    pub fn set_disconnected_machine(&self, index: Option<usize>) {
+        *self.0.disconnected_machine.lock() = index;
     }
 
     /// Replaces the faults.
@@ -115,6 +129,9 @@ impl SimulatedArchive {
         &self,
         effect: impl FnOnce(Arc<Shared>) -> F,
     ) -> Result<T> {
+        if self.1.is_some() && self.1 == *self.0.disconnected_machine.lock() {
+            return Err(create_error(StorageError::Unavailable("connection refused".into())));
+        }
         let (delay, is_error, has_effect) = {
             let (faults, mut random) = (*self.0.faults.lock(), self.0.random.lock());
             let latency_ms = self.0.latency_ms.lock().clone();
@@ -171,7 +188,9 @@ impl ObjectStore for SimulatedArchive {
                 bytes[0] ^= 1;
                 data = bytes.into();
             }
-            if shared.faults.lock().is_full {
+            let is_exempt =
+                data.content_length() == 0 && shared.object_faults.lock().accepts_empty_objects;
+            if shared.faults.lock().is_full && !is_exempt {
                 return Err(create_error(StorageError::Full("507".into())));
             }
             shared.objects.put_opts(&path, data, options).await

@@ -258,7 +258,7 @@ impl Cluster {
             config: self.configs.lock().get(&index).unwrap_or(&self.options.config).clone(),
         };
         let (cluster, weak_boot) = (Arc::downgrade(self), Arc::downgrade(&boot));
-        let mut services = vec![Arc::new(self.archive.clone()) as _];
+        let mut services = vec![Arc::new(self.archive.connect_machine(index)) as _];
         services.extend(self.appended_archive.lock().clone());
         let archive_service_count = if services.len() > 1 { services.len() } else { 0 };
         let environment = Environment {

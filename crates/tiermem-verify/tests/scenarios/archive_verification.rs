@@ -7,7 +7,9 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use tiermem_proto::{Tier, api};
-use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions, ObjectFaults, SimulatedClient};
+use tiermem_verify::simulation::{
+    ArchiveFaults, ClusterOptions, ObjectFaults, SimulatedArchive, SimulatedClient,
+};
 use tiermem_verify::workload::Workload;
 
 use crate::cluster_copies::list_problems;
@@ -19,7 +21,7 @@ async fn replace_volume(scenario: &Scenario, volume: &dyn ObjectStore) -> Result
     replace_objects(scenario.cluster.archive.objects(), volume).await
 }
 
-async fn list_claims(service: &dyn ObjectStore) -> Result<Vec<String>> {
+pub async fn list_claims(service: &dyn ObjectStore) -> Result<Vec<String>> {
     let mut paths: Vec<_> =
         service.list(None).map_ok(|o| o.location.to_string()).try_collect().await?;
     paths.retain(|path| path.contains("/claims/"));
@@ -82,6 +84,14 @@ fn outdated_copy_of_the_archive_takes_no_pack_until_it_is_adopted() -> Result<()
     })
 }
 
+/// Adds a second service for the boots from now on.
+pub async fn append_empty_service(scenario: &Scenario) -> Result<SimulatedArchive> {
+    let appended = scenario.cluster.archive.fork(0);
+    replace_objects(appended.objects(), &InMemory::new()).await?;
+    *scenario.cluster.appended_archive.lock() = Some(Arc::new(appended.clone()));
+    Ok(appended)
+}
+
 /// The name of a pack selects its service, so an attempt may reach a full one.
 async fn move_to_free_service(scenario: &Scenario, group: usize) -> Result<()> {
     let is_moved = async || scenario.move_group(group, Tier::Archive).await.is_ok();
@@ -91,7 +101,11 @@ async fn move_to_free_service(scenario: &Scenario, group: usize) -> Result<()> {
 /// Copies the archive, and then moves group 0 to the original.
 async fn fork_archive_before_move(scenario: &Scenario) -> Result<InMemory> {
     let outdated_volume = scenario.cluster.archive.objects().fork();
-    move_to_free_service(scenario, 0).await?;
+    if scenario.cluster.appended_archive.lock().is_some() {
+        move_to_free_service(scenario, 0).await?;
+    } else {
+        scenario.move_group(0, Tier::Archive).await?;
+    }
     // The audit requires the pack, which is no input of the check.
     let volume = scenario.cluster.archive.objects().fork();
     for path in scenario.list_referenced_packs() {
@@ -147,25 +161,103 @@ fn copy_of_the_archive_that_is_one_second_old_takes_no_pack() -> Result<()> {
     Ok(())
 }
 
+/// Returns the index of the control leader, once it does not lead the data shard.
+async fn separate_leaders(scenario: &Scenario) -> Result<usize> {
+    for _ in 0..8 {
+        sleep_seconds(30).await;
+        let leader = scenario.cluster.find_leader(0).context("the control group has no leader")?;
+        if scenario.cluster.find_leader(1) != Some(leader) {
+            return Ok(leader);
+        }
+        scenario.cluster.power_off(leader);
+        sleep_seconds(5).await;
+        scenario.wait_until_healthy().await?;
+    }
+    anyhow::bail!("one node leads both shards")
+}
+
+#[test]
+fn move_during_a_control_election_makes_the_copy_outdated() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.write_turns().await?;
+        let leader = separate_leaders(scenario).await?;
+        scenario.cluster.archive.set_latency(5..10);
+        scenario.cluster.power_off(leader);
+        check_recent_copy_is_refused(scenario, false).await
+    })
+}
+
+#[test]
+fn move_succeeds_if_the_control_leader_cannot_reach_the_archive() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.write_turns().await?;
+        let archive = &scenario.cluster.archive;
+        archive.set_disconnected_machine(Some(separate_leaders(scenario).await?));
+        check_recent_copy_is_refused(scenario, false).await?;
+        archive.set_disconnected_machine(None);
+        Ok(())
+    })
+}
+
+#[test]
+fn upload_gets_a_marker_if_the_control_leader_cannot_reach_the_archive() -> Result<()> {
+    run_script_with_options(create_options(3600), async |scenario| {
+        let archive = &scenario.cluster.archive;
+        archive.set_disconnected_machine(Some(separate_leaders(scenario).await?));
+        let get_sequence = || {
+            anyhow::Ok(
+                scenario
+                    .get_service(0)?
+                    .get_map()
+                    .context("node 0 has no map")?
+                    .extension
+                    .archive
+                    .sequence,
+            )
+        };
+        let previous_sequence = get_sequence()?;
+        write_warm_group(scenario, 0).await?;
+        sleep_seconds(15).await;
+        ensure!(get_sequence()? > previous_sequence, "no marker has followed the upload");
+        archive.set_disconnected_machine(None);
+        Ok(())
+    })
+}
+
+#[test]
+fn demotion_gets_a_marker_if_the_control_leader_cannot_reach_the_archive() -> Result<()> {
+    run_script_with_options(create_options(3600), async |scenario| {
+        let archive = &scenario.cluster.archive;
+        archive.set_disconnected_machine(Some(separate_leaders(scenario).await?));
+        scenario.write_turn(0).await?;
+        check_copy_is_refused_after_demotion(scenario).await
+    })
+}
+
 #[test]
 fn copy_from_before_the_upload_of_a_warm_group_is_refused_after_its_demotion() -> Result<()> {
     run_script_with_options(create_options(3600), async |scenario| {
-        let objects = scenario.cluster.archive.objects();
         sleep_seconds(30).await;
         write_warm_group(scenario, 2).await?;
         scenario.write_turn(0).await?;
         scenario.move_group(2, Tier::Archive).await?;
-        wait_until("the group is warm", 30, async || scenario.list_holders(0).len() == 1).await?;
-        // No advance has followed the upload, and the audit requires its pack.
-        let outdated_volume = objects.fork();
-        scenario.move_group(0, Tier::Archive).await?;
-        let volume = objects.fork();
-        replace_volume(scenario, &outdated_volume).await?;
-        scenario.write_turn(1).await?;
-        check_refused_move(scenario, 1).await.context("the outdated copy was accepted")?;
-        replace_volume(scenario, &volume).await?;
-        scenario.move_group(1, Tier::Archive).await
+        check_copy_is_refused_after_demotion(scenario).await
     })
+}
+
+async fn check_copy_is_refused_after_demotion(scenario: &Scenario) -> Result<()> {
+    let objects = scenario.cluster.archive.objects();
+    wait_until("the group is warm", 30, async || scenario.list_holders(0).len() == 1).await?;
+    // No advance has followed the upload, and the audit requires its pack.
+    let outdated_volume = objects.fork();
+    scenario.move_group(0, Tier::Archive).await?;
+    let volume = objects.fork();
+    replace_volume(scenario, &outdated_volume).await?;
+    scenario.cluster.archive.set_disconnected_machine(None);
+    scenario.write_turn(1).await?;
+    check_refused_move(scenario, 1).await.context("the outdated copy was accepted")?;
+    replace_volume(scenario, &volume).await?;
+    scenario.move_group(1, Tier::Archive).await
 }
 
 #[test]
@@ -189,9 +281,7 @@ fn outdated_copy_of_the_archive_takes_no_pack_without_a_control_quorum() {
 fn outdated_copy_of_a_service_takes_no_pack_while_another_is_full() -> Result<()> {
     for restarts_nodes in [false, true] {
         run_script(async |scenario| {
-            let appended = scenario.cluster.archive.fork(0);
-            replace_objects(appended.objects(), &InMemory::new()).await?;
-            *scenario.cluster.appended_archive.lock() = Some(Arc::new(appended.clone()));
+            let appended = append_empty_service(scenario).await?;
             scenario.cluster.power_off_all();
             scenario.wait_until_healthy().await?;
             sleep_seconds(20).await;
@@ -207,6 +297,12 @@ fn outdated_copy_of_a_service_takes_no_pack_while_another_is_full() -> Result<()
             scenario.wait_until_healthy().await?;
             let result = move_to_free_service(scenario, 1).await;
             ensure!(result.is_err(), "the outdated copy was accepted");
+            let holders = scenario.list_holders(1);
+            ensure!(holders.len() >= 3, "holders={holders:?}");
+            let is_reported = async || {
+                format!("{:?}", scenario.cluster.collect_statuses()).contains("outdated copy")
+            };
+            wait_until("a node reports the outdated copy", 60, is_reported).await?;
             replace_volume(scenario, &volume).await?;
             appended.set_faults(ArchiveFaults::default());
             scenario.get_service(0)?.list_archive_claims().await?;

@@ -50,7 +50,7 @@ async fn find_bytes(scenario: &Scenario, pattern: &[u8]) -> Result<Vec<&'static 
 }
 
 /// Polls the erasure through the first running node.
-async fn poll_erasure(scenario: &Scenario) -> Vec<String> {
+pub async fn poll_erasure(scenario: &Scenario) -> Vec<String> {
     let machines = scenario.cluster.list_machines();
     let Some(service) = machines.iter().find_map(|machine| machine.get_service()) else {
         return vec!["no node runs".into()];

@@ -1,5 +1,8 @@
 //! The sequence markers and the operator calls of a moved cluster.
 
+use tiermem_verify::simulation::ObjectFaults;
+
+use crate::archive_verification::{append_empty_service, list_claims};
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 
@@ -70,8 +73,19 @@ fn moved_cluster_takes_the_ownership_of_a_full_archive() -> Result<()> {
         sleep_seconds(20).await;
         scenario.delete_group(1).await?;
         let pack_count = scenario.list_stored_packs().len();
+        let original_claims = list_claims(cluster.archive.objects()).await?;
+        let result = scenario.get_service(0)?.take_archive_ownership().await;
+        ensure!(result.is_err(), "the cluster has become the owner without a claim of its own");
+        let faults = ObjectFaults { accepts_empty_objects: true, ..Default::default() };
+        cluster.archive.set_object_faults(faults);
         for index in 0..2 {
             scenario.get_service(index)?.take_archive_ownership().await?;
+            // A returning original that finds its claim deletes packs.
+            let claims = list_claims(cluster.archive.objects()).await?;
+            ensure!(
+                claims.len() == 1 && !original_claims.contains(&claims[0]),
+                "claims={claims:?}"
+            );
         }
         let is_deleted = async || scenario.list_stored_packs().len() < pack_count;
         wait_until("the pack is deleted", COLLECTION_SECONDS, is_deleted).await?;
@@ -88,16 +102,38 @@ fn packs_are_deleted_on_two_slow_services() -> Result<()> {
     run_script(async |scenario| {
         let cluster = &scenario.cluster;
         archive_groups(scenario, 0..2).await?;
-        *cluster.appended_archive.lock() = Some(Arc::new(object_store::memory::InMemory::new()));
+        let appended = append_empty_service(scenario).await?;
         cluster.power_off_all();
         start_cluster(cluster).await?;
         sleep_seconds(20).await;
-        cluster.archive.set_latency(3000..3100);
+        let services = [&cluster.archive, &appended];
+        services.iter().for_each(|service| service.set_latency(3000..3100));
         let pack_count = scenario.list_stored_packs().len();
         scenario.delete_group(1).await?;
         let is_deleted = async || scenario.list_stored_packs().len() < pack_count;
         wait_until("the pack is deleted", 180, is_deleted).await?;
-        cluster.archive.set_latency(100..200);
+        let is_erased = async || crate::erasure::poll_erasure(scenario).await.is_empty();
+        wait_until("the group is erased", 300, is_erased).await?;
+        services.iter().for_each(|service| service.set_latency(100..200));
         Ok(())
     })
+}
+
+#[test]
+#[should_panic(expected = "take-ownership has failed")]
+fn moved_cluster_takes_the_ownership_of_an_archive_that_refuses_empty_objects() {
+    let result = run_script(async |scenario| {
+        archive_groups(scenario, 0..1).await?;
+        scenario.cluster.archive.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+        scenario.cluster.power_off_all();
+        for index in 0..5 {
+            scenario.cluster.restore_image(index, &scenario.cluster.capture_image(index));
+            scenario.cluster.power_on(index);
+        }
+        sleep_seconds(20).await;
+        let result = scenario.get_service(0)?.take_archive_ownership().await;
+        ensure!(result.is_ok(), "take-ownership has failed: {result:?}");
+        Ok(())
+    });
+    result.unwrap();
 }
