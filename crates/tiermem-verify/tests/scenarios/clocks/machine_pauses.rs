@@ -82,8 +82,10 @@ fn retry_cancelled_commit(retry_delay_seconds: u64, crashes_leader: bool) -> Res
         }
         scenario.cluster.heal();
         sleep_seconds(retry_delay_seconds).await;
+        // If the proposal was lost, the retry starts the TTL. It does not recreate an expired group.
+        let age_seconds = if has_group(scenario, "a").await? { retry_delay_seconds } else { 0 };
         scenario.client.commit(request).await?;
-        expect_expiry(scenario, "a", 30 - retry_delay_seconds).await
+        expect_expiry(scenario, "a", 30 - age_seconds).await
     })
 }
 
