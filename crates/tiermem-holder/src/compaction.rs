@@ -11,7 +11,7 @@ use tiermem_placement::compaction::{Candidate, HolderSpace, select_segments};
 use tiermem_proto::{FileId, GroupKey, SegmentId, ShardId};
 use tiermem_storage::DirectoryEntry;
 use tiermem_storage::scheduler::Priority;
-use tiermem_storage::segment::SegmentSummary;
+use tiermem_storage::segment::{EvacuationSize, SegmentSummary};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
@@ -133,8 +133,11 @@ impl Compactor {
                 store.segments.is_evacuating(candidate.id) && candidate.is_worth_compacting(space)
             });
         // The copies of a compaction that cannot finish would take the space of one that can.
-        let max_rewritten_bytes = store.segments.get_max_evacuation_bytes();
-        candidates.retain(|c| c.physical_bytes - c.garbage_bytes <= max_rewritten_bytes);
+        let can_finish = |candidate: &Candidate| {
+            candidate.physical_bytes - candidate.garbage_bytes
+                <= store.segments.get_max_evacuation_bytes(candidate.live_payload_count)
+        };
+        candidates.retain(can_finish);
         let pending_bytes = running.iter().chain(&selected).map(|c| c.garbage_bytes).sum();
         selected.extend(select_segments(candidates, HolderSpace { pending_bytes, ..space }));
         for Candidate { id, .. } in selected.into_iter().take(free_count) {
@@ -150,8 +153,15 @@ impl Compactor {
             else {
                 continue;
             };
-            let rewritten_bytes = candidate.physical_bytes - candidate.garbage_bytes;
-            if !store.segments.admit_evacuation(id, Some(rewritten_bytes)) {
+            // The payload count is unknown until the directory has been read.
+            if !can_finish(&candidate) && !store.segments.is_evacuating(id) {
+                continue;
+            }
+            let size = EvacuationSize {
+                rewritten_bytes: candidate.physical_bytes - candidate.garbage_bytes,
+                payload_count: candidate.live_payload_count,
+            };
+            if !store.segments.admit_evacuation(id, Some(size)) {
                 break;
             }
             backlog_bytes += estimate_charge_bytes(&candidate);

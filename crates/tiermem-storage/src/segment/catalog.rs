@@ -4,7 +4,7 @@
 //! upper bound of its size, and a segment is charged for its directory before that is written.
 //! The only exception is an [`Overdraft`].
 
-mod evacuations;
+pub(super) mod evacuations;
 mod overdraft;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -273,6 +273,11 @@ impl Catalog {
         (capacity_bytes / 16).max(4 * MIB).min(capacity_bytes / 4)
     }
 
+    /// The index and the Raft log share the device, and must be able to record a deletion.
+    fn get_headroom_bytes(&self) -> u64 {
+        (self.options.capacity_bytes / 64).clamp(32 * MIB, 1024 * MIB)
+    }
+
     /// The capacity, with the overdraft if `priority` may use it.
     fn get_limit_bytes(&self, priority: Priority) -> u64 {
         let overdraft = self.overdraft.filter(|_| priority == Priority::SpaceRelief);
@@ -284,8 +289,7 @@ impl Catalog {
     fn compute_limits(&self, priority: Priority) -> (u64, u64) {
         let capacity_bytes = self.options.capacity_bytes;
         let reserve_bytes = self.get_reserve_bytes();
-        // The index and the Raft log share the device, and must be able to record a deletion.
-        let headroom_bytes = (capacity_bytes / 64).clamp(32 * MIB, 1024 * MIB);
+        let headroom_bytes = self.get_headroom_bytes();
         // Only compaction may use all of the reserve: it alone returns more than it takes.
         let quarter_count = match priority {
             Priority::Foreground | Priority::Promotion => 4,

@@ -3,7 +3,7 @@
 //! A shard empties all requested segments together, so none is free before all copies are written.
 //! Once the tier is half full, those copies must fit into the reserve, which commits cannot take.
 //! If other files have taken the reserve of the device, the copies may use a part of its headroom,
-//! but only if that lets them finish, and so return the space.
+//! but only if that lets them finish, with their index and log writes, and so return the space.
 
 use std::time::Duration;
 
@@ -19,10 +19,24 @@ use crate::segment::SegmentStore;
 const EVACUATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// The free space of the device that evacuations always leave to the index and the Raft log.
 const MIN_HEADROOM_BYTES: u64 = 16 * MIB;
+/// What the index and the Raft log may grow by for each evacuated payload. A relocation takes about
+/// 300 bytes on every replica, and the five holders of a shard tend to compact at the same time.
+const METADATA_BYTES_PER_PAYLOAD: u64 = 2 << 10;
+
+/// The live data of a segment.
+#[derive(Clone, Copy, Debug)]
+pub struct EvacuationSize {
+    /// The segment bytes that its copies take.
+    pub rewritten_bytes: u64,
+    /// The number of its payloads.
+    pub payload_count: u64,
+}
 
 pub(super) struct Evacuation {
     /// What its copies will still take.
     remaining_bytes: u64,
+    /// Its live payloads at the latest request that had their count.
+    payload_count: u64,
     /// The free space of the device that remains after its copies and the concurrent ones;
     /// `u64::MAX` if they do not fit.
     headroom_bytes: u64,
@@ -47,8 +61,14 @@ impl Catalog {
         self.evacuations.values().map(|evacuation| evacuation.remaining_bytes).sum()
     }
 
-    fn get_max_evacuation_bytes(&self) -> u64 {
-        self.device_free_bytes.saturating_sub(MIN_HEADROOM_BYTES)
+    /// The free space of the device that the copies of `payload_count` payloads must leave.
+    fn compute_min_headroom_bytes(&self, payload_count: u64) -> u64 {
+        let metadata_bytes = payload_count * METADATA_BYTES_PER_PAYLOAD;
+        self.get_headroom_bytes().min(MIN_HEADROOM_BYTES + metadata_bytes)
+    }
+
+    fn get_max_evacuation_bytes(&self, payload_count: u64) -> u64 {
+        self.device_free_bytes.saturating_sub(self.compute_min_headroom_bytes(payload_count))
     }
 
     fn has_space_for_evacuation(&self, remaining_bytes: u64) -> bool {
@@ -68,18 +88,19 @@ impl Catalog {
 }
 
 impl SegmentStore {
-    /// Returns whether the evacuation of `segment` may start or be repeated. Its copies take
-    /// `rewritten_bytes`, or at most the size of the segment.
-    pub fn admit_evacuation(&self, segment: SegmentId, rewritten_bytes: Option<u64>) -> bool {
+    /// Returns whether the evacuation of `segment` may start or be repeated. Without a `size`, its
+    /// copies take at most the size of the segment, and the request does not lower the headroom.
+    pub fn admit_evacuation(&self, segment: SegmentId, size: Option<EvacuationSize>) -> bool {
         let catalog = &mut *self.files.catalog.lock();
         let Some(summary) = catalog.get_summary(segment) else { return false };
         catalog.evacuations.retain(|_, evacuation| evacuation.is_running());
         let (now, remaining_bytes) =
-            (Instant::now(), rewritten_bytes.unwrap_or(summary.physical_bytes));
+            (Instant::now(), size.map_or(summary.physical_bytes, |size| size.rewritten_bytes));
         let mut evacuation = match catalog.evacuations.remove(&segment) {
             Some(evacuation) => Evacuation { request_time: now, ..evacuation },
             None if catalog.has_space_for_evacuation(remaining_bytes) => Evacuation {
                 remaining_bytes,
+                payload_count: 0,
                 headroom_bytes: u64::MAX,
                 request_time: now,
                 progress_time: now,
@@ -87,11 +108,14 @@ impl SegmentStore {
             None => return false,
         };
         let total_bytes = catalog.sum_evacuation_bytes() + evacuation.remaining_bytes;
-        if total_bytes <= catalog.get_max_evacuation_bytes() {
+        evacuation.payload_count = size.map_or(evacuation.payload_count, |size| size.payload_count);
+        let unfinished = catalog.evacuations.values().filter(|other| other.remaining_bytes > 0);
+        let payload_count = unfinished.chain([&evacuation]).map(|e| e.payload_count).sum();
+        if size.is_some() && total_bytes <= catalog.get_max_evacuation_bytes(payload_count) {
             let padded_bytes = total_bytes + total_bytes / 16 + MIB;
             let free_bytes = catalog.device_free_bytes.saturating_sub(padded_bytes);
-            evacuation.headroom_bytes =
-                free_bytes.clamp(MIN_HEADROOM_BYTES, evacuation.headroom_bytes);
+            let headroom_bytes = free_bytes.max(catalog.compute_min_headroom_bytes(payload_count));
+            evacuation.headroom_bytes = evacuation.headroom_bytes.min(headroom_bytes);
         }
         catalog.evacuations.insert(segment, evacuation);
         true
@@ -102,9 +126,10 @@ impl SegmentStore {
         self.files.catalog.lock().evacuations.get(&segment).is_some_and(Evacuation::is_running)
     }
 
-    /// An evacuation that rewrites more bytes cannot finish with the free space of the device.
-    pub fn get_max_evacuation_bytes(&self) -> u64 {
-        self.files.catalog.lock().get_max_evacuation_bytes()
+    /// An evacuation of `payload_count` payloads that rewrites more bytes cannot finish with the free
+    /// space of the device.
+    pub fn get_max_evacuation_bytes(&self, payload_count: u64) -> u64 {
+        self.files.catalog.lock().get_max_evacuation_bytes(payload_count)
     }
 
     /// Lowers the space of each running evacuation to what `get_remaining_bytes` knows of it.
