@@ -352,13 +352,15 @@ fn has_deferred_touch(demotion: &Demotion) -> bool {
 /// Records the touch of a group that stays in the archive. A burst of touches counts as its first.
 fn defer_promotion(record: &GroupRecord, history: &mut History, context: &Context<'_>) {
     let access_time = record.placement.last_access_time;
-    if let Some(demotion) = &mut history.demotion
+    if let Some(demotion) = history.demotion
         && access_time > demotion.time
-        && (!has_deferred_touch(demotion)
+        && (!has_deferred_touch(&demotion)
             || access_time.duration_since(demotion.access_time)
                 >= context.policy.get_touch_granularity())
     {
-        demotion.access_time = access_time;
+        // The probation depends on the previous access time, which a later promotion no longer has.
+        history.start_probation(&record.placement, context.policy, context.now);
+        history.demotion = Some(Demotion { access_time, ..demotion });
     }
 }
 

@@ -320,6 +320,32 @@ fn relief_evicts_a_group_with_one_touch_before_older_ones() {
 }
 
 #[test]
+fn deferred_promotion_by_one_touch_starts_a_probation() {
+    let mut shard = TestShard::new(&Config::default());
+    let groups = ["scanned", "reused-before", "reused-after"].map(build_group);
+    for group in &groups {
+        shard.put_objects(group, 1, 1000);
+    }
+    shard.advance_time(63 * DAY);
+    shard.advance_time(30 * DAY);
+    let list_tiers = |shard: &TestShard| groups.each_ref().map(|group| get_state(shard, group).0);
+    shard.pressure = Pressure::Critical;
+    for index in [0, 1, 1, 2] {
+        shard.touch_group(&groups[index]);
+        shard.advance_time(HOUR);
+    }
+    assert_eq!(list_tiers(&shard), [DurableTier::Archive; 3]);
+    shard.pressure = Pressure::Moderate;
+    shard.advance_time(2 * HOUR);
+    assert_eq!(list_tiers(&shard), [DurableTier::Nvme; 3]);
+    shard.touch_group(&groups[2]);
+    for _ in 0..3 {
+        relieve_space(&mut shard, 0.79);
+    }
+    assert_eq!(list_tiers(&shard), [DurableTier::Archive, DurableTier::Nvme, DurableTier::Nvme]);
+}
+
+#[test]
 fn periodic_group_crosses_at_most_twice_a_day() {
     let mut config = Config::default();
     config.policy.recall_window = 5 * MINUTE;
