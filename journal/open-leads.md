@@ -13,4 +13,3 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | An export that is read slowly keeps a snapshot of the index, for which erasure may wait without a limit. |
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
 | QUORUM | A late node with a replica of a dropped child may add that shard to the maps again. |
-| SPACE | With one more timer in the simulation, the scan of a cold history evicted 15 month-old files. |
