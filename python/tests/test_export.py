@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from cluster import run_cluster, run_command
@@ -61,6 +62,31 @@ def test_import_keeps_a_deletion_between_its_pages(cluster, group, tmp_path):
             assert process.returncode == 1, output
             return
     pytest.fail("each import has ended before the deletion")
+
+
+@pytest.mark.parametrize("record_count", [7000, 9000], ids=["one_page", "two_pages"])
+def test_import_keeps_a_deletion_after_a_first_page_with_an_unknown_outcome(
+    cluster, client, group, tmp_path, record_count
+):
+    names = [f"chat-{index}" for index in range(24)]
+    for name in names:
+        client.group(group.namespace, name).commit(appends={"log": [b"record"] * record_count})
+    export_namespace(cluster, group.namespace, tmp_path)
+    for namespace in (f"{group.namespace}-{index}" for index in range(2)):
+        targets = [client.group(namespace, name) for name in names]
+        process = start_import(cluster, tmp_path, "--namespace", namespace, "--timeout", "3s")
+        while process.poll() is None and not any(target.stat().version for target in targets):
+            pass
+        process.send_signal(signal.SIGSTOP)
+        try:
+            time.sleep(3.5)
+            deleted = [target for target in targets if target.stat().version]
+            for target in deleted:
+                target.delete()
+        finally:
+            process.send_signal(signal.SIGCONT)
+        output = process.communicate()[1]
+        assert [target.stat().version for target in deleted] == [0] * len(deleted), output
 
 
 @pytest.mark.parametrize("options", [[], ["--overwrite"]])

@@ -18,7 +18,7 @@ use tiermem_client::api::{
     ExportPage, GetOverridesRequest, NameRange, Overrides, RangeRead, SetOverridesRequest,
 };
 use tiermem_client::{
-    Bytes, Client, CommitBuilder, Error, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES,
+    Bytes, Client, CommitBuilder, Error, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, RequestId,
 };
 use tokio::sync::Semaphore;
 
@@ -257,10 +257,18 @@ impl Importer {
         let buffered_bytes = stored.data_bytes.min(REPLAY_LIMIT_BYTES as u64);
         let _permit = self.buffered_bytes.acquire_many(buffered_bytes as u32).await?;
         let progress = Arc::new(GroupProgress::new(&self.progress, stored.data_bytes));
-        let (mut attempt_count, mut replaced_version) = (0, None);
+        let (mut attempt_count, mut replaced_version, mut unresolved_id) = (0, None, None);
         let outcome = loop {
-            let result =
-                self.attempt_import(&group, &path, &stored, &progress, &mut replaced_version).await;
+            let result = self
+                .attempt_import(
+                    &group,
+                    &path,
+                    &stored,
+                    &progress,
+                    &mut replaced_version,
+                    &mut unresolved_id,
+                )
+                .await;
             attempt_count += 1;
             if !should_retry(&result, attempt_count) {
                 break result.with_context(|| format!("cannot import '{address}'"))?;
@@ -292,6 +300,8 @@ impl Importer {
 
     /// `replaced_version` is that of the last known page, or else the version on which an earlier attempt may have
     /// committed. Any other version, even 0, may result from the commit of another client, so it is not replaced.
+    /// `unresolved_id` is the request ID of a first page with an unknown outcome. Its version cannot resolve that,
+    /// because a group has version 0 both before the page and after a deletion.
     async fn attempt_import(
         &self,
         group: &Group,
@@ -299,6 +309,7 @@ impl Importer {
         stored: &StoredGroup,
         progress: &Arc<GroupProgress>,
         replaced_version: &mut Option<u64>,
+        unresolved_id: &mut Option<RequestId>,
     ) -> Result<Outcome> {
         let markers = RangeRead {
             range: Some(NameRange { prefix: MARKER_PREFIX.into(), ..Default::default() }),
@@ -348,7 +359,13 @@ impl Importer {
                     let marker = Put::new("").metadata(PAGE_COUNT_KEY, (index + 1).to_string());
                     commit = commit.put_with(&self.marker_name, marker);
                 }
+                if let Some(request_id) = unresolved_id.filter(|_| index == 0) {
+                    commit = commit.request_id(request_id);
+                }
                 let result = commit_page(commit, &page, reader, progress.clone()).await;
+                let error = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
+                *unresolved_id =
+                    error.and_then(|error| error.detail.request_id).filter(|_| index == 0);
                 match result.as_ref().err().map(get_error_kind) {
                     // Without a marker, a later attempt cannot tell this commit from another one.
                     Some(Some(ErrorKind::OutcomeUnknown)) if !needs_marker => {
