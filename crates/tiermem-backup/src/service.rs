@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tiermem_holder::PayloadStore;
 use tiermem_member::{Member, Warning};
@@ -29,6 +30,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const UNKNOWN_COUNTER: u64 = u64::MAX;
 /// While the map is being backed up, the cursor is this prefix and a request ID. No list of ranges has that encoding.
 const MAP_CURSOR_PREFIX: &[u8] = b"map:";
+/// In that cursor, the outstanding backup of the cluster map. Its range is empty, so no shard has it.
+const PENDING_MAP_ENTRY: (KeyRange, u64) =
+    (KeyRange { start: Bytes::from_static(&[0]), end: Bytes::from_static(&[0]) }, 0);
 const INCOMPLETE_BACKUP_REMEDY: &str = "wait for the repairs that `tiermem status` lists, or follow its \
     remedy for lost payloads; then run `tiermem backup`";
 
@@ -258,33 +262,49 @@ impl BackupService {
     }
 
     /// Serves `Admin.CreateBackup`. It returns the error of a shard only once all others are backed up.
-    pub async fn create_backup(&self, cursor: &[u8]) -> Result<api::CreateBackupResponse> {
+    /// If `map_refresh` has failed, the control group counts as such a shard.
+    pub async fn create_backup(
+        &self,
+        cursor: &[u8],
+        map_refresh: Result<()>,
+    ) -> Result<api::CreateBackupResponse> {
         let replicas = &self.store.replicas;
         check_backups_enabled(&self.store.member)?;
         let map_request_id = match cursor {
             [] => Some(self.store.member.draw_random()),
             _ => parse_map_cursor(cursor),
         };
+        let create_map_response = |request_id: u64| api::CreateBackupResponse {
+            pending_shard_count: list_shard_ranges(replicas).len() as u32,
+            cursor: [MAP_CURSOR_PREFIX, &request_id.to_be_bytes()].concat().into(),
+        };
         // Each range waits for a backup that begins after its counter.
-        let previous: Vec<(KeyRange, u64)> = if let Some(request_id) = map_request_id {
-            if self.control.poll_map_backup(request_id).await?.is_none() {
-                return Ok(api::CreateBackupResponse {
-                    pending_shard_count: list_shard_ranges(replicas).len() as u32,
-                    cursor: [MAP_CURSOR_PREFIX, &request_id.to_be_bytes()].concat().into(),
-                });
+        let mut previous: Vec<(KeyRange, u64)> = if let Some(request_id) = map_request_id {
+            if map_refresh.is_ok() && self.control.poll_map_backup(request_id).await?.is_none() {
+                return Ok(create_map_response(request_id));
             }
-            list_shard_ranges(replicas).into_iter().map(|range| (range, UNKNOWN_COUNTER)).collect()
+            let ranges =
+                list_shard_ranges(replicas).into_iter().map(|range| (range, UNKNOWN_COUNTER));
+            ranges.chain(map_refresh.is_err().then_some(PENDING_MAP_ENTRY)).collect()
         } else {
             codec::decode(cursor)
                 .map_err(|error| Error::invalid_argument(format!("cursor is invalid: {error}")))?
         };
+        let (mut pending, mut errors) = (Vec::new(), Vec::new());
+        if let Some(index) = previous.iter().position(|entry| *entry == PENDING_MAP_ENTRY) {
+            // Once the control group is back, the backup starts again with the map.
+            let Err(error) = map_refresh else {
+                return Ok(create_map_response(self.store.member.draw_random()));
+            };
+            pending.push(previous.remove(index));
+            errors.push(error);
+        }
         let calls =
             Vec::from_iter(previous.iter().cloned().map(|(range, counter)| match counter {
                 UNKNOWN_COUNTER => (range, BackupCall::BackUpNow),
                 _ => (range, BackupCall::BackUpAfter { counter }),
             }));
-        let (results, mut pending, mut errors) =
-            (call_ranges(replicas, calls).await, Vec::new(), Vec::new());
+        let results = call_ranges(replicas, calls).await;
         for ((range, counter), result) in previous.into_iter().zip(results) {
             match result {
                 Ok(parts) if counter == UNKNOWN_COUNTER => pending.extend(parts),

@@ -95,6 +95,17 @@ impl NodeService {
             // A node whose directory was emptied after the start of the others joins them.
             return Ok(match member_map {
                 Some(map) if outsiders.is_empty() => {
+                    // With a replaced service, the cluster writes no backup until `archive take-ownership`.
+                    let packs = self.open_packs(map.cluster_id);
+                    if options.accepts_data_loss
+                        && self.environment.archive_service_count > 0
+                        && packs.find_unmet_service_count().await?.is_some()
+                    {
+                        return Ok(api::RestoreResponse {
+                            is_complete: true,
+                            ..describe_restore(map)
+                        });
+                    }
                     let counts = self.call_addresses(&addresses[..1], PollFirstBackups).await;
                     let pending_backup_count = match counts {
                         Ok(counts) => counts[0],

@@ -286,7 +286,16 @@ impl NodeService {
 
     /// Serves `Admin.CreateBackup`.
     pub async fn create_backup(&self, cursor: &[u8]) -> Result<api::CreateBackupResponse> {
-        self.get_node()?.backups.create_backup(cursor).await
+        self.get_node()?.backups.create_backup(cursor, Ok(())).await
+    }
+
+    /// As [`Self::create_backup`], while the control group is unavailable with `error`.
+    pub async fn create_shard_backups(
+        &self,
+        cursor: &[u8],
+        error: Error,
+    ) -> Result<api::CreateBackupResponse> {
+        self.get_node()?.backups.create_backup(cursor, Err(error)).await
     }
 
     /// Serves `Admin.Drain`.

@@ -15,7 +15,10 @@ use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response};
 
-use crate::grpc::{Effect, Gateway, Reply, extract_request_id, run_change, run_until_stopped};
+use crate::grpc::{
+    Effect, Gateway, Reply, confirm_token, extract_request_id, get_principal, run_change,
+    run_until_stopped,
+};
 use crate::options::derive_peer_address;
 use crate::status::{describe_cluster, merge_node_status, summarize_cluster};
 
@@ -53,8 +56,14 @@ impl Admin for Gateway {
         &self,
         request: Request<api::CreateBackupRequest>,
     ) -> Reply<api::CreateBackupResponse> {
-        let service = self.confirm_admin(&request).await?;
-        let poll = service.create_backup(&request.get_ref().cursor);
+        let (service, cursor) = (self.authorize_admin(&request)?, &request.get_ref().cursor);
+        let refresh = confirm_token(&service, get_principal(&request)?).await?;
+        let poll = async {
+            match refresh {
+                Ok(()) => service.create_backup(cursor).await,
+                Err(error) => service.create_shard_backups(cursor, error).await,
+            }
+        };
         Ok(Response::new(run_until_stopped(&service, Effect::None, poll).await?))
     }
 

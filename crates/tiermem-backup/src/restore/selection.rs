@@ -40,11 +40,14 @@ struct ShardBackups {
     max_counter: u64,
 }
 
-/// Lists the manifests of `shard`, oldest first, and the highest number among all its objects.
-async fn list_manifests(packs: &PackStore, shard: ShardId) -> Result<(Vec<PackId>, u64)> {
-    let objects = list_objects(packs, shard).await?;
+/// Selects the manifests of `objects`, oldest first, and the highest number among all `objects`.
+fn select_manifests(objects: &BTreeSet<PackId>) -> (Vec<PackId>, u64) {
     let max_number = objects.last().map_or(0, |object| object.epoch.0);
-    Ok((objects.into_iter().filter(is_manifest).collect(), max_number))
+    (objects.iter().copied().filter(is_manifest).collect(), max_number)
+}
+
+async fn list_manifests(packs: &PackStore, shard: ShardId) -> Result<(Vec<PackId>, u64)> {
+    Ok(select_manifests(&list_objects(packs, shard).await?))
 }
 
 /// Returns `cluster_id`, or if that is empty, the only cluster with backups in the archive.
@@ -89,22 +92,35 @@ fn format_time(time_us: u64) -> impl std::fmt::Display {
 }
 
 /// Reads the manifests of `shard` that `is_within_limit`, which must hold for all earlier ones too.
+/// With `accepts_data_loss`, a manifest counts as unreadable if one of its row objects is absent.
 async fn read_shard_backups(
     packs: &PackStore,
     shard: ShardId,
+    accepts_data_loss: bool,
     is_within_limit: impl Fn(&Manifest) -> bool,
 ) -> Result<ShardBackups> {
-    let (mut objects, mut max_counter) = list_manifests(packs, shard).await?;
+    let listed = list_objects(packs, shard).await?;
+    let (mut objects, mut max_counter) = select_manifests(&listed);
     let (mut selected, mut unreadable) = (Vec::new(), Vec::new());
     while let Some(object) = objects.pop() {
-        let manifest: Manifest = match read_manifest(packs, object).await {
+        let read = async {
+            let manifest: Manifest = read_manifest(packs, object).await?;
+            max_counter = max_counter.max(manifest.counter);
+            for row_object in &manifest.row_objects {
+                // A listing can miss an object that a running source has just written.
+                if accepts_data_loss && !listed.contains(row_object) {
+                    packs.read_directory(*row_object).await?;
+                }
+            }
+            Ok(manifest)
+        };
+        let manifest = match read.await {
             Err(error @ (StorageError::NotFound(_) | StorageError::Corrupt(_))) => {
                 unreadable.push((object, error));
                 continue;
             }
             result => result.map_err(convert_error)?,
         };
-        max_counter = max_counter.max(manifest.counter);
         if is_within_limit(&manifest) {
             objects.retain(|object| !manifest.row_objects.contains(object));
             selected.push((object, manifest));
@@ -258,11 +274,15 @@ pub(super) async fn select_backups(
     let later_maps = maps.iter().map(|object| object.epoch.0).filter(|number| *number > map_number);
     let later_maps = &BTreeSet::from_iter(later_maps);
     let is_within_limit = move |manifest: &Manifest| {
-        manifest.time_us <= max_time_us && !later_maps.contains(&manifest.map_version)
+        let is_map_lost = options.accepts_data_loss && manifest.map_version > map_number;
+        !is_map_lost
+            && manifest.time_us <= max_time_us
+            && !later_maps.contains(&manifest.map_version)
     };
     let read_candidates = |shards: BTreeSet<ShardId>| async move {
-        let reads =
-            stream::iter(shards).map(|shard| read_shard_backups(packs, shard, is_within_limit));
+        let reads = stream::iter(shards).map(|shard| {
+            read_shard_backups(packs, shard, options.accepts_data_loss, is_within_limit)
+        });
         reads.buffered(SHARD_CONCURRENCY).try_collect().await.map(Candidates::new)
     };
     let mut candidates = read_candidates(shards.clone()).await?;

@@ -122,6 +122,24 @@ fn accept_data_loss_skips_a_damaged_map() -> Result<()> {
 }
 
 #[test]
+fn accept_data_loss_skips_the_backups_that_need_a_missing_map() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        let expected = read_groups(scenario, &scenario.cluster).await?;
+        back_up_new_tenant(&scenario.cluster, "later", 15).await?;
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        let target = create_isolated_nodes(scenario);
+        let mut paths = target.archive.list_objects().into_iter().map(|object| object.location);
+        let newest = paths.rfind(|path| path.as_ref().contains("/shard-0/")).context("no map")?;
+        target.archive.objects().delete(&newest).await?;
+        target.restore(api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
+        check_groups(scenario, &target, &expected).await
+    })
+}
+
+#[test]
 fn backup_is_not_refused_by_a_replaced_policy() -> Result<()> {
     let mut options = create_options(900, 3600);
     options.config.backup.enabled = false;

@@ -1,7 +1,7 @@
 //! Backups and restores while a shard, the control group or an archive service is unavailable.
 
 use object_store::memory::InMemory;
-use tiermem_proto::{DEFAULT_TENANT, GroupKey, NodeId};
+use tiermem_proto::{DEFAULT_TENANT, ErrorKind, GroupKey, NodeId};
 
 use super::*;
 use crate::fixture::{GROUP_COUNT, run_script_once, sleep_seconds};
@@ -81,6 +81,38 @@ fn backup_covers_the_other_shards_before_it_reports_an_unavailable_one() -> Resu
 }
 
 #[test]
+fn backup_covers_the_data_shards_before_it_reports_the_control_group() -> Result<()> {
+    let options = ClusterOptions { node_count: 10, shard_count: 3, ..ClusterOptions::new(0) };
+    run_script_once(options, async |scenario| {
+        scenario.cluster.create_backup().await?;
+        sleep_seconds(10).await;
+        let groups = write_beside_stopped_shard(scenario, ShardId::CONTROL).await?;
+        let service = (0..10).find_map(|index| scenario.get_service(index).ok());
+        let (service, mut cursor) = (service.context("no node runs")?, bytes::Bytes::new());
+        let cause = tiermem_proto::Error::unavailable("no control majority");
+        let error = loop {
+            match service.create_shard_backups(&cursor, cause.clone()).await {
+                Ok(response) if response.pending_shard_count > 0 => cursor = response.cursor,
+                result => break result.err().context("the backup was confirmed")?,
+            }
+        };
+        ensure!(error.message.contains("no control majority"), "error={error}");
+        check_backed_up(scenario, groups).await?;
+
+        scenario.wait_until_healthy().await?;
+        for _ in 0..30 {
+            let response = service.create_backup(&cursor).await?;
+            if response.pending_shard_count == 0 {
+                return Ok(());
+            }
+            cursor = response.cursor;
+            sleep_seconds(1).await;
+        }
+        anyhow::bail!("the backup is not complete after the return of the control group")
+    })
+}
+
+#[test]
 fn new_leader_backs_up_without_a_control_quorum() -> Result<()> {
     let options = ClusterOptions { node_count: 10, shard_count: 3, ..create_options(15, 3600) };
     run_script_once(options, async |scenario| {
@@ -118,6 +150,46 @@ fn restore_refuses_an_archive_without_one_of_its_services() -> Result<()> {
         expect_refusal(&target, Default::default(), "2 archive services").await?;
         restart_with_service(appended.fork());
         target.restore(Default::default()).await?;
+        ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+        target.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn accepted_loss_of_an_archive_service_restores_earlier_backups() -> Result<()> {
+    let options = ClusterOptions { shard_count: 12, ..ClusterOptions::new(0) };
+    run_script_once(options, async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        let expected = read_groups(scenario, source).await?;
+        *source.appended_archive.lock() = Some(Arc::new(InMemory::new()));
+        source.power_off_all();
+        scenario.wait_until_healthy().await?;
+        for _ in 0..2 {
+            source.create_backup().await?;
+        }
+        source.power_off_all();
+
+        let target = create_isolated_nodes(scenario);
+        target.power_off_all();
+        *target.appended_archive.lock() = Some(Arc::new(InMemory::new()));
+        target.heal();
+        let mut request = api::RestoreRequest { accept_data_loss: true, ..Default::default() };
+        for poll_count in 0.. {
+            sleep_seconds(1).await;
+            let result = target.poll_restore(&request).await;
+            ensure!(poll_count < 60, "result={result:?}");
+            match result {
+                Ok(response) if response.is_complete => break,
+                Ok(response) => request.restore_id = response.restore_id,
+                Err(error) => ensure!(error.kind() != ErrorKind::InvalidArgument, error),
+            }
+        }
+        sleep_seconds(10).await;
+        get_leader_service(&target, 0)?.take_archive_ownership().await?;
+        target.create_backup().await?;
         ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
         target.power_off_all();
         Ok(())
