@@ -15,7 +15,9 @@ import pytest
 TIMEOUT_S = 1000
 ISOLATION_COMMAND = [
     *("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"),
-    *("bash", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?', "bash"),
+    *("bash", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?'),
+    # The name of process 1 tells the scripts in history/ that they have their own namespaces.
+    "run_isolated",
 ]
 ENVIRONMENT = {
     "AWS_EC2_METADATA_DISABLED": "true",

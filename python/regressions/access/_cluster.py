@@ -36,8 +36,15 @@ with tempfile.TemporaryDirectory() as _stub_directory:
         + [path.name for path in _proto_directory.glob("*.proto")]
     )
     sys.path.insert(0, _stub_directory)
+    # The scripts import these from this module.
+    import access_pb2 as access_api  # noqa: F401
+    import admin_pb2 as admin_api  # noqa: F401
     import memory_pb2 as api
+    import pipeline_pb2 as pipeline_api  # noqa: F401
+    from access_pb2_grpc import AccessStub  # noqa: F401
+    from admin_pb2_grpc import AdminStub  # noqa: F401
     from memory_pb2_grpc import MemoryStub
+    from pipeline_pb2_grpc import PipelineStub  # noqa: F401
 
 
 def wait_until(predicate, timeout_s, description):

@@ -59,7 +59,7 @@ class Cluster:
     def __init__(self, directory, node_count=5, config="", shard_count=None):
         if b"run_isolated" not in Path("/proc/1/cmdline").read_bytes():
             raise SetupError(
-                "this program changes iptables rules, so it must run under run_isolated"
+                "this program changes iptables rules, so it must run under test_scripts.py"
             )
         self.directory = Path(directory)
         self.config_path = self.directory / "config.toml"

@@ -4,7 +4,7 @@ a backup.
 Trigger: the bundled archive runs beyond loopback, so the operator has run `policy set
 archive.durable=true`. The cluster is restored with the same configuration file, which does not
 mention that key. The script only shortens `backup.max_age` to 10 s, and adds ARCHIVE_HOST to the
-private loopback interface of `run_isolated`.
+private loopback interface of test_scripts.py.
 
 Expected: `archive.durable` is true in the restored cluster, and a second restore has a write that
 is 40 s old.
