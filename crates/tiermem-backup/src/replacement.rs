@@ -30,7 +30,7 @@ pub async fn replace_all_backups(replicas: &ReplicaHost) -> Result<()> {
 }
 
 /// Fails unless each data shard has a leader.
-pub(crate) async fn require_all_leaders(replicas: &ReplicaHost) -> Result<()> {
+pub async fn require_all_leaders(replicas: &ReplicaHost) -> Result<()> {
     let probe = BackupCall::UnpinPacks { packs: Vec::new(), is_forced: false };
     call_owners(replicas, &KeyRange::default(), probe).await.map(drop)
 }

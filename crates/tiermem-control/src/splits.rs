@@ -56,6 +56,20 @@ impl ClusterMap {
         }
     }
 
+    /// Whether an accepted loss has dropped the split that created a replica of the shard `id`, which
+    /// starts at `start_key` and has applied an entry of `applied_term`.
+    pub fn is_split_dropped(&self, id: ShardId, start_key: &Bytes, applied_term: u64) -> bool {
+        if applied_term >= self.extension.resume_term
+            || self.shards.get(&id).is_some_and(|shard| shard.range.start == *start_key)
+            || self.split_requests.values().any(|r| r.child == id && r.key == *start_key)
+        {
+            return false;
+        }
+        // A map with a floor of the parent has each earlier split that remains, or its request.
+        let floor = self.extension.commit_floors.get_floor(self.find_shard(start_key));
+        floor.get_resume_term() > applied_term || floor.position.term >= self.extension.resume_term
+    }
+
     /// Requests splits of the widest shards while there are fewer than `min_shards_per_node` for
     /// each node that is up. A cluster that was created with a lower ratio keeps that ratio.
     pub fn plan_growth_splits(&self, min_shards_per_node: f64) -> Vec<Command> {

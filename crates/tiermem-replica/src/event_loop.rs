@@ -193,6 +193,13 @@ impl EventLoop {
         }
         self.succession.run_round(&self.host.member, &map, &mut self.replicas);
         let ticks_all = is_slow_tick || is_new_map || self.host.member.activity.has_demand();
+        if ticks_all && map.extension.resume_term > 0 {
+            let dropped = self.replicas.iter().filter(|(_, hosted)| hosted.is_dropped(&map));
+            for id in Vec::from_iter(dropped.map(|(id, _)| *id)) {
+                // A later split may reuse `id`, so the tombstone excludes no state.
+                self.remove_replica(id, Tombstone::default());
+            }
+        }
         let strays = self.replicas.extract_if(.., |_, hosted| hosted.is_stray(&self.host, &map));
         for (id, hosted) in strays {
             self.host.shards.write().remove(&id);

@@ -120,7 +120,19 @@ impl HostedReplica {
             && self.replica.leader().is_none()
             && !self.is_downloading
             && self.tick_count >= STRAY_TICKS
-            && map.shards.get(&self.shard.id).is_some_and(|s| !s.replicas.contains(&host.member.id))
+            && match map.shards.get(&self.shard.id) {
+                Some(shard) => !shard.replicas.contains(&host.member.id),
+                // A replica of a shard that an accepted loss has dropped may have requested a vote.
+                None => map.extension.resume_term > 0 && self.shard.id >= map.get_next_shard_id(),
+            }
+    }
+
+    /// Whether an accepted loss has dropped the split that created this replica.
+    pub fn is_dropped(&self, map: &ClusterMap) -> bool {
+        self.has_data()
+            && self.shard.range.read().as_ref().is_some_and(|range| {
+                map.is_split_dropped(self.shard.id, &range.start, self.row.applied.term)
+            })
     }
 
     /// Publishes the range of the stored rows, and adds the shards that it proves to the map. For the
@@ -136,7 +148,13 @@ impl HostedReplica {
         let range =
             query::get_shard(&self.row.layers.open(host.member.environment.index.snapshot()))?
                 .range;
-        host.member.cluster.learn_shard(self.shard.id, &range.start);
+        if !host.member.get_map().is_split_dropped(
+            self.shard.id,
+            &range.start,
+            self.row.applied.term,
+        ) {
+            host.member.cluster.learn_shard(self.shard.id, &range.start);
+        }
         if let Some(request) = host.member.get_map().split_requests.get(&self.shard.id)
             && request.key == range.end
         {

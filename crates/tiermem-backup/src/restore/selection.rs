@@ -168,6 +168,18 @@ impl Candidates {
         ranges.filter(|range| self.find_newest_backup(range).is_none()).collect()
     }
 
+    /// Whether the newest backup of `shard` has only a part of `range`, and thus follows a split that the
+    /// map with `map_number` has dropped.
+    fn has_dropped_split(&self, shard: ShardId, range: &KeyRange, map_number: u64) -> bool {
+        let Some((covering, _)) = self.find_newest_backup(range) else { return false };
+        self.backups.iter().flat_map(|backups| &backups.selected).any(|(object, manifest)| {
+            object.shard == shard
+                && manifest.map_version <= map_number
+                && manifest.range.start == range.start
+                && self.compute_rank(object) > self.compute_rank(covering)
+        })
+    }
+
     /// Fails if an unreadable manifest may be a newer backup of `shard` than `selected`. Its writer would
     /// lie between the two in the line of splits, each of which leaves the parent its lower keys.
     fn check_unreadable_manifests(
@@ -222,15 +234,19 @@ async fn read_control_state(
     result.map(|()| None)
 }
 
-/// Adds the splits of `earlier_maps` to `state`, if there are any, and all divide shards without a backup. The
-/// survivors of an accepted loss may have missed the split of a shard that has lost all its members.
+/// Adds the splits of `earlier_maps` to `state`, if there are any, and all divide shards without a current backup.
+/// The survivors of an accepted loss may have missed the split of a shard that has lost all its members.
 async fn merge_dropped_splits(
     packs: &PackStore,
     earlier_maps: &[PackId],
     state: &ClusterMap,
+    map_number: u64,
     candidates: &Candidates,
 ) -> Result<Option<ClusterMap>> {
-    let (uncovered, mut merged) = (candidates.list_uncovered_ranges(state), state.clone());
+    let (mut uncovered, mut merged) = (candidates.list_uncovered_ranges(state), state.clone());
+    uncovered.extend(state.data_shards().filter_map(|(id, shard)| {
+        candidates.has_dropped_split(id, &shard.range, map_number).then_some(&shard.range)
+    }));
     if uncovered.is_empty() {
         return Ok(None);
     }
@@ -287,7 +303,9 @@ pub(super) async fn select_backups(
     };
     let mut candidates = read_candidates(shards.clone()).await?;
     let earlier_maps = &maps[..maps.partition_point(|object| object.epoch.0 < map_number)];
-    if let Some(merged) = merge_dropped_splits(packs, earlier_maps, &state, &candidates).await? {
+    if let Some(merged) =
+        merge_dropped_splits(packs, earlier_maps, &state, map_number, &candidates).await?
+    {
         let shards = shards.into_iter().chain(merged.data_shards().map(|(id, _)| id)).collect();
         let merged_candidates = read_candidates(shards).await?;
         if merged_candidates.list_uncovered_ranges(&merged).is_empty() {
@@ -304,6 +322,14 @@ pub(super) async fn select_backups(
         };
         if !options.accepts_data_loss {
             candidates.check_unreadable_manifests(&state, id, selected)?;
+            if candidates.has_dropped_split(id, &shard.range, map_number) {
+                return Err(Error::invalid_argument(format!(
+                    "the newest backup of shard {id} follows a split that the cluster map has \
+                     dropped; select a time before that loss with --at, or restore its backup of \
+                     {} with --accept-data-loss",
+                    format_time(manifest.time_us)
+                )));
+            }
         }
         if manifest.map_version > map_number {
             let message =

@@ -122,11 +122,10 @@ impl ControlLeader {
         senders: BTreeMap<NodeId, NodeInfo>,
     ) -> tiermem_proto::Result<()> {
         propose_commands(control, self.plan_registry_changes(senders)).await?;
-        propose_commands(
-            control,
-            self.node.member.get_map().plan_growth_splits(SHARDS_PER_NODE.into()),
-        )
-        .await?;
+        if !crate::split::may_have_dropped_backups(&self.node) {
+            let splits = self.node.member.get_map().plan_growth_splits(SHARDS_PER_NODE.into());
+            propose_commands(control, splits).await?;
+        }
         let max_silence = self.compute_max_silence();
         let contacts =
             self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_silence);

@@ -264,7 +264,13 @@ async fn collect_first_reports(
             adopt_lost_nodes(node, peer, report.lost).await?;
             pending.extend(report.pending);
             for (id, replica) in report.replicas {
-                if let Some(range) = replica.range {
+                if let Some(range) = replica.range
+                    && !node.member.get_map().is_split_dropped(
+                        id,
+                        &range.start,
+                        replica.applied.term,
+                    )
+                {
                     node.member.cluster.learn_shard(id, &range.start);
                 }
             }

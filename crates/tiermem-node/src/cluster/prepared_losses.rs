@@ -195,6 +195,8 @@ async fn resolve_loss(node: &Node, loss: &PreparedLoss) {
             .all(|id| lost.contains(&id));
     let mut required = participants.clone();
     required.extend((!is_repeated).then_some(loss.coordinator));
+    // A coordinator without its record may have committed on a volume that returns later.
+    replies.retain(|reply| *reply != (loss.coordinator, LossState::Unknown));
     let find_peer = |state| replies.iter().find(|reply| reply.1 == state).map(|reply| reply.0);
     if let Some(peer) = find_peer(LossState::Committed) {
         if let Err(error) = fetch_declarations(node, peer).await {
@@ -221,8 +223,8 @@ fn report_undecided_loss(node: &Node, loss: &PreparedLoss) {
         Vec::from_iter(&loss.lost_names)
     );
     let remedy = format!(
-        "start node {name:?} and the other nodes that ran during the command; if one never returns, \
-         stop the named nodes and repeat the command"
+        "start node {name:?} and the other nodes that ran during the command; if one never returns \
+         with its data, stop the named nodes and repeat the command"
     );
     node.member.warnings.set(Warning::new(PROBLEM_CODE, cause, remedy).mark_unhealthy());
 }

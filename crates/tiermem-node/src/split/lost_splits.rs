@@ -1,8 +1,8 @@
 //! Repeats the splits that the map has, but whose entries an accepted loss has dropped.
 
 use tiermem_control::ClusterMap;
-use tiermem_proto::ShardId;
 use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{KeyRange, ShardId};
 use tiermem_shard::Command;
 
 use crate::cluster::collect_replica_reports;
@@ -17,8 +17,12 @@ pub(super) fn is_resuming(node: &Node, shard: ShardId) -> bool {
 async fn find_child_state(node: &Node, child: ShardId) -> Option<bool> {
     let reports = collect_replica_reports(node).await;
     let mut replicas = reports.values().filter_map(|replicas| replicas.get(&child));
-    let has_state = replicas.any(|replica| replica.applied.index > 0);
     let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
+    let has_state = replicas.any(|replica| {
+        let is_dropped =
+            |range: &KeyRange| map.is_split_dropped(child, &range.start, replica.applied.term);
+        replica.applied.index > 0 && !replica.range.as_ref().is_some_and(is_dropped)
+    });
     let is_complete = map.nodes.keys().all(|id| reports.contains_key(id) || lost.contains_key(id));
     (has_state || is_complete).then_some(has_state)
 }

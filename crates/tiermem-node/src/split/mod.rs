@@ -6,6 +6,7 @@
 //! 3. The control group commits the result. Until then, the replicas tell clients of the child.
 
 mod calls;
+mod dropped_ids;
 mod key;
 mod lost_splits;
 mod pins;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use dropped_ids::may_have_dropped_backups;
 use key::KeySelector;
 use tiermem_control::{ClusterMap, SplitRequest};
 use tiermem_proto::boundary::{encode_after_group, encode_before_namespace};
@@ -181,6 +183,7 @@ async fn select_key_by_size(node: &Node, shard: &Shard) -> Result<Option<Bytes>>
 }
 
 async fn request_split(node: &Arc<Node>, shard: ShardId, key: Bytes) -> Result<()> {
+    dropped_ids::check_next_shard_id(node).await?;
     tracing::info!(%shard, ?key, "requesting a split");
     submit(&node.replicas, tiermem_control::Command::BeginSplit { shard, key }).await?;
     reach_failpoint(node.member.id, "Split.after_request").await;

@@ -169,7 +169,16 @@ fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
 
 #[test]
 fn restore_adopts_a_split_that_the_newest_map_lacks() -> Result<()> {
-    run_script_with_options(create_options(30, 10), async |scenario| {
+    check_restore_of_dropped_split(10)
+}
+
+#[test]
+fn restore_prefers_the_backups_after_a_dropped_split() -> Result<()> {
+    check_restore_of_dropped_split(3600)
+}
+
+fn check_restore_of_dropped_split(retention_seconds: u64) -> Result<()> {
+    run_script_with_options(create_options(30, retention_seconds), async |scenario| {
         let source = &scenario.cluster;
         let packs = PackStore::new(Arc::new(source.archive.clone()), source.get_cluster_id());
         scenario.write_turns().await?;
@@ -186,6 +195,7 @@ fn restore_adopts_a_split_that_the_newest_map_lacks() -> Result<()> {
         }
         split_after_group(scenario, 0).await?;
         sleep_seconds(10).await;
+        scenario.write_turns().await?;
         source.create_backup().await?;
         sleep_seconds(40).await;
         let expected = read_groups(scenario, source).await?;

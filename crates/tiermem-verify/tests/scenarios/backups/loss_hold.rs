@@ -173,6 +173,10 @@ fn shard_without_members_delays_no_erasure_of_other_shards_beyond_the_deadline()
             if takes_ownership {
                 service.take_archive_ownership().await?;
             }
+            let (namespace, _) = scenario.workload.name_group(group);
+            let request = api::SplitShardRequest { namespace, ..Default::default() };
+            let error = service.split_shard(&request).await.err().context("ID 9 was reused")?;
+            ensure!(error.message.contains("dropped shard"), "error: {error}");
             archive_unrecorded_group(scenario, group).await?;
             ensure!(is_in_archive(scenario, cluster, group).await?, "the archive lacks the group");
             scenario.delete_group(group).await?;

@@ -139,3 +139,46 @@ fn late_node_with_a_dropped_split_makes_the_parent_discard_no_keys() -> Result<(
         .with_context(|| format!("returns_before_resumption={returns_before_resumption}"))
     })
 }
+
+#[test]
+fn late_replica_of_a_dropped_child_is_removed() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        let has_child_replica = async || {
+            let node = scenario.get_service(5)?.get_node()?.clone();
+            let replicas = node.replicas.summarize_replicas().await?;
+            let child = replicas.get(&tiermem_proto::ShardId(2));
+            anyhow::Ok(child.is_some_and(|replica| replica.applied.index > 0))
+        };
+        cluster.add_machine();
+        sleep_seconds(30).await;
+        cluster.power_off(5);
+        sleep_seconds(60).await;
+        (0..2).for_each(|machine| cluster.power_off(machine));
+        cluster.power_on(5);
+        sleep_seconds(60).await;
+        let (namespace, _) = scenario.workload.name_group(0);
+        let request = api::SplitShardRequest { namespace, ..Default::default() };
+        scenario.get_service(2)?.split_shard(&request).await?;
+        sleep_seconds(10).await;
+        ensure!(has_child_replica().await?, "machine 5 lacks the child");
+        cluster.power_off(5);
+        (2..5).for_each(|machine| cluster.destroy(machine));
+        (0..2).for_each(|machine| cluster.power_on(machine));
+        sleep_seconds(5).await;
+        accept_loss(cluster).await?;
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        sleep_seconds(60).await;
+        scenario.write_turn(0).await?;
+
+        cluster.power_on(5);
+        sleep_seconds(30).await;
+        cluster.destroy(6);
+        declare_lost(scenario, 0, &[6], false).await?;
+        sleep_seconds(30).await;
+        let shard_count = scenario.get_service(0)?.get_map()?.data_shards().count();
+        ensure!(shard_count == 1, "shard_count={shard_count}");
+        ensure!(!has_child_replica().await?, "machine 5 has the dropped child");
+        scenario.write_turn(0).await
+    })
+}

@@ -172,6 +172,23 @@ fn wiped_participant_aborts_no_prepared_loss() -> Result<()> {
 }
 
 #[test]
+fn wiped_coordinator_aborts_no_prepared_loss() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        interrupt_at(scenario, "Declaration.before_commit", false, || cluster.power_off(5)).await?;
+        cluster.wipe(5);
+        cluster.power_on(5);
+        cluster.partition(&[]);
+        sleep_seconds(20).await;
+        ensure_unavailable(scenario, &[0, 2], 3).await?;
+        (2..5).for_each(|machine| cluster.destroy(machine));
+        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        Ok(())
+    })
+}
+
+#[test]
 fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;

@@ -1,0 +1,90 @@
+"""A new shard reuses the ID of a dropped child, and a late node keeps its dropped replica as a voter.
+
+Promise: G2 (a shard serves with two members down).
+
+Trigger, with six nodes and a short `failure_timeout`:
+1. node-6 is `down`. Two voters stop, and node-6 returns and replaces one. The shard splits, the child gets 120
+   commits, and node-6 stops.
+2. The other three voters are destroyed. The two restart, and the loss is accepted, which drops the split.
+3. Three replacements join, the cluster becomes healthy, and values are written.
+4. node-6 starts, and a drain makes it a voter. The shard splits again, and the child gets 300 commits of another group.
+5. Two other voters stop.
+
+Expected: the cluster is healthy after step 4, and the values of step 3 are readable.
+
+With --control, node-6 stops before the first split.
+"""
+
+import time
+
+from _cluster import Cluster, count_values, run_main, wait_until, write_value
+
+GROUPS = [f"group-{index}" for index in range(10)]
+
+
+def main(is_control):
+    with Cluster(6, '[cluster]\nfailure_timeout = "3s"\n') as cluster:
+        cluster.start(shard_count=1)
+        survivors, lost_nodes, late_node = cluster.nodes[:2], cluster.nodes[2:5], cluster.nodes[5]
+
+        def wait_for_membership(is_voter):
+            def has_expected_voters():
+                groups = cluster.get_voters().values()
+                return [late_node in voters for voters in groups] == [is_voter] * 2
+
+            assert wait_until(has_expected_voters, 40), f"expected is_voter={is_voter}"
+
+        def write_groups(value):
+            assert all(write_value(cluster.endpoints, "bela", group, value) for group in GROUPS)
+
+        late_node.stop()
+        assert wait_until(
+            lambda: any(node["state"] == "down" for node in cluster.get_status()["nodes"]), 30
+        )
+        wait_for_membership(is_voter=False)
+        time.sleep(6)  # Covers a flush of the index.
+        for node in survivors:
+            node.stop()
+        late_node.start()
+        wait_for_membership(is_voter=True)
+        if is_control:
+            late_node.stop()
+        cluster.run_checked_command("shard", "split", "--at", "bela/group-5")
+        for _ in range(30):
+            write_groups(b"dropped")
+        time.sleep(6)
+        late_node.stop()
+        for node in lost_nodes:
+            node.destroy()
+        for node in survivors:
+            node.start(survivors)
+        time.sleep(2)
+        names = [node.name for node in lost_nodes]
+        cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
+        replacements = [cluster.join_node() for _ in range(3)]
+        cluster.wait_until_replaced(lost_nodes)
+        write_groups(b"saved")
+
+        late_node.start(survivors)
+        time.sleep(5)
+        cluster.run_checked_command("node", "drain", replacements[0].name)
+        cluster.run_checked_command("shard", "split", "--at", "bela/group-5")
+        time.sleep(2)
+        for _ in range(300):
+            assert write_value(cluster.endpoints, "bela", "other", b"value")
+        is_healthy = cluster.wait_until_healthy(30)
+        print(f"healthy: {is_healthy}; {late_node.name} is running: {late_node.is_running()}")
+        cluster.print_problems()
+        for node in cluster.get_status()["nodes"]:
+            for replica in node["replicas"]:
+                if replica["shard_id"] == 2:
+                    print(node["name"], replica["applied_index"], replica["voter_ids"])
+        for node in replacements[1:]:
+            node.stop()
+        time.sleep(3)
+        expected, actual = {b"saved": len(GROUPS)}, count_values(cluster.endpoints, "bela", GROUPS)
+        print(f"expected: {expected}\nactual:   {actual}")
+        return actual != expected or not is_healthy
+
+
+run_main(main)
