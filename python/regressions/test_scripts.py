@@ -35,6 +35,7 @@ def test_script(script, is_fixed, is_deterministic, checkout):
     exit_code = subprocess.run(
         [*timeout_command, *ISOLATION_COMMAND, sys.executable, script],
         stdin=subprocess.DEVNULL,
+        cwd=checkout,
         env={**os.environ, **ENVIRONMENT, "TIERMEM_CHECKOUT": str(checkout)},
     ).returncode
     if is_fixed:

@@ -190,11 +190,22 @@ impl Client {
         Ok(Call::new(async move { client.create_request_id().await.map(format_request_id) }))
     }
 
-    fn get_cluster_time(&self, py: Python<'_>) -> PyResult<Call> {
+    /// Returns the time, and whether it is confirmed. `for_deletion` accepts only the clocks of nodes.
+    fn get_cluster_time(
+        &self,
+        py: Python<'_>,
+        namespace: String,
+        group: Option<String>,
+        for_deletion: bool,
+    ) -> PyResult<Call> {
         let client = self.get_client(py)?;
         Ok(Call::new(async move {
-            let now = client.refresh_cluster_time().await?;
-            Ok((export_time(now.time), now.is_confirmed))
+            let now = client
+                .refresh_cluster_time(group.as_deref().map(|name| (&*namespace, name)))
+                .await?;
+            let is_confirmed =
+                if for_deletion { now.is_confirmed_by_nodes } else { now.is_confirmed };
+            Ok((export_time(now.time), is_confirmed))
         }))
     }
 

@@ -41,15 +41,22 @@ class Namespace:
     def get_group(self, name: str) -> GroupBase:
         return GroupBase(self._client._native, self._name, name)
 
-    def get_cluster_time(self, *, refresh: bool = False) -> Operation[tuple[float, bool]]:
+    def get_cluster_time(
+        self, *, group_name: str | None = None, for_deletion: bool = False
+    ) -> Operation[tuple[float, bool]]:
         """Return the Unix time of the cluster, and whether a quorum of clocks has confirmed it.
 
-        A write that starts or ends a TTL needs `refresh`, because the cached time can miss a pause
-        of this machine.
+        The cached time can miss a pause of this machine, so both options bypass it.
+
+        Args:
+            group_name: The group in which a TTL starts. Its leader is asked.
+            for_deletion: The local clock does not count for the quorum.
         """
-        if not refresh and (now := self._client._native.get_cached_cluster_time()) is not None:
+        may_use_cache = group_name is None and not for_deletion
+        if may_use_cache and (now := self._client._native.get_cached_cluster_time()) is not None:
             return now, True
-        return (yield from run_call(self._client._native.get_cluster_time()))
+        call = self._client._native.get_cluster_time(self._name, group_name, for_deletion)
+        return (yield from run_call(call))
 
     def list_groups(
         self, prefix: str = "", *, tags: NameRange | None = None, unmarked: bool = False

@@ -24,6 +24,9 @@ pub struct ClusterTime {
     /// Whether a quorum of clocks has confirmed `time`. If not, no reachable node has a confirmed time,
     /// and `time` may be that of a wrong clock.
     pub is_confirmed: bool,
+    /// Whether the nodes alone form that quorum. Otherwise it includes the local clock, which counts
+    /// twice if this machine also runs a node, so nothing may be deleted by `time`.
+    pub is_confirmed_by_nodes: bool,
 }
 
 /// A time that a node has reported, with both local clocks at its receipt.
@@ -32,6 +35,7 @@ pub(crate) struct TimeSample {
     cluster_time: SystemTime,
     local_time: SystemTime,
     receipt_time: Instant,
+    is_confirmed_by_nodes: bool,
 }
 
 fn is_within_tolerance(left: SystemTime, right: SystemTime) -> bool {
@@ -48,7 +52,17 @@ pub(crate) fn has_confirmed_time(routing: &Routing) -> bool {
 impl TimeSample {
     fn new(routing: &Routing) -> Self {
         let cluster_time = SystemTime::UNIX_EPOCH + Duration::from_micros(routing.unix_time_us);
-        Self { cluster_time, local_time: SystemTime::now(), receipt_time: Instant::now() }
+        Self {
+            cluster_time,
+            local_time: SystemTime::now(),
+            receipt_time: Instant::now(),
+            is_confirmed_by_nodes: !routing.is_time_unconfirmed,
+        }
+    }
+
+    fn get_current_time(&self) -> Option<SystemTime> {
+        let age = self.receipt_time.elapsed();
+        self.extrapolate_time(age, SystemTime::now()).filter(|_| age < MAX_SAMPLE_AGE)
     }
 
     /// Returns `None` if the wall clock has not advanced by the monotonic time `elapsed`. Either it
@@ -65,16 +79,23 @@ impl Client {
     /// Returns the time of the cluster, even if the local clock is wrong. It sends about one request
     /// a minute.
     pub async fn get_cluster_time(&self) -> Result<ClusterTime> {
-        if let Some(time) = self.get_cached_cluster_time() {
-            return Ok(ClusterTime { time, is_confirmed: true });
+        let sample = *self.time_sample.lock();
+        if let Some(sample @ TimeSample { is_confirmed_by_nodes, .. }) = sample
+            && let Some(time) = sample.get_current_time()
+        {
+            return Ok(ClusterTime { time, is_confirmed: true, is_confirmed_by_nodes });
         }
-        self.refresh_cluster_time().await
+        self.refresh_cluster_time(None).await
     }
 
     /// As [`Self::get_cluster_time`], but it always sends a request. The start of a TTL needs that, because
-    /// a pause of this machine can stop both its clocks.
-    pub async fn refresh_cluster_time(&self) -> Result<ClusterTime> {
-        let routing = self.fetch_best_time().await?;
+    /// a pause of this machine can stop both its clocks. With the namespace and the name of a `group`, it asks
+    /// the leader of that group, which is not a slow node.
+    pub async fn refresh_cluster_time(&self, group: Option<(&str, &str)>) -> Result<ClusterTime> {
+        let key =
+            group.map(|(namespace, name)| self.encode_group_key(namespace, name)).transpose()?;
+        let target = key.as_ref().map_or(Target::AnyNode, |key| Target::Key(key.as_bytes()));
+        let routing = self.fetch_best_time(target).await?;
         let (mut sample, mut is_confirmed) =
             (TimeSample::new(&routing), has_confirmed_time(&routing));
         let expected_time = self.get_cached_cluster_time().unwrap_or(sample.local_time);
@@ -87,17 +108,20 @@ impl Client {
             }
         }
         *self.time_sample.lock() = is_confirmed.then_some(sample);
-        let time = self.get_cached_cluster_time().unwrap_or(sample.cluster_time);
-        Ok(ClusterTime { time, is_confirmed })
+        let time =
+            sample.get_current_time().filter(|_| is_confirmed).unwrap_or(sample.cluster_time);
+        let is_confirmed_by_nodes = is_confirmed && sample.is_confirmed_by_nodes;
+        Ok(ClusterTime { time, is_confirmed, is_confirmed_by_nodes })
     }
 
     /// Fetches the routing of a node with a confirmed time, or of another node if there is none.
-    pub(crate) async fn fetch_best_time(&self) -> Result<Routing> {
+    pub(crate) async fn fetch_best_time(&self, target: Target<'_>) -> Result<Routing> {
         // A sample implies an earlier complete routing, which the selection of an identity needs.
         let has_sample = self.get_cached_cluster_time().is_some();
         let known_map_version = if has_sample { self.router.get_known_map_version() } else { 0 };
-        let first =
-            self.fetch_routing(GetRoutingRequest { known_map_version, verify_time: false }).await?;
+        let first = self
+            .fetch_routing(target, GetRoutingRequest { known_map_version, verify_time: false })
+            .await?;
         if has_confirmed_time(&first) {
             return Ok(first);
         }
@@ -122,9 +146,7 @@ impl Client {
 
     /// Returns the confirmed time of the cluster, if that needs no request.
     pub fn get_cached_cluster_time(&self) -> Option<SystemTime> {
-        let sample = (*self.time_sample.lock())?;
-        let age = sample.receipt_time.elapsed();
-        sample.extrapolate_time(age, SystemTime::now()).filter(|_| age < MAX_SAMPLE_AGE)
+        (*self.time_sample.lock())?.get_current_time()
     }
 }
 
@@ -143,7 +165,12 @@ mod tests {
         ];
         for (case_name, receipt_ms, now_ms, expected_ms) in cases {
             let (cluster_time, local_time) = (create_time(50_000), create_time(receipt_ms));
-            let sample = TimeSample { cluster_time, local_time, receipt_time: Instant::now() };
+            let sample = TimeSample {
+                cluster_time,
+                local_time,
+                receipt_time: Instant::now(),
+                is_confirmed_by_nodes: true,
+            };
             let time = sample.extrapolate_time(Duration::from_secs(10), create_time(now_ms));
             assert_eq!(time, expected_ms.map(create_time), "case: {case_name}");
         }
