@@ -396,10 +396,16 @@ def test_continued_copy_that_a_restore_has_reverted_is_a_failure(
 
 
 @only_sqlite
-def test_unchanged_rerun_needs_no_quota(backend):
+@pytest.mark.parametrize("deleted_keys", [[], ["target"], ["source"], ["source", "target"]])
+def test_rerun_without_copies_needs_no_quota(backend, store, deleted_keys):
     run_turn(create_chat(backend.saver), "a")
     backend.store.put(("user",), "key", {"n": 1})
+    stores = {"source": backend.store, "target": store}
+    for key in stores:
+        backend.store.put(("user",), key, {"n": 1}, ttl=60)
     assert main(backend.arguments) == 0
+    for key in deleted_keys:
+        stores[key].delete(("user",), key)
     commit = _group.Group.commit
 
     def refuse_puts(group, puts=None, **options):
@@ -409,3 +415,4 @@ def test_unchanged_rerun_needs_no_quota(backend):
 
     with mock.patch.object(_group.Group, "commit", refuse_puts):
         assert main(backend.arguments) == 0
+    assert {item.key for item in store.search(("user",))} == {"key", *stores} - {*deleted_keys}

@@ -19,7 +19,7 @@ from typing import Literal, NamedTuple
 from ... import _group
 from ..._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix, split_list
 from ..._client import Client
-from ..._errors import ConflictError
+from ..._errors import ConflictError, QuotaExceededError
 from ..._group import GroupBase
 from ..._operation import Operation, run_blocking
 from .. import _layout as layout
@@ -121,12 +121,28 @@ class Ledger:
         Raises:
             ConflictError: One of them is in `if_unchanged`, and has changed since `read_entries`.
         """
+        if entries:
+            self._has_written = True
+        self._commit_entries(entries, if_unchanged)
+
+    def mark_copies_deleted(self, entries: Mapping[str, Entry]) -> None:
+        """Store that the copies of `entries` were deleted before their expiry time.
+
+        If the quota refuses that, a run after that time reports them as deleted or swept.
+        """
+        with suppress(QuotaExceededError):
+            self._commit_entries({n: e._replace(expires="inf") for n, e in entries.items()}, ())
+
+    def _commit_entries(
+        self, entries: Mapping[str, Entry | None], if_unchanged: Collection[str]
+    ) -> None:
         for batch in split_list(list(entries.items()), MAX_COUNT // 2 - 1):
             puts = {name: layout.encode_marker(entry._asdict()) for name, entry in batch if entry}
             deletes = [name for name, entry in batch if not entry]
-            self._has_written = True
             versions = {n: self._entry_versions[n] for n, _ in batch if n in if_unchanged}
-            puts |= tags.encode_tags([tags.MARKER])
+            # No quota refuses a commit that only deletes.
+            if puts:
+                puts |= tags.encode_tags([tags.MARKER])
             self._group.commit(puts, deletes=deletes, if_object_versions=versions)
 
     def precedes_restore(self, name: str) -> bool:

@@ -153,6 +153,7 @@ def _import_page(
     changes: dict[str, Put | None] = {}
     entries: dict[str, Entry] = {}
     provisional_entries: dict[str, Entry] = {}
+    deleted_copy_entries: dict[str, Entry] = {}
     for name, version in versions.items():
         created = (puts[name].metadata or {})["created"]
         old_entry = old_entries.get(entry_names[name])
@@ -184,7 +185,7 @@ def _import_page(
             elif items.has_expired(float(old_entry.expires), now):
                 skipped.expired.append(key)
             elif old_entry.expires != "inf":
-                entries[entry_names[name]] = old_entry._replace(expires="inf")
+                deleted_copy_entries[entry_names[name]] = old_entry
             continue
         else:
             changes[name] = puts[name]
@@ -212,6 +213,7 @@ def _import_page(
             if is_outdated:
                 raise TiermemError(f"the item {name!r} differs after the copy")
     ledger.write_entries(entries)
+    ledger.mark_copies_deleted(deleted_copy_entries)
     return len(changes)
 
 
