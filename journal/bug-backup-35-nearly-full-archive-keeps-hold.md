@@ -5,4 +5,4 @@
 - **Cause:** Each small upload that succeeded restarted the 90 s.
 - **Fix:** Refusals that are at most 10 minutes apart count as one period.
 - **Test:** `only_an_archive_that_stays_full_ends_the_hold` now ends with a second brief refusal in place of a long one, and failed without the fix.
-- **Cost:** Two unrelated refusals within 10 minutes end the hold.
+- **Cost:** Two unrelated refusals within 10 minutes end the hold. That is BACKUP-42, whose fix replaces this rule and this test.

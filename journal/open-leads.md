@@ -10,6 +10,5 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | BACKUP | BACKUP-34 may remain if the survivors give the ID of the dropped child to a new shard, or if a split of a resumed shard was dropped too. |
-| ERASE | An export that is read slowly keeps a snapshot of the index, for which erasure may wait without a limit. |
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
 | QUORUM | A late node with a replica of a dropped child may add that shard to the maps again. |

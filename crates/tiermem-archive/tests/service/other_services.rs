@@ -211,6 +211,26 @@ async fn version_ids_without_versioning_need_no_permission_for_versions() {
         packs.delete(PACK).await.unwrap();
         assert_eq!(bucket.lock().list_sizes(), [], "put_refusal={put_refusal:?}");
     }
+    for put_refusal in PUT_REFUSALS.into_iter().flatten() {
+        // A new process that has seen no version ID sends no probe.
+        bucket.lock().select_refusal = None;
+        packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        bucket.lock().select_refusal = Some(refuse_version_requests(Some(put_refusal)));
+        connect_packs(&endpoint, "").unwrap().delete(PACK).await.unwrap();
+        assert_eq!(bucket.lock().list_sizes(), [], "put_refusal={put_refusal:?}");
+
+        // One that has seen a version ID needs an accepted probe to exclude suspended versioning.
+        bucket.lock().select_refusal = None;
+        let restarted_packs = connect_packs(&endpoint, "").unwrap();
+        let size = restarted_packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        bucket.lock().select_refusal = Some(refuse_version_requests(Some(put_refusal)));
+        let message = restarted_packs.delete(PACK).await.unwrap_err().to_string();
+        assert!(message.contains("allow s3:GetBucketVersioning"), "{message}");
+        assert_eq!(bucket.lock().list_sizes(), [Some(size as usize)]);
+        bucket.lock().select_refusal = Some(refuse_version_requests(None));
+        restarted_packs.delete(PACK).await.unwrap();
+        assert_eq!(bucket.lock().list_sizes(), [], "put_refusal={put_refusal:?}");
+    }
 }
 
 const PUT_REFUSALS: [Option<(u16, &str)>; 3] =

@@ -12,15 +12,12 @@ use tiermem_proto::Result;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::claims::CHECK_INTERVAL;
-use super::restart_hold::is_archive_full;
 use super::{ClaimManager, has_version_5};
 
 pub(super) const HOLD_CAUSE: &str =
     "no pack is deleted for backup.retention after an accepted loss or a restore";
-/// An archive that is still or again full after this time ends the hold. A single refusal counts for 60 s.
+/// An archive that keeps refusing uploads as full for this time ends the hold.
 const MAX_FULL_DURATION: Duration = Duration::from_secs(90);
-/// Refusals within this interval are continuous, because a nearly full archive accepts small uploads.
-const MAX_REFUSAL_INTERVAL: Duration = Duration::from_secs(600);
 
 /// What this boot has seen of the hold with `term_sum`.
 struct Observation {
@@ -52,20 +49,11 @@ pub(super) async fn run_loss_hold(manager: Arc<ClaimManager>) {
         }
     };
     let end_early = async {
-        let mut full_period: Option<std::ops::Range<Instant>> = None;
         loop {
             sleep(CHECK_INTERVAL).await;
-            full_period.take_if(|period| period.end.elapsed() > MAX_REFUSAL_INTERVAL);
-            if is_archive_full(&manager) {
-                let now = Instant::now();
-                full_period.get_or_insert(now..now).end = now;
-            }
             if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
                 && (manager.store.erasure.has_recent_call()
-                    || is_archive_full(&manager)
-                        && full_period
-                            .as_ref()
-                            .is_some_and(|period| period.start.elapsed() >= MAX_FULL_DURATION))
+                    || manager.store.packs.get_health().get_full_duration() >= MAX_FULL_DURATION)
             {
                 let _ = release_hold(&manager, term_sum).await;
             }

@@ -64,7 +64,7 @@ fn update_warning(manager: &ClaimManager) {
 }
 
 /// Only deletions make space in a full archive, and that must need no operator.
-pub(super) fn is_archive_full(manager: &ClaimManager) -> bool {
+fn is_archive_full(manager: &ClaimManager) -> bool {
     let write_failure = manager.store.packs.get_health().get_failure(ArchiveOperation::Write);
     matches!(write_failure, Some(StorageError::Full(_)))
 }

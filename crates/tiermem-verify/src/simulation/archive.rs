@@ -40,6 +40,8 @@ pub struct ObjectFaults {
     pub unreadable_path: Option<String>,
     /// [`ArchiveFaults::is_full`] does not apply to empty objects.
     pub accepts_empty_objects: bool,
+    /// Larger uploads are refused as full.
+    pub max_upload_bytes: Option<usize>,
 }
 
 struct Shared {
@@ -190,7 +192,8 @@ impl ObjectStore for SimulatedArchive {
             }
             let is_exempt =
                 data.content_length() == 0 && shared.object_faults.lock().accepts_empty_objects;
-            if shared.faults.lock().is_full && !is_exempt {
+            let max_bytes = shared.object_faults.lock().max_upload_bytes.unwrap_or(usize::MAX);
+            if shared.faults.lock().is_full && !is_exempt || data.content_length() > max_bytes {
                 return Err(create_error(StorageError::Full("507".into())));
             }
             shared.objects.put_opts(&path, data, options).await

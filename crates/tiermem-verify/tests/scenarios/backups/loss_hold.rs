@@ -2,7 +2,7 @@
 
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BackupObjectKind, PackId, Tier};
-use tiermem_verify::simulation::ArchiveFaults;
+use tiermem_verify::simulation::{ArchiveFaults, ObjectFaults};
 
 use super::discarded_histories::{archive_unrecorded_group, drop_backed_up_group};
 use super::erasure::{force_erasure, is_in_archive};
@@ -78,33 +78,59 @@ fn loss_at_version_4_keeps_the_dropped_backups_for_their_retention() -> Result<(
 
 #[test]
 fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
-    let mut options = create_hold_options(ClusterVersion::V5);
-    options.config.backup.retention = Duration::from_secs(600);
-    run_script_once(options, async |scenario| {
-        let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;
-        let fill_archive = async |seconds| {
-            scenario
-                .cluster
-                .archive
-                .set_faults(ArchiveFaults { is_full: true, ..Default::default() });
-            scenario.write_turn(2).await?;
-            ensure!(
-                scenario.move_group(2, Tier::Archive).await.is_err(),
-                "the archive is not full"
-            );
-            sleep_seconds(seconds).await;
-            scenario.cluster.heal();
-            Ok(())
-        };
-        fill_archive(10).await?;
-        sleep_seconds(120).await;
-        check_backup_at(scenario, max_time_us, &expected).await?;
-        // Smaller uploads succeed between the refusals of a nearly full archive.
-        fill_archive(10).await?;
-        let hold = get_leader_service(&scenario.cluster, 0)?.get_map()?.extension.loss_hold;
-        ensure!(hold.released_term_sum > 0, "hold={hold:?}");
-        force_erasure(&scenario.cluster).await
-    })
+    for accepts_small_uploads in [false, true] {
+        let mut options = create_hold_options(ClusterVersion::V5);
+        options.config.backup.retention = Duration::from_secs(600);
+        run_script_once(options, async |scenario| {
+            let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;
+            let fill_archive = async |seconds| {
+                scenario
+                    .cluster
+                    .archive
+                    .set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+                scenario.write_turn(2).await?;
+                ensure!(
+                    scenario.move_group(2, Tier::Archive).await.is_err(),
+                    "the archive is not full"
+                );
+                sleep_seconds(seconds).await;
+                scenario.cluster.heal();
+                Ok(())
+            };
+            let is_released = || -> Result<bool> {
+                let map = get_leader_service(&scenario.cluster, 0)?.get_map()?;
+                Ok(map.extension.loss_hold.released_term_sum > 0)
+            };
+            for pause_seconds in [120, 70] {
+                fill_archive(10).await?;
+                sleep_seconds(pause_seconds).await;
+                ensure!(!is_released()?, "brief refusals have ended the hold");
+                check_backup_at(scenario, max_time_us, &expected).await?;
+            }
+            if accepts_small_uploads {
+                let faults = ObjectFaults { max_upload_bytes: Some(100_000), ..Default::default() };
+                scenario.cluster.archive.set_object_faults(faults);
+                scenario.commit(2, scenario.build_puts(&[(0, 200_000)])).await?;
+                let start_time = tokio::time::Instant::now();
+                while start_time.elapsed() < Duration::from_secs(150) {
+                    ensure!(
+                        scenario.move_group(2, Tier::Archive).await.is_err(),
+                        "the large upload was accepted"
+                    );
+                    scenario.write_turn(3).await?;
+                    scenario.move_group(3, Tier::Archive).await?;
+                    sleep_seconds(20).await;
+                }
+                scenario.cluster.archive.set_object_faults(ObjectFaults::default());
+            } else {
+                fill_archive(150).await?;
+            }
+            ensure!(is_released()?, "150 s of refusals have not ended the hold");
+            force_erasure(&scenario.cluster).await
+        })
+        .with_context(|| format!("accepts_small_uploads={accepts_small_uploads}"))?;
+    }
+    Ok(())
 }
 
 #[test]
