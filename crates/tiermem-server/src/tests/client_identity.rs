@@ -2,7 +2,7 @@
 
 use futures::future::{join_all, try_join_all};
 
-use super::copies::{copy_directory, start_at_new_address};
+use super::copies::{copy_directory, start_at_new_address, wait_for_copy_state};
 use super::*;
 
 fn create_client(endpoints: &[String]) -> Client {
@@ -161,17 +161,25 @@ async fn idle_client_follows_a_move_of_three_nodes_and_a_restart() {
     check_idle_client_after_restart(nodes, &client).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn idle_client_follows_the_second_move_of_copied_directories() {
-    let root = tempfile::tempdir().unwrap();
-    let originals =
-        join_all(start_original(root.path()).await.into_iter().map(TestNode::stop)).await;
+/// Starts five nodes on copies of the directories of a stopped cluster, at its addresses.
+pub(super) async fn start_copied_cluster(root: &Path) -> (Vec<TestNode>, Client) {
+    let originals = join_all(start_original(root).await.into_iter().map(TestNode::stop)).await;
     let copies =
         originals.iter().map(|options| copy_directory(options, &format!("moved-{}", options.name)));
     let nodes = try_join_all(copies.map(TestNode::start)).await.unwrap();
     let client = create_client(&list_endpoints(&nodes));
     wait_for_status(&client, |status| status.healthy).await;
+    wait_for_copy_state(&client, &nodes, true).await;
+    (nodes, client)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_client_follows_the_second_move_of_copied_directories() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_copied_cluster(root.path()).await;
     client.take_archive_ownership().await.unwrap();
+    // A node that has missed the command would need `moved_from` at a new address.
+    wait_for_copy_state(&client, &nodes, false).await;
     let (nodes, client) = move_three_nodes(nodes).await;
     check_idle_client_after_restart(nodes, &client).await;
 }

@@ -21,6 +21,15 @@ pub(super) fn copy_directory(options: &ServerOptions, name: &str) -> ServerOptio
     ServerOptions { data_directory, ..options.clone() }
 }
 
+/// Waits until the maps of all `nodes` have the value `is_copy`.
+pub(super) async fn wait_for_copy_state(client: &Client, nodes: &[TestNode], is_copy: bool) {
+    let has_state = |node: &TestNode| {
+        let map = node.gateway.get_service().unwrap().get_map().unwrap();
+        tiermem_member::get_ownership(&map).is_copy == is_copy
+    };
+    wait_for_status(client, |_| nodes.iter().all(has_state)).await;
+}
+
 async fn expect_refusal(options: ServerOptions, seed: &TestNode) {
     let copy = start_at_new_address(options).await;
     tokio::time::sleep(Duration::from_secs(4)).await;
@@ -89,4 +98,25 @@ async fn cluster_that_counts_as_a_copy_refuses_the_nodes_of_its_own_copy() {
     let mut stopped = moved.pop().unwrap().stop().await;
     stopped.seed_endpoints = moved.iter().map(TestNode::get_endpoint).collect();
     expect_refusal(copy_directory(&stopped, "drill"), &moved[0]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the node was admitted only with moved_from")]
+async fn node_that_has_missed_take_ownership_changes_its_address() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = super::client_identity::start_copied_cluster(root.path()).await;
+    let mut options = nodes.pop().unwrap().stop().await;
+    options.seed_endpoints = nodes.iter().map(TestNode::get_endpoint).collect();
+    client.take_archive_ownership().await.unwrap();
+    wait_for_copy_state(&client, &nodes, false).await;
+
+    let moved = start_at_new_address(options.clone()).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let routing = nodes[0].gateway.get_service().unwrap().get_routing().unwrap();
+    if routing.nodes.iter().all(|node| node.endpoint != moved.get_endpoint()) {
+        moved.stop().await;
+        options.moved_from = Some(options.listen_address.to_string());
+        expect_admission(options, &client).await;
+        panic!("the node was admitted only with moved_from");
+    }
 }
