@@ -13,7 +13,7 @@ With `--control`, the archive becomes full only after `take-ownership`.
 import shutil
 import signal
 
-from _archive_load import set_archive_faults
+from _archive_proxy import restart_archive
 from _cluster import (
     Cluster,
     find_bad_reads,
@@ -27,6 +27,13 @@ from _cluster import (
 CONFIG = "[backup]\nenabled = false\n"
 
 
+def exhaust_archive_capacity(cluster: Cluster) -> None:
+    """Unlike the fault `full`, an exhausted capacity admits the empty claim of `take-ownership`."""
+    cluster.config_path.write_text(CONFIG + '[archive.emulator]\ncapacity = "1 KiB"\n')
+    restart_archive(cluster, cluster.archives[0].data_directory)
+    cluster.config_path.write_text(CONFIG)
+
+
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, CONFIG, shard_count=1) as original:
         client = original.create_client()
@@ -34,7 +41,8 @@ def reproduce_bug(is_control: bool) -> bool:
         original.check_command("move", "user-0/group", "archive")
         client.group("user-0", "group").set_ttl(25)
         original.stop_nodes(signal_number=signal.SIGTERM)
-        set_archive_faults(original, {"full": not is_control})
+        if not is_control:
+            exhaust_archive_capacity(original)
 
         moved = Cluster(original.directory / "moved", CONFIG, base_port=7500)
         moved.archives = original.archives
@@ -45,9 +53,9 @@ def reproduce_bug(is_control: bool) -> bool:
                 moved.start_node(number)
             arguments = ("archive", "take-ownership")
             if not poll_until(lambda: moved.run_command(*arguments).returncode == 0, 15, 1):
-                print("take-ownership is refused")
-                return False
-            set_archive_faults(original, {"full": True})
+                raise RuntimeError("take-ownership is refused")
+            if is_control:
+                exhaust_archive_capacity(original)
             client = moved.create_client()
             client.group("user-0", "group").set_ttl(None)
             if failures := find_bad_reads(client, values):
