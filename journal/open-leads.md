@@ -9,6 +9,16 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
-| BACKUP | BACKUP-34 may remain if the survivors give the ID of the dropped child to a new shard, or if a split of a resumed shard was dropped too. |
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
-| QUORUM | A late node with a replica of a dropped child may add that shard to the maps again. |
+| BACKUP | `restore` may not detect a dropped split if only the child has been backed up since. One unrelated shard without a backup may make it discard all adopted splits. |
+| BACKUP | Once on each of two builds, BACKUP-44 also showed with an archive that became full just after `take-ownership`. `--accept-data-loss` does not name the shards that it starts empty. |
+| QUORUM | In one of six runs, `shard repair` printed "has resumed" for a shard without a leader: one halted node was lost and replaced, and another voter was stopped. |
+| QUORUM | QUORUM-50 may remain if the archive is full. A coordinator of an accepted loss with a rolled-back disk is untested. |
+| COPY | `foreign_directory` did not appear in two runs in which only three members of the shard had run in the snapshot. |
+| TIME | Holds that count monotonic time end early after a jump of that clock. `check_request_age` uses the time of one node. Restarted nodes may adopt the past time of two paused machines. |
+| ERASE | A new process that has seen no version ID, and may neither read the versioning state nor list versions, deletes without a probe. With suspended versioning, a version may stay. |
+| ERASE | Twice, `status` reported an overdue erasure, with a deadline of 15 s, after `erase` had succeeded. |
+| ADAPTER | A migration may miss a restore if a sweep has removed all its ledger entries, and an accepted loss in any case. |
+| PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
+| CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
+| EXPORT | An export of a half-imported group may succeed without a warning. |
