@@ -71,6 +71,8 @@ impl ClaimError {
 pub(super) struct ClaimKeeper {
     /// When this boot last drew a claim, and the content for it. `None` asks for a new claim.
     replacement: Option<(Instant, Claim)>,
+    /// The ID of the claim that this boot drew last.
+    drawn_claim_id: Option<u64>,
     /// The start time and the result of the latest listing.
     listing: Option<(Instant, Result<(), ClaimError>)>,
     challenge: ClaimChallenge,
@@ -196,8 +198,13 @@ impl ClaimKeeper {
             self.replacement.as_ref().is_some_and(|(time, written)| {
                 // Claims must not accumulate while the archive refuses their deletion.
                 let is_expired = time.elapsed() >= CLAIM_LIFETIME && own_count == 1;
-                previous.published_claim != Some(*id)
-                    || listed.contains(id) && !is_expired && *written == content
+                if previous.published_claim == Some(*id) {
+                    listed.contains(id) && !is_expired && *written == content
+                } else {
+                    // A former leader that drew `id` may still write it and delete its predecessor.
+                    // A second writer would take that for another archive, and delete `id`.
+                    self.drawn_claim_id == Some(*id)
+                }
             })
         };
         let current_claim = previous.claim.filter(is_current);
@@ -211,6 +218,7 @@ impl ClaimKeeper {
                 let id = manager.member.draw_random();
                 propose_command(manager, OwnershipCommand::ReplaceClaim(id)).await?;
                 self.replacement = Some((Instant::now(), content.clone()));
+                self.drawn_claim_id = Some(id);
                 manager.record_archive_change();
                 id
             }

@@ -365,7 +365,7 @@ async fn append_service(scenario: &Scenario) -> Result<Arc<InMemory>> {
 fn paused_control_leader_keeps_the_claim_that_its_successor_has_published() -> Result<()> {
     run_script(async |scenario| {
         let (cluster, objects) = (&scenario.cluster, scenario.cluster.archive.objects());
-        // Only a successor that has led before continues with the same claim.
+        // In later rounds, the successor has led before.
         for round in 0..10 {
             sleep_seconds(10).await;
             let leader = cluster.find_leader(0).context("the control group has no leader")?;
@@ -390,6 +390,57 @@ fn paused_control_leader_keeps_the_claim_that_its_successor_has_published() -> R
             );
         }
         Ok(())
+    })
+}
+
+/// Returns the path of a claim that is not in `known_paths`, within 1 ms of its creation.
+async fn wait_for_new_claim(objects: &dyn ObjectStore, known_paths: &[String]) -> Result<String> {
+    for _ in 0..30_000 {
+        let paths = list_claims(objects).await?;
+        if let Some(path) = paths.into_iter().find(|path| !known_paths.contains(path)) {
+            return Ok(path);
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    anyhow::bail!("no new claim within 30 s: known_paths={known_paths:?}")
+}
+
+#[test]
+fn archive_keeps_a_claim_if_a_deposed_leader_finishes_its_replacement() -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, objects) = (&scenario.cluster, scenario.cluster.archive.objects());
+        // In later rounds, the successor has led before.
+        for round in 0..6 {
+            cluster.archive.set_latency(100..200);
+            sleep_seconds(10).await;
+            let leader = cluster.find_leader(0).context("the control group has no leader")?;
+            let service = scenario.get_service((leader + 1) % 5)?;
+            let old_paths = list_claims(objects).await?;
+            // The request makes the leader replace its claim. It is neither cancelled nor retried.
+            let mut request = std::pin::pin!(service.take_archive_ownership());
+            let path = tokio::select! {
+                biased;
+                path = wait_for_new_claim(objects, &old_paths) => path?.into(),
+                result = &mut request => {
+                    anyhow::bail!("round={round}: no new claim, result={result:?}")
+                }
+            };
+            // The PUT of the leader takes effect only after that of its successor.
+            cluster.get_machine(leader).set_paused(true);
+            let body = objects.get(&path).await?.bytes().await?;
+            objects.delete(&path).await?;
+            wait_for_new_claim(objects, &old_paths).await?;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            objects.put(&path, body.into()).await?;
+            // The deposed leader deletes the old claim before the next listing of its successor.
+            cluster.archive.set_latency(1..2);
+            cluster.get_machine(leader).set_paused(false);
+            sleep_seconds(10).await;
+            let paths = list_claims(objects).await?;
+            ensure!(!paths.is_empty(), "round={round}: the archive has no claim");
+        }
+        scenario.write_turns().await?;
+        scenario.move_group(1, Tier::Archive).await.map(drop)
     })
 }
 
