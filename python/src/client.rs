@@ -191,18 +191,10 @@ impl Client {
     }
 
     /// Returns the time, and whether it is confirmed. `for_deletion` accepts only the clocks of nodes.
-    fn get_cluster_time(
-        &self,
-        py: Python<'_>,
-        namespace: String,
-        group: Option<String>,
-        for_deletion: bool,
-    ) -> PyResult<Call> {
+    fn get_cluster_time(&self, py: Python<'_>, for_deletion: bool) -> PyResult<Call> {
         let client = self.get_client(py)?;
         Ok(Call::new(async move {
-            let now = client
-                .refresh_cluster_time(group.as_deref().map(|name| (&*namespace, name)))
-                .await?;
+            let now = client.refresh_cluster_time().await?;
             let is_confirmed =
                 if for_deletion { now.is_confirmed_by_nodes } else { now.is_confirmed };
             Ok((export_time(now.time), is_confirmed))

@@ -42,20 +42,20 @@ class Namespace:
         return GroupBase(self._client._native, self._name, name)
 
     def get_cluster_time(
-        self, *, group_name: str | None = None, for_deletion: bool = False
+        self, *, refresh: bool = False, for_deletion: bool = False
     ) -> Operation[tuple[float, bool]]:
         """Return the Unix time of the cluster, and whether a quorum of clocks has confirmed it.
 
         The cached time can miss a pause of this machine, so both options bypass it.
 
         Args:
-            group_name: The group in which a TTL starts. Its leader is asked.
+            refresh: A TTL starts at this time.
             for_deletion: The local clock does not count for the quorum.
         """
-        may_use_cache = group_name is None and not for_deletion
+        may_use_cache = not refresh and not for_deletion
         if may_use_cache and (now := self._client._native.get_cached_cluster_time()) is not None:
             return now, True
-        call = self._client._native.get_cluster_time(self._name, group_name, for_deletion)
+        call = self._client._native.get_cluster_time(for_deletion)
         return (yield from run_call(call))
 
     def list_groups(

@@ -140,23 +140,19 @@ impl Client {
     pub async fn create_request_id(&self) -> Result<RequestId> {
         let issue_time_us = match self.router.get_confirmed_time_us() {
             Some(time_us) => time_us,
-            None => self.fetch_best_time(Target::AnyNode).await?.cluster_time_us,
+            None => self.fetch_best_time().await?.cluster_time_us,
         };
         Ok(generate_request_id(issue_time_us))
     }
 
     /// Fetches the shard map and the cluster time from any node.
     pub async fn get_routing(&self) -> Result<Routing> {
-        self.fetch_routing(Target::AnyNode, GetRoutingRequest::default()).await
+        self.fetch_routing(GetRoutingRequest::default()).await
     }
 
-    pub(crate) async fn fetch_routing(
-        &self,
-        target: Target<'_>,
-        request: GetRoutingRequest,
-    ) -> Result<Routing> {
+    pub(crate) async fn fetch_routing(&self, request: GetRoutingRequest) -> Result<Routing> {
         let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(target, state, |attempt| async move {
+        self.call_unary(Target::AnyNode, state, |attempt| async move {
             let response = attempt.create_memory_stub().get_routing(request).await?;
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
             Ok(response)

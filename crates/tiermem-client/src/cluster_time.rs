@@ -85,17 +85,13 @@ impl Client {
         {
             return Ok(ClusterTime { time, is_confirmed: true, is_confirmed_by_nodes });
         }
-        self.refresh_cluster_time(None).await
+        self.refresh_cluster_time().await
     }
 
     /// As [`Self::get_cluster_time`], but it always sends a request. The start of a TTL needs that, because
-    /// a pause of this machine can stop both its clocks. With the namespace and the name of a `group`, it asks
-    /// the leader of that group, which is not a slow node.
-    pub async fn refresh_cluster_time(&self, group: Option<(&str, &str)>) -> Result<ClusterTime> {
-        let key =
-            group.map(|(namespace, name)| self.encode_group_key(namespace, name)).transpose()?;
-        let target = key.as_ref().map_or(Target::AnyNode, |key| Target::Key(key.as_bytes()));
-        let routing = self.fetch_best_time(target).await?;
+    /// a pause of this machine can stop both its clocks.
+    pub async fn refresh_cluster_time(&self) -> Result<ClusterTime> {
+        let routing = self.fetch_best_time().await?;
         let (mut sample, mut is_confirmed) =
             (TimeSample::new(&routing), has_confirmed_time(&routing));
         let expected_time = self.get_cached_cluster_time().unwrap_or(sample.local_time);
@@ -115,13 +111,12 @@ impl Client {
     }
 
     /// Fetches the routing of a node with a confirmed time, or of another node if there is none.
-    pub(crate) async fn fetch_best_time(&self, target: Target<'_>) -> Result<Routing> {
+    pub(crate) async fn fetch_best_time(&self) -> Result<Routing> {
         // A sample implies an earlier complete routing, which the selection of an identity needs.
         let has_sample = self.get_cached_cluster_time().is_some();
         let known_map_version = if has_sample { self.router.get_known_map_version() } else { 0 };
-        let first = self
-            .fetch_routing(target, GetRoutingRequest { known_map_version, verify_time: false })
-            .await?;
+        let first =
+            self.fetch_routing(GetRoutingRequest { known_map_version, verify_time: false }).await?;
         if has_confirmed_time(&first) {
             return Ok(first);
         }

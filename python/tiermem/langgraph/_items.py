@@ -49,8 +49,8 @@ class UnconfirmedTime(float):
     """A cluster time that may be wrong by any amount, so no TTL may depend on it."""
 
 
-def read_time(namespace: Namespace, group_name: str | None = None) -> Operation[float]:
-    now, is_confirmed = yield from namespace.get_cluster_time(group_name=group_name)
+def read_time(namespace: Namespace, *, refresh: bool = False) -> Operation[float]:
+    now, is_confirmed = yield from namespace.get_cluster_time(refresh=refresh)
     return now if is_confirmed else UnconfirmedTime(now)
 
 

@@ -211,7 +211,7 @@ class TiermemStore(BaseStore):
         for group_name, puts in puts_by_group.items():
             for batch in split_list(puts, ITEMS_PER_COMMIT):
                 has_ttl = any(put.ttl_minutes for put in batch)
-                now = yield from items.read_time(self._namespace, group_name if has_ttl else None)
+                now = yield from items.read_time(self._namespace, refresh=has_ttl)
                 yield from _commit_puts(self._namespace.get_group(group_name), batch, now)
         return results
 
@@ -351,7 +351,7 @@ class TiermemStore(BaseStore):
             batches = split_list(objects, ITEMS_PER_COMMIT)
             while batches:
                 batch = batches.pop()
-                now = yield from items.read_time(self._namespace, group_name)
+                now = yield from items.read_time(self._namespace, refresh=True)
                 if isinstance(now, items.UnconfirmedTime):
                     return
                 if not (batch := [stored for stored in batch if items.is_live(stored, now)]):

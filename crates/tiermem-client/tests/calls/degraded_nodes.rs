@@ -58,22 +58,6 @@ async fn verifiable_time_is_confirmed_only_by_a_matching_local_clock() {
 }
 
 #[tokio::test]
-async fn time_for_a_group_comes_from_its_leader() {
-    let cluster = MockCluster::start([]).await;
-    cluster.elect(2);
-    let client = cluster.connect();
-    client.group("n", "g").commit().put("a", "value").await.unwrap();
-    client.get_cluster_time().await.unwrap();
-    for node_id in [2, 3] {
-        cluster.elect(node_id);
-        client.group("n", "g").commit().put("a", "value").await.unwrap();
-        cluster.state.lock().routing_node_ids.clear();
-        assert!(client.refresh_cluster_time(Some(("n", "g"))).await.unwrap().is_confirmed_by_nodes);
-        assert!(cluster.state.lock().routing_node_ids.contains(&node_id));
-    }
-}
-
-#[tokio::test]
 async fn time_that_contradicts_the_local_clock_is_verified() {
     let cluster = MockCluster::start([]).await;
     cluster.state.lock().has_outdated_time = true;

@@ -46,8 +46,6 @@ pub struct State {
     pub unconfirmed_node_id: u32,
     /// Each node reports the time 0 as confirmed, unless the request has `verify_time`.
     pub has_outdated_time: bool,
-    /// The node of each `GetRouting` call.
-    pub routing_node_ids: Vec<u32>,
     /// Each node reports the local time plus its skew, as unconfirmed but verifiable.
     pub verifiable_skews: Option<[Duration; 3]>,
     /// The identities in the routing of nodes 1, 2 and 3.
@@ -220,7 +218,6 @@ impl Memory for MockNode {
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
         let nodes = nodes.collect();
         let identity = self.cluster.state.lock().identities[self.node_id as usize - 1].clone();
-        self.cluster.state.lock().routing_node_ids.push(self.node_id);
         let skews = self.cluster.state.lock().verifiable_skews;
         let time_us = skews.map_or(time_us, |skews| {
             (UNIX_EPOCH.elapsed().unwrap() + skews[self.node_id as usize - 1]).as_micros() as u64
