@@ -1,0 +1,55 @@
+"""Promise X1; operations.md: an archive that keeps refusing uploads as full for 90 s ends the hold
+of a restored cluster, so deletions make space without an operator.
+
+Trigger: as in restored_cluster_keeps_archive_full.py, but the refused upload is a backup, which the
+cluster retries by itself. With the default `backup.max_age`, the retry delay grows to 60 s.
+
+Expected: the backup reaches the archive within TIMEOUT_S.
+With --control, `backup.max_age` is 1 min, which limits the retry delay to 20 s.
+"""
+
+import contextlib
+import os
+import subprocess
+import time
+
+from _deployment import run_scenario, start_deployment
+
+import tiermem
+
+CONFIG = 'archive.emulator.capacity = "12 MiB"\n'
+TIMEOUT_S = 260
+
+
+def check_backup(is_control: bool) -> bool:
+    with start_deployment(CONFIG + ('backup.max_age = "1m"\n' if is_control else "")) as deployment:
+        source = deployment.create_cluster("--shards", "1")
+        group = tiermem.Client(source.endpoints, timeout=60).group("app", "old")
+        group.commit(puts={"state": os.urandom(8 << 20)})
+        group.set_target("archive")
+        group.move("archive")
+        source.run_command("backup")
+        source.kill_all_nodes()
+        cluster = deployment.restore_cluster()
+        client = tiermem.Client(cluster.endpoints, timeout=30)
+        client.group("app", "old").delete()
+        time.sleep(3)
+        cluster.run_command("backup")
+        value = os.urandom(5 << 20)
+        client.group("app", "new").commit(puts={"state": value})
+        start_time = time.monotonic()
+        # The request stands for the periodic backup, which is due after 10 minutes.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            cluster.run_command("backup", timeout_s=5)
+            raise RuntimeError("the archive is not full")
+        while (elapsed_s := time.monotonic() - start_time) < TIMEOUT_S:
+            if deployment.find_archive_files(value[1000:1032]):
+                print(f"the backup reached the archive after {elapsed_s:.0f} s")
+                return False
+            time.sleep(2)
+        print(cluster.try_command("status").stdout)
+        print(f"expected: a backup within {TIMEOUT_S} s\nactual:   the archive lacks the value")
+        return True
+
+
+run_scenario(check_backup)
