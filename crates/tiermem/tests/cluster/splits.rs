@@ -72,7 +72,10 @@ async fn operator_splits_shards_with_groups_in_every_tier() {
     })
     .await;
     assert_contains(&cli.get_text(&["shard", "list"]).await, &["after a"]);
-    assert_contains(&cli.get_text(&["status"]).await, &["13 (0 splitting)"]);
+    assert_contains(&cli.get_text(&["status"]).await, &["shards      13 ("]);
+    // `status` uses the map of its node, which may not have applied the end of the split yet.
+    let get_status = async || cli.get_text(&["status"]).await;
+    wait_until("no split is open", get_status, |text| text.contains("13 (0 splitting)")).await;
     expect_failure(cli.run(&["shard", "split", "99"], b"").await, &["shard_id 99"]);
     verify_all(&agents).await;
     let count_groups = async || cluster.client.get_status().await.unwrap().group_count;
