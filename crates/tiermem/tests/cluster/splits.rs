@@ -10,7 +10,7 @@ use tiermem_client::{Client, CommitBuilder};
 
 use crate::support::command::expect_failure;
 use crate::support::workload::{Agent, commit_turns, create_agents, run_under_load, verify_all};
-use crate::support::{TestCluster, assert_contains, wait_until};
+use crate::support::{TestCluster, wait_until};
 
 async fn list_groups(client: &Client, namespace: &str) -> Vec<String> {
     client.list_groups(namespace, "").try_collect().await.unwrap()
@@ -71,9 +71,9 @@ async fn operator_splits_shards_with_groups_in_every_tier() {
         assert_eq!(cli.get_text(&["shard", "split", "--at", "user-2/a"]).await, "13\n");
     })
     .await;
-    assert_contains(&cli.get_text(&["shard", "list"]).await, &["after a"]);
-    assert_contains(&cli.get_text(&["status"]).await, &["shards      13 ("]);
-    // `status` uses the map of its node, which may not have applied the end of the split yet.
+    // Both commands use the map of their node, which may not have the last split yet.
+    let list_shards = async || cli.get_text(&["shard", "list"]).await;
+    wait_until("the last shard is listed", list_shards, |text| text.contains("after a")).await;
     let get_status = async || cli.get_text(&["status"]).await;
     wait_until("no split is open", get_status, |text| text.contains("13 (0 splitting)")).await;
     expect_failure(cli.run(&["shard", "split", "99"], b"").await, &["shard_id 99"]);
