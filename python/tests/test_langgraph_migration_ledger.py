@@ -395,6 +395,17 @@ def test_continued_copy_that_a_restore_has_reverted_is_a_failure(
     assert (main(backend.arguments), read_questions(create_chat(saver))) == (1, "ac")
 
 
+def simulate_exceeded_quota():
+    commit = _group.Group.commit
+
+    def refuse_puts(group, puts=None, **options):
+        if puts:
+            raise QuotaExceededError("injected")
+        return commit(group, **options)
+
+    return mock.patch.object(_group.Group, "commit", refuse_puts)
+
+
 @only_sqlite
 @pytest.mark.parametrize("deleted_keys", [[], ["target"], ["source"], ["source", "target"]])
 def test_rerun_without_copies_needs_no_quota(backend, store, deleted_keys):
@@ -406,13 +417,21 @@ def test_rerun_without_copies_needs_no_quota(backend, store, deleted_keys):
     assert main(backend.arguments) == 0
     for key in deleted_keys:
         stores[key].delete(("user",), key)
-    commit = _group.Group.commit
-
-    def refuse_puts(group, puts=None, **options):
-        if puts:
-            raise QuotaExceededError("injected")
-        return commit(group, **options)
-
-    with mock.patch.object(_group.Group, "commit", refuse_puts):
+    with simulate_exceeded_quota():
         assert main(backend.arguments) == 0
     assert {item.key for item in store.search(("user",))} == {"key", *stores} - {*deleted_keys}
+
+
+@only_sqlite
+def test_rerun_applies_deletions_after_a_refused_copy(backend, store, capsys):
+    for key in ("kept", "deleted"):
+        backend.store.put(("user",), key, {"n": 1})
+    assert main(backend.arguments) == 0
+    backend.store.delete(("user",), "deleted")
+    backend.store.put(("other",), "refused", {"n": 1})
+    with simulate_exceeded_quota():
+        assert main(backend.arguments) == 1
+    assert "store namespace 'other': QuotaExceededError" in capsys.readouterr().err
+    assert {item.key for item in store.search(())} == {"kept"}
+    assert main(backend.arguments) == 0
+    assert {item.key for item in store.search(())} == {"kept", "refused"}

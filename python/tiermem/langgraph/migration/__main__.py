@@ -18,6 +18,7 @@ from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 
 from ..._adapter import split_list
 from ..._client import Client
+from ..._errors import QuotaExceededError
 from ._ledger import Ledger
 from ._serde import VerbatimSerializer
 from ._source import open_source
@@ -63,6 +64,19 @@ def _run_tasks(kind: str, action: str, tasks: Mapping[str, Callable[[], bool]], 
             print(f"{kind}s: {counts.total()} of {len(names)} done", file=sys.stderr)
     print(f"{kind}s: " + ", ".join(f"{count} {outcome}" for outcome, count in counts.items()))
     return counts["failed"]
+
+
+def _run_replacements(kind: str, ledger: Ledger, jobs: int) -> int:
+    """Link the runs, run `ledger.deferred` if the link is stored, and return the failure count."""
+    try:
+        ledger.link_runs()
+    except QuotaExceededError as error:  # The deletions that follow need no quota.
+        subjects = [f"the ledger of {ledger.namespace!r}"]
+        subjects += [f"{kind} {name!r}" for name in ledger.deferred]
+        for subject in subjects:
+            print(f"error: {subject}: {type(error).__name__}: {error}", file=sys.stderr)
+        return len(subjects)
+    return _run_tasks(kind, "replaced", ledger.deferred, jobs) if ledger.deferred else 0
 
 
 def _report_unrecorded(kind: str, descriptions: Mapping[str, str], is_failure: bool) -> int:
@@ -113,9 +127,7 @@ def _run_migration(arguments: argparse.Namespace) -> int:
             names = source.list_distinct_values(*column)
             copies = {name: functools.partial(import_one, source, ledger, name) for name in names}
             failure_count += _run_tasks(kind, "copied", copies, arguments.jobs)
-            ledger.link_runs()
-            if ledger.deferred:
-                failure_count += _run_tasks(kind, "replaced", ledger.deferred, arguments.jobs)
+            failure_count += _run_replacements(kind, ledger, arguments.jobs)
             if deletions := plan_deletions(source, ledger):
                 failure_count += _run_tasks(kind, "deleted", deletions, arguments.jobs)
             if is_failure := ledger.read_unrecorded_state() == "found":

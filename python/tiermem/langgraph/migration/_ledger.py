@@ -198,7 +198,11 @@ class Ledger:
         return Entry(self.location, run_id, identity, content, expires)
 
     def link_runs(self) -> None:
-        """After the copies, store which runs had this source, and add those linked to them."""
+        """After the copies, store which runs had this source, and add those linked to them.
+
+        Raises:
+            QuotaExceededError: The link is not stored, but it is valid for this run.
+        """
         _, (objects,) = run_blocking(
             read_ranges(self._group, [select_prefix(_LINK_PREFIX)], touch=False)
         )
@@ -206,10 +210,10 @@ class Ledger:
         run_ids = self._linked_run_ids
         while added := [link for link in links if link & run_ids and link - run_ids]:
             run_ids.update(*added)
+        self._linked_run_ids = run_ids | {self._run_id}
         if run_ids and (self._has_written or self.deferred):
             data = layout.encode_fields([self._run_id, *run_ids])
             self._group.commit({_LINK_PREFIX + self._run_id: data})
-        run_ids.add(self._run_id)
 
     def select_missing(
         self, entries: Mapping[str, Entry], source_names: Collection[str]
