@@ -18,6 +18,15 @@ from _graphs import PlainState, build_chat_graph, create_config, create_input, c
 from langgraph.checkpoint.sqlite import SqliteSaver
 
 
+def is_rewrite_refusal(stderr: str, checkpoint_id: str) -> bool:
+    """Return whether `stderr` reports the rewrite of `checkpoint_id`, and otherwise only progress."""
+    return [line for line in stderr.splitlines() if not line.endswith(" done")] == [
+        f"warning: thread 'thread': the checkpoints {[checkpoint_id]} differ from the source",
+        "error: thread 'thread': ConflictError: checkpoints were rewritten in tiermem, and may have "
+        "changed in the source too; later runs keep them, so put the valid ones in tiermem",
+    ]
+
+
 def check_rerun(cluster: Cluster) -> bool:
     path, environment = f"{cluster.directory}/source.db", dict(os.environ, PYTHONSAFEPATH="1")
     if not IS_CONTROL:
@@ -31,10 +40,10 @@ def check_rerun(cluster: Cluster) -> bool:
     saved = saver.get_tuple(config)
     saver.put(saved.parent_config, saved.checkpoint, saved.metadata | {"email": "redacted"}, {})
     results = [cluster.run_migration(path) for _ in range(2)]
-    print(results[-1].stderr)
+    print(*(result.stderr for result in results))
     saver.delete_thread("thread")
     cluster.run_migration(path)
-    is_named = not IS_CONTROL and saved.checkpoint["id"] in results[0].stderr
+    is_named = not IS_CONTROL and is_rewrite_refusal(results[0].stderr, saved.checkpoint["id"])
     actual = [result.returncode for result in results], bool(saver.get_tuple(config))
     return compare_results("exit codes, and the thread exists", ([int(is_named), 0], False), actual)
 
