@@ -16,7 +16,7 @@ from test_openai_agents_classes import (
 from test_openai_agents_dispatch import run_in_empty_context
 from test_openai_agents_wrappers import ITEM, SUMMARY
 
-from tiermem import ConflictError, NameRange
+from tiermem import ConflictError, NameRange, OutcomeUnknownError, _group
 from tiermem.openai_agents import TiermemSession
 
 
@@ -197,3 +197,22 @@ def test_soft_deletion_keeps_a_concurrent_item(client, namespace, stored):
     with suppress(ConflictError):
         run_compaction(session, None)
     assert ITEM in read_items(session)
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_unknown_outcome_keeps_an_item_that_the_output_repeats(stored, monkeypatch, is_applied):
+    commit = _group.commit
+
+    def commit_without_reply(*args, **kwargs):
+        monkeypatch.setattr(_group, "commit", commit)
+        if is_applied:
+            yield from commit(*args, **kwargs)
+        raise OutcomeUnknownError("injected")
+
+    async def drop_next_reply():
+        monkeypatch.setattr(_group, "commit", commit_without_reply)
+
+    session = TruncatingSession(stored)
+    session.window_length, session.hooks["before add"] = 2, drop_next_reply
+    run_compaction(session, OutcomeUnknownError, output=[HISTORY[0], SUMMARY])
+    assert read_items(stored) == HISTORY

@@ -6,6 +6,7 @@ the compaction, and the compaction has not appended it. No operation here delete
 
 from __future__ import annotations
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
@@ -37,11 +38,12 @@ class Caller:
 
 @dataclass(eq=False)
 class _Entry:
-    """A commit. Its `version` is `None` while the outcome is unknown."""
+    """A commit. Its `version` exceeds `previous_version`, or is `None` while it is unknown."""
 
     caller: Caller
     deleted: list[StoredItem]
     puts: dict[str, bytes]
+    previous_version: int
     version: int | None = None
 
 
@@ -59,6 +61,7 @@ class UndoLog:
     Attributes:
         inputs: The newest item, if any, of each read that may have become the input of the model.
         read_version: The greatest group version that the compaction has read.
+        deleted_version: The greatest version of an item that a commit has tried to delete.
         history: The items at the start of the replacement, if this is the compacted session.
         deletion_methods: The deleting methods that the compaction has called.
         skipped_values: The foreign items that the compaction has read, and its last clear has kept.
@@ -79,6 +82,7 @@ class UndoLog:
     group: GroupBase
     inputs: list[list[StoredItem]] = field(default_factory=list)
     read_version: int = 0
+    deleted_version: int = 0
     history: list[StoredItem] = field(default_factory=list)
     entries: list[_Entry] = field(default_factory=list)
     deletion_methods: set[str] = field(default_factory=set)
@@ -363,7 +367,9 @@ class UndoLog:
         def commit(
             group: GroupBase, puts: dict[str, bytes], **arguments: Any
         ) -> Operation[CommitResult]:
-            self.entries.append(entry := _Entry(caller, deleted, puts))
+            self.deleted_version = max([self.deleted_version, *(i.version for i in deleted)])
+            previous_version = max([self.deleted_version, *(i.version for i in self.history[-1:])])
+            self.entries.append(entry := _Entry(caller, deleted, puts, previous_version))
             try:
                 result = yield from _group.commit(group, puts, **arguments)
             except TiermemError as error:
@@ -389,5 +395,15 @@ def contains_items(items: list[Any], expected: list[Any]) -> bool:
 
 def _select_stored(items: list[StoredItem], entries: list[_Entry]) -> list[StoredItem]:
     """Return those `items` that one of `entries` has stored."""
+    previous_versions = {
+        put: entry.previous_version
+        for entry in reversed(entries)
+        if entry.version is None
+        for put in entry.puts.items()
+    }
     puts = {(entry.version, *put) for entry in entries for put in entry.puts.items()}
-    return [item for item in items if item in puts or (None, item.name, item.data) in puts]
+    return [
+        item
+        for item in items
+        if item in puts or item.version > previous_versions.get((item.name, item.data), math.inf)
+    ]
