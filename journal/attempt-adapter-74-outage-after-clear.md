@@ -24,3 +24,20 @@ number or timing of the commits, but in one the output stayed after an unknown o
 
 A further attempt needs a stored marker that the clear writes conditionally and that expires, which is a new format. Even then a class
 that pops, appends item by item or defers its appends can lose items in a crash.
+
+## Fixed for a subclass that overrides only `get_items`
+
+No code of such a class runs between the clear and the append, so after the check of the input they are one commit.
+`test_outage_after_the_first_commit_keeps_the_output` and `test_exceeded_quota_keeps_the_history` were seen to fail before. In a matrix
+of class shapes, concurrent writers and failure points, its 31 losses are gone. It now has the costs of a plain session: after
+`OutcomeUnknownError` the output may be stored, and, from the code, the output must fit the quota beside the history.
+
+## A subclass with its own `add_items`
+
+A third prototype deferred only an inherited clear. In place of a marker it stored the newest item again, whose new version refuses
+a second compaction without a new format. A direct read, a pop or the return of `add_items` committed the deletion.
+
+Losses fell from 124 to 43 of 2,898 cases, but 145 cases had a new defect, 7 of them a loss. Many have one cause: another process
+can pop, compact or rewrite a history that is still stored. A class that appends without the context then keeps both outputs, one
+that rewrites the group repeats the history, and a cache or mirror stays outdated after the refused append. The behavior of
+`add_items` is unknown before it runs, so these classes cannot be excluded. The prototype was rejected.

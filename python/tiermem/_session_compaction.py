@@ -228,6 +228,13 @@ class Compaction:
             ):
                 raise ConflictError(f"another compaction is replacing {self.wrapper.session_id!r}")
 
+    def can_replace_atomically(self) -> bool:
+        """Return whether the class inherits its writes, and `check_inputs` has read its history."""
+        if all(session is not self.session for session in self.inner_sessions):
+            return False
+        log = self.logs.get(self.session._get_address())
+        return bool(log and log.history) and not self.session._has_custom_writes()
+
     def is_replacing(self, address: Address) -> bool:
         log = self.logs.get(address)
         return self.phase in ("replace", "restore") and bool(log and log.history)
@@ -514,6 +521,11 @@ def find_compactions(session: TiermemSession) -> list[Compaction]:
     return in_context or [c for c in running if c.get_context_phase() or c.may_call(session)]
 
 
+def is_atomic_target(session: TiermemSession) -> bool:
+    """Return whether the calling compaction replaces the items of `session` in one commit."""
+    return any(c.is_atomic and c.session is session for c in find_compactions(session))
+
+
 @contextmanager
 def track_write(
     session: TiermemSession, items: list[Any] | None = None
@@ -589,6 +601,7 @@ async def _replace_items(wrapper: Any, method: _Method, /, **kwargs: Any) -> Non
     compaction.previous_items = list(kwargs["previous_items"])
     if not compaction.is_atomic:
         await compaction.check_inputs()
+        compaction.is_atomic = compaction.can_replace_atomically()
     with _enter_phase(compaction, "replace"):
         await method(wrapper, **kwargs)
 

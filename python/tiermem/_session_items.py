@@ -225,14 +225,15 @@ def _find_last_expired(
 
 
 def replace_values(
-    group: GroupBase, values: list[bytes], tail: list[StoredItem] | None
+    group: GroupBase, values: list[bytes], tail: list[StoredItem] | None, keeps_other_objects: bool
 ) -> Operation[None]:
     """Replace the items up to the end of `tail`, or all, and keep those that were added since.
 
     Raises:
         ConflictError: The last item of `tail` was removed or replaced, so `values` are outdated.
     """
-    ranges = [NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)]
+    item_range = NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)
+    ranges = [item_range if keeps_other_objects else NameRange()]
     backoff = Backoff(group)
     while True:
         version, added = (

@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import weakref
 from collections.abc import Callable
+from types import MethodType
 from typing import Any, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
@@ -138,12 +139,17 @@ class TiermemSession(SessionABC):
 
     async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
         """Replace the items that the compaction has read in one commit, and keep later ones."""
-        if self._has_custom_storage():
+        logs = [c.get_log(self) for c in compactions.find_compactions(self) if c.is_atomic]
+        if (is_custom := self._has_custom_storage()) and not compactions.is_atomic_target(self):
             return False
         values = session_items.encode_items(items)
-        logs = (c.get_log(self) for c in compactions.find_compactions(self) if c.is_atomic)
         tail = next((log.inputs[-1] for log in logs if log.inputs), None)
-        await self._run_mutation(session_items.replace_values(self._group, values, tail))
+        # `get_items` of a subclass may keep state in the group that `clear_session` would delete.
+        await self._run_mutation(
+            session_items.replace_values(
+                self._group, values, tail, keeps_other_objects=not is_custom
+            )
+        )
         return True
 
     def _has_custom_storage(self) -> bool:
@@ -151,6 +157,13 @@ class TiermemSession(SessionABC):
         return any(
             getattr(type(self), name) is not getattr(TiermemSession, name)
             for name in ("get_items", "add_items", "clear_session")
+        )
+
+    def _has_custom_writes(self) -> bool:
+        """Return whether code of the application runs in the clear or append of a compaction."""
+        return any(
+            getattr(self, name) != MethodType(getattr(TiermemSession, name), self)
+            for name in ("add_items", "clear_session")
         )
 
     async def _run_mutation(self, operation: Operation[_Result]) -> _Result:
