@@ -22,3 +22,12 @@ Three losses remain, with the earlier expected failures. A session with another 
 that clears through another instance makes the calls of ADAPTER-59. A queued clear of a class that reads in the context equals an
 ordinary clear after a cancellation. Also, transformed appends count as foreign, so a rollback keeps or repeats them, and a class
 that deletes them again can be refused.
+
+## Compared with 86a5a7f
+
+86a5a7f passes two of the expected failures, and for each it fails a test that makes the same calls and expects the opposite result.
+
+| Passes only on 86a5a7f | Fails only on 86a5a7f |
+|---|---|
+| `test_rollback_undoes_its_own_clear_outside_the_context[False]` | `test_rollback_keeps_a_concurrent_clear[True]` |
+| `test_class_can_clear_without_a_session` with `objects` | `test_replacement_yields_to_that_of_another_process` |
