@@ -18,6 +18,7 @@ pub(super) const HOLD_CAUSE: &str =
     "no pack is deleted for backup.retention after an accepted loss or a restore";
 /// An archive that keeps refusing uploads as full for this time ends the hold.
 const MAX_FULL_DURATION: Duration = Duration::from_secs(90);
+const CAPACITY_PROBE_INTERVAL: Duration = Duration::from_secs(8);
 
 /// What this boot has seen of the hold with `term_sum`.
 struct Observation {
@@ -48,18 +49,37 @@ pub(super) async fn run_loss_hold(manager: Arc<ClaimManager>) {
             }
         }
     };
-    let end_early = async {
+    let end_for_erasure = async {
         loop {
             sleep(CHECK_INTERVAL).await;
             if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
-                && (manager.store.erasure.has_recent_call()
-                    || manager.store.packs.get_health().get_full_duration() >= MAX_FULL_DURATION)
+                && manager.store.erasure.has_recent_call()
             {
                 let _ = release_hold(&manager, term_sum).await;
             }
         }
     };
-    futures::future::join(end_after_retention, end_early).await;
+    futures::future::join3(end_after_retention, end_for_erasure, run_capacity_probes(&manager))
+        .await;
+}
+
+/// Ends the hold if the archive stays full. This node may upload no pack between two refusals, so only
+/// probes distinguish one long period of a full archive from several brief ones.
+async fn run_capacity_probes(manager: &ClaimManager) {
+    let (packs, mut may_have_probe) = (&manager.store.packs, false);
+    loop {
+        sleep(CAPACITY_PROBE_INTERVAL).await;
+        if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
+            && let Some(refused_bytes) = packs.get_health().get_min_refused_bytes()
+        {
+            may_have_probe = true;
+            let is_full = packs.upload_capacity_probe(refused_bytes).await;
+            if is_full && packs.get_health().get_full_duration() >= MAX_FULL_DURATION {
+                let _ = release_hold(manager, term_sum).await;
+            }
+        }
+        may_have_probe = may_have_probe && packs.delete_capacity_probe().await.is_err();
+    }
 }
 
 /// Has all shards backed up, or releases the hold if the retention has ended since then. At cluster version 4,

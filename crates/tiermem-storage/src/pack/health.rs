@@ -1,5 +1,7 @@
 //! Tracks which kinds of archive requests fail, from the results of the requests that a node makes.
 
+mod capacity_probe;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -32,6 +34,7 @@ struct Failure {
 }
 
 /// Writes that were refused as full, each within `FAILURE_TTL` of the previous one.
+#[derive(Clone, Copy)]
 struct FullPeriod {
     start_time: Instant,
     end_time: Instant,
@@ -117,12 +120,18 @@ impl ArchiveHealth {
     }
 
     /// The time from the first to the last of the current refusals as full. It restarts after `FAILURE_TTL`
-    /// without a refusal, and when the archive accepts a pack as large as a refused write.
+    /// without a refusal, and when the archive accepts a pack or a probe as large as a refused write.
     pub fn get_full_duration(&self) -> Duration {
-        let state = self.0.lock();
-        let period =
-            state.full_period.as_ref().filter(|period| period.end_time.elapsed() < FAILURE_TTL);
-        period.map_or(Duration::ZERO, |period| period.end_time - period.start_time)
+        self.get_full_period().map_or(Duration::ZERO, |period| period.end_time - period.start_time)
+    }
+
+    /// The size of the smallest write among the current refusals as full, or 0 if one of them was no pack.
+    pub fn get_min_refused_bytes(&self) -> Option<usize> {
+        self.get_full_period().map(|period| period.min_refused_bytes)
+    }
+
+    fn get_full_period(&self) -> Option<FullPeriod> {
+        self.0.lock().full_period.filter(|period| period.end_time.elapsed() < FAILURE_TTL)
     }
 
     /// Whether any kind of request fails.

@@ -76,6 +76,64 @@ fn loss_at_version_4_keeps_the_dropped_backups_for_their_retention() -> Result<(
     Ok(())
 }
 
+/// Makes the archive refuse a move, and all uploads for `seconds` after it.
+async fn fill_archive(scenario: &Scenario, seconds: u64) -> Result<()> {
+    scenario.cluster.archive.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+    scenario.write_turn(2).await?;
+    ensure!(scenario.move_group(2, Tier::Archive).await.is_err(), "the archive is not full");
+    sleep_seconds(seconds).await;
+    scenario.cluster.heal();
+    Ok(())
+}
+
+fn is_hold_released(scenario: &Scenario) -> Result<bool> {
+    let map = get_leader_service(&scenario.cluster, 0)?.get_map()?;
+    Ok(map.extension.loss_hold.released_term_sum > 0)
+}
+
+/// As [`drop_backed_up_group`], and then sets the default `backup.max_age` and `backup.retention`.
+async fn start_hold_with_default_policy(scenario: &Scenario) -> Result<(u64, Vec<Snapshot>)> {
+    let dropped_state = drop_backed_up_group(scenario, false).await?;
+    let values = [("backup.max_age", "15m"), ("backup.retention", "1h")];
+    let values = values.map(|(key, value)| (key.into(), value.into())).into();
+    let request = api::UpdatePolicyRequest { values, ..Default::default() };
+    scenario.get_service(0)?.update_policy(&request).await?;
+    sleep_seconds(30).await;
+    Ok(dropped_state)
+}
+
+#[test]
+fn brief_refusals_without_uploads_between_them_keep_the_hold() -> Result<()> {
+    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
+        let (max_time_us, expected) = start_hold_with_default_policy(scenario).await?;
+        for _ in 0..3 {
+            fill_archive(scenario, 0).await?;
+            sleep_seconds(50).await;
+        }
+        ensure!(!is_hold_released(scenario)?, "brief refusals have ended the hold");
+        let objects = scenario.cluster.archive.list_objects();
+        let probe = objects.iter().find(|object| object.location.as_ref().contains("probe"));
+        ensure!(probe.is_none(), "the probe was not deleted: {probe:?}");
+        check_backup_at(scenario, max_time_us, &expected).await?;
+        force_erasure(&scenario.cluster).await
+    })
+}
+
+#[test]
+fn refused_backups_end_the_hold() -> Result<()> {
+    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
+        start_hold_with_default_policy(scenario).await?;
+        let faults = ObjectFaults { max_upload_bytes: Some(100_000), ..Default::default() };
+        scenario.cluster.archive.set_object_faults(faults);
+        scenario.commit(2, scenario.build_puts(&[(0, 200_000)])).await?;
+        request_backup_of_first_shard(scenario).await?;
+        let is_released = async || is_hold_released(scenario).unwrap_or(false);
+        wait_until("the refused backups have ended the hold", 150, is_released).await?;
+        scenario.cluster.archive.set_object_faults(ObjectFaults::default());
+        force_erasure(&scenario.cluster).await
+    })
+}
+
 #[test]
 fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
     for accepts_small_uploads in [false, true] {
@@ -83,28 +141,10 @@ fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
         options.config.backup.retention = Duration::from_secs(600);
         run_script_once(options, async |scenario| {
             let (max_time_us, expected) = drop_backed_up_group(scenario, false).await?;
-            let fill_archive = async |seconds| {
-                scenario
-                    .cluster
-                    .archive
-                    .set_faults(ArchiveFaults { is_full: true, ..Default::default() });
-                scenario.write_turn(2).await?;
-                ensure!(
-                    scenario.move_group(2, Tier::Archive).await.is_err(),
-                    "the archive is not full"
-                );
-                sleep_seconds(seconds).await;
-                scenario.cluster.heal();
-                Ok(())
-            };
-            let is_released = || -> Result<bool> {
-                let map = get_leader_service(&scenario.cluster, 0)?.get_map()?;
-                Ok(map.extension.loss_hold.released_term_sum > 0)
-            };
             for pause_seconds in [120, 70] {
-                fill_archive(10).await?;
+                fill_archive(scenario, 10).await?;
                 sleep_seconds(pause_seconds).await;
-                ensure!(!is_released()?, "brief refusals have ended the hold");
+                ensure!(!is_hold_released(scenario)?, "brief refusals have ended the hold");
                 check_backup_at(scenario, max_time_us, &expected).await?;
             }
             if accepts_small_uploads {
@@ -123,9 +163,9 @@ fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
                 }
                 scenario.cluster.archive.set_object_faults(ObjectFaults::default());
             } else {
-                fill_archive(150).await?;
+                fill_archive(scenario, 150).await?;
             }
-            ensure!(is_released()?, "150 s of refusals have not ended the hold");
+            ensure!(is_hold_released(scenario)?, "150 s of refusals have not ended the hold");
             force_erasure(&scenario.cluster).await
         })
         .with_context(|| format!("accepts_small_uploads={accepts_small_uploads}"))?;
