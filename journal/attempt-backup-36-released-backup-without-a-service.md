@@ -14,3 +14,7 @@ times, and the first service was listed before the second was added, and after t
 The only complete fix is that the operator confirms the number of services for each backup of 86a5a7f. It was rejected, because every
 complete backup of that release must restore with the documented command. A cluster is no longer affected once an upgraded node has
 registered its services.
+
+A warning has the same problem: it would appear for every backup of 86a5a7f on the bundled archive, whether complete or not.
+
+`restore_refuses_an_archive_without_one_of_its_unregistered_services` builds the archive of the first case, and is expected to fail.

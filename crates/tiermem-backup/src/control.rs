@@ -17,7 +17,7 @@ use tiermem_control::{ClusterMap, Command, ControlBackup};
 use tiermem_holder::PayloadStore;
 use tiermem_member::get_ownership;
 use tiermem_proto::codec::version::ClusterVersion;
-use tiermem_proto::{BackupObjectKind, BootId, KeyRange, PackId, Result, ShardId, codec};
+use tiermem_proto::{BackupObjectKind, BootId, Error, KeyRange, PackId, Result, ShardId, codec};
 use tiermem_storage::pack::PackBuilder;
 use tiermem_transport::PeerCall;
 use tokio::time::Instant;
@@ -147,14 +147,30 @@ impl ControlBackups {
         }
     }
 
+    /// The result of [`Self::back_up_map`], if that needs no call to the control leader.
+    fn find_existing_backup(&self, min_version: u64) -> Option<u64> {
+        let map = self.store.member.get_map();
+        find_current_version(&map)
+            .filter(|_| self.authority.is_original() && map.version >= min_version)
+    }
+
+    /// Fails if [`Self::back_up_map`] needs the control leader for the backup of `shard`, and none answers.
+    pub fn check_map_available(&self, shard: ShardId, min_version: u64) -> Result<()> {
+        if self.store.replicas.is_control_leader()
+            || self.store.member.cluster.addresses.get_responsive_leader().is_some()
+            || self.find_existing_backup(min_version).is_some()
+        {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "the backup of shard {shard} needs one of the cluster map, but the control group does not answer"
+        )))
+    }
+
     /// Ensures that the archive has a backup with the state of the map of this node, and of the map with
     /// `min_version`. Returns the number of that backup.
     pub async fn back_up_map(&self, min_version: u64) -> Result<u64> {
-        let map = self.store.member.get_map();
-        if self.authority.is_original()
-            && map.version >= min_version
-            && let Some(version) = find_current_version(&map)
-        {
+        if let Some(version) = self.find_existing_backup(min_version) {
             return Ok(version);
         }
         let request_id = self.store.member.draw_random();

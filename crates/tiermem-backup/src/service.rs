@@ -10,8 +10,8 @@ use tiermem_holder::PayloadStore;
 use tiermem_member::{Member, Warning};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Result, ShardId, api, codec};
 use tiermem_replica::Shard;
-use tiermem_shard::Command;
 use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
+use tiermem_shard::{Command, query};
 use tiermem_storage::Tasks;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -184,9 +184,10 @@ impl BackupService {
         let term = term.ok_or_else(|| Error::not_leader(None))?;
         let (member, verified_number) = (&self.store.member, term.verification.lock().last_number);
         let answer = answer_call(&rows, &call, Schedule::new(member), verified_number);
+        let extension = query::get_shard_extension(&rows);
         drop(rows);
         let (reply, demand) = member.check_index(answer)?;
-        match (call, reply, term.describe_defect()) {
+        match (&call, reply, term.describe_defect()) {
             (BackupCall::BackUpNow, ..) => term.verification.lock().needs_pack_check = true,
             (BackupCall::BackUpAfter { .. }, BackupReply::Done, Some(cause)) => {
                 let message = format!("{cause}; {INCOMPLETE_BACKUP_REMEDY}");
@@ -205,6 +206,12 @@ impl BackupService {
         if let Some(demand) = demand {
             shard.propose(&Command::Backup(BackupStep::Request(demand))).await?;
             term.demand.notify_one();
+        }
+        if let (BackupCall::BackUpAfter { .. }, BackupReply::Pending(_)) = (call, reply) {
+            self.control.check_map_available(
+                shard.id,
+                member.check_index(extension)?.tenant_fence_version,
+            )?;
         }
         Ok(reply)
     }

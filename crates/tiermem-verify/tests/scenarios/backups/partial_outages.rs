@@ -1,6 +1,9 @@
 //! Backups and restores while a shard, the control group or an archive service is unavailable.
 
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
+use tiermem_control::AccessCommand;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{DEFAULT_TENANT, ErrorKind, GroupKey, NodeId};
 
 use super::*;
@@ -113,6 +116,32 @@ fn backup_covers_the_data_shards_before_it_reports_the_control_group() -> Result
 }
 
 #[test]
+fn backup_fails_without_a_control_quorum_if_the_map_has_no_backup() -> Result<()> {
+    let options = ClusterOptions { node_count: 10, shard_count: 3, ..ClusterOptions::new(0) };
+    run_script_once(options, async |scenario| {
+        scenario.cluster.create_backup().await?;
+        let (name, change) = ("acme".into(), Default::default());
+        let command = AccessCommand::PutTenant { name, change, may_create: true };
+        get_leader_service(&scenario.cluster, 0)?.change_access(command).await?;
+        let groups = write_beside_stopped_shard(scenario, ShardId::CONTROL).await?;
+        let service = (0..10).find_map(|index| scenario.get_service(index).ok());
+        let (service, mut cursor) = (service.context("no node runs")?, bytes::Bytes::new());
+        let cause = tiermem_proto::Error::unavailable("no control majority");
+        for poll_index in 0..30 {
+            // A successful poll restarts the timeout of the client.
+            if let Ok(response) = service.create_shard_backups(&cursor, cause.clone()).await {
+                ensure!(poll_index < 10, "poll {poll_index} has succeeded: {response:?}");
+                cursor = response.cursor;
+            }
+            sleep_seconds(1).await;
+        }
+        scenario.wait_until_healthy().await?;
+        scenario.cluster.create_backup().await?;
+        check_backed_up(scenario, groups).await
+    })
+}
+
+#[test]
 fn new_leader_backs_up_without_a_control_quorum() -> Result<()> {
     let options = ClusterOptions { node_count: 10, shard_count: 3, ..create_options(15, 3600) };
     run_script_once(options, async |scenario| {
@@ -154,6 +183,40 @@ fn restore_refuses_an_archive_without_one_of_its_services() -> Result<()> {
         target.power_off_all();
         Ok(())
     })
+}
+
+/// BACKUP-36. The archive of 86a5a7f has no objects below `services/`.
+#[test]
+#[should_panic(expected = "the restore has selected an outdated backup")]
+fn restore_refuses_an_archive_without_one_of_its_unregistered_services() {
+    let options =
+        ClusterOptions { initial_version: ClusterVersion(4), ..create_options(900, 3600) };
+    run_script_once(options, async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turn(0).await?;
+        source.create_backup().await?;
+        let earlier_objects = source.archive.list_objects();
+        *source.appended_archive.lock() = Some(Arc::new(InMemory::new()));
+        source.power_off_all();
+        scenario.wait_until_healthy().await?;
+        scenario.write_turn(0).await?;
+        source.create_backup().await?;
+        let (expected, target) =
+            (read_groups(scenario, source).await?, create_isolated_nodes(scenario));
+        // The hashes of their paths may assign all later backup objects to the second service.
+        for object in target.archive.list_objects() {
+            if earlier_objects.iter().all(|earlier| earlier.location != object.location) {
+                target.archive.objects().delete(&object.location).await?;
+            }
+        }
+        if target.restore(CLONE).await.is_ok() {
+            let actual = read_groups(scenario, &target).await?;
+            ensure!(actual == expected, "the restore has selected an outdated backup");
+        }
+        target.power_off_all();
+        Ok(())
+    })
+    .unwrap();
 }
 
 #[test]
