@@ -95,11 +95,16 @@ impl RestorePlan {
         get_ownership(&self.map).replaced_claims.iter().any(|id| !earlier.has_claim(*id))
     }
 
-    /// Whether the source has written a claim within [`MAX_CLAIM_AGE`] before the plan.
+    /// Whether the source may have written a claim within [`MAX_CLAIM_AGE`] before the plan. The time of an
+    /// empty claim is unknown, and reads as 0.
     pub async fn has_recent_source_claim(&self, packs: &PackStore) -> Result<bool> {
         let min_time_us = self.time_us.saturating_sub(MAX_CLAIM_AGE.as_micros() as u64);
         for id in get_ownership(&self.map).replaced_claims.clone() {
-            if packs.read_claim(id).await?.is_none_or(|claim| claim.write_time_us > min_time_us) {
+            if packs
+                .read_claim(id)
+                .await?
+                .is_none_or(|claim| !(1..=min_time_us).contains(&claim.write_time_us))
+            {
                 return Ok(true);
             }
         }

@@ -204,9 +204,12 @@ impl NodeService {
             // The source may have deleted the selected backups before it found the claim.
             return self.create_checked_plan(&packs, options, &founders, restore_id).await;
         }
-        self.check_source_stopped(&plan).await?;
+        self.check_source_stopped(&plan, false).await?;
         plan.reserve_counter(&packs).await?;
-        plan.write_claim(&packs).await.map(|_| plan)
+        if !plan.write_claim(&packs).await? {
+            self.check_source_stopped(&plan, true).await?;
+        }
+        Ok(plan)
     }
 
     /// Runs [`create_plan`] between two checks of the archive services, because a listing without one of them
@@ -260,7 +263,7 @@ impl NodeService {
         let new_plan = self
             .create_checked_plan(&packs, plan.options, founders, plan.get_origin().restore_id)
             .await?;
-        self.check_source_stopped(&new_plan).await?;
+        self.check_source_stopped(&new_plan, false).await?;
         let has_source_run = new_plan.has_new_source_claim(plan);
         if has_source_run && !is_resumed {
             return Err(Error::invalid_argument(
@@ -272,7 +275,7 @@ impl NodeService {
     }
 
     /// Fails if a node of the source answers, because the restored cluster will delete its packs.
-    async fn check_source_stopped(&self, plan: &RestorePlan) -> Result<()> {
+    async fn check_source_stopped(&self, plan: &RestorePlan, is_archive_full: bool) -> Result<()> {
         let addresses = BTreeSet::from_iter(&plan.source_addresses);
         let nodes = join_all(Vec::from_iter(
             addresses.into_iter().map(|address| self.fetch_description(address)),
@@ -280,13 +283,16 @@ impl NodeService {
         let nodes = nodes.await;
         let mut errors = nodes.iter().filter_map(|node| node.as_ref().err());
         // The address may also have been reused, so only a recent claim makes it count as the source.
+        // In a full archive, a running source cannot replace its claim.
         if let Some(error) = errors.find(|error| <dyn Network>::is_handshake_failure(error))
-            && plan.has_recent_source_claim(&self.open_packs(plan.map.cluster_id)).await?
+            && (is_archive_full
+                || plan.has_recent_source_claim(&self.open_packs(plan.map.cluster_id)).await?)
         {
             return Err(Error::invalid_argument(format!(
                 "a node of the source cluster may run with other credentials: {error}; stop all its nodes \
-                 for good, or use --clone for a drill; if another program has that address, repeat the \
-                 command {} minutes after the end of the source",
+                 for good, or use --clone for a drill; if another program has that address, stop it during \
+                 the restore or, unless the archive is or was full, repeat the command {} minutes after the \
+                 end of the source",
                 MAX_CLAIM_AGE.as_secs() / 60
             )));
         }

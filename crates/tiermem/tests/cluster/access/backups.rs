@@ -2,8 +2,11 @@
 
 use std::process::Output;
 
+use bytesize::ByteSize;
 use futures::TryStreamExt;
 use tiermem_client::ErrorKind::PermissionDenied;
+use tiermem_security::SERVER_NAME;
+use tiermem_storage::pack::{Claim, PackStore, PrivateService, connect_private};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
@@ -74,7 +77,8 @@ async fn restore_on_empty_nodes_brings_back_data_tenants_and_policy() {
 #[tokio::test]
 async fn restore_refuses_a_source_address_that_fails_the_handshake() {
     let mut secure = SecureCluster::start_with(|options| {
-        (options.node_count, options.shard_count) = (Some(6), 1)
+        (options.node_count, options.shard_count) = (Some(6), 1);
+        options.config.get_or_insert_default().archive.emulator.capacity = ByteSize::mib(1);
     })
     .await;
     get_text(&secure, &["backup"]).await;
@@ -94,4 +98,42 @@ async fn restore_refuses_a_source_address_that_fails_the_handshake() {
     let endpoints = secure.cluster.endpoints()[..5].join(",");
     let output = run_admin_command(&secure, &["restore", "--endpoints", &endpoints]).await;
     expect_failure(output, &["may run with other credentials"]);
+
+    let (key_id, secret) = secure.credentials.derive_archive_keys();
+    let service = PrivateService {
+        address: secure.cluster.archive().unwrap().endpoint().parse().unwrap(),
+        server_name: SERVER_NAME,
+        ca_certificate: secure.credentials.get_ca_certificate(),
+        key_id,
+        secret_key: secret.expose(),
+    };
+    let store = connect_private("s3://tiermem", service).unwrap();
+    let cluster_ids = PackStore::new(store.clone(), Default::default()).list_cluster_ids().await;
+    let packs = PackStore::new(store.clone(), cluster_ids.unwrap()[0]);
+    let claim_ids = packs.list_claims().await.unwrap();
+    let arguments = ["restore", "--accept-data-loss", "--endpoints", &endpoints];
+    for id in &claim_ids {
+        packs.write_empty_claim(*id).await.unwrap();
+    }
+    expect_failure(run_admin_command(&secure, &arguments).await, &["other credentials"]);
+
+    // A running source cannot replace its claim in a full archive.
+    for id in &claim_ids {
+        packs.write_claim(*id, Claim { write_time_us: 1, ..Claim::default() }).await.unwrap();
+    }
+    let put_filler = async |index: u32, size: usize| {
+        let path = format!("filler-{index}").into();
+        store.put_opts(&path, vec![0; size].into(), Default::default()).await
+    };
+    for exponent in (0..20).rev() {
+        let _ = put_filler(exponent, 1 << exponent).await;
+    }
+    assert!(put_filler(20, 1).await.is_err(), "the archive is not full");
+    expect_failure(run_admin_command(&secure, &arguments).await, &["other credentials"]);
+    store
+        .delete_stream(Box::pin(futures::stream::iter([Ok("filler-19".into())])))
+        .try_collect::<Vec<_>>()
+        .await
+        .unwrap();
+    get_text(&secure, &arguments).await;
 }
