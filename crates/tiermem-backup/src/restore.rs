@@ -3,6 +3,7 @@
 //! One node selects the backups and creates a [`RestorePlan`]. Each node then loads its replicas by
 //! itself, and all start as members once all have loaded.
 
+mod damaged_rows;
 mod load;
 mod selection;
 
@@ -22,6 +23,7 @@ use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, PackBuilder, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::damaged_rows::DamagedRows;
 pub use self::load::load_replica;
 pub use self::selection::find_source_cluster;
 use self::selection::{Selection, select_backups};
@@ -185,11 +187,12 @@ pub async fn create_plan(
     options: RestoreOptions,
     founders: &Founders,
     restore_id: u64,
+    damaged_rows: &DamagedRows,
 ) -> Result<RestorePlan> {
     let (nodes, time_us) = (&founders.nodes, founders.time_us);
     let claim_id = compute_claim_id(nodes);
     let Selection { state, maps, source_addresses, manifests, backup_time_us, max_counter } =
-        select_backups(packs, options).await?;
+        select_backups(packs, options, damaged_rows).await?;
     let source_addresses = source_addresses.into_iter().collect();
     let mut counter = max_counter + COUNTER_STEP;
     if options.accepts_data_loss {

@@ -1,7 +1,7 @@
 //! Coordinates `tiermem restore`.
 //!
-//! The coordinator keeps no state. Each call compares the nodes with the request, and takes the next
-//! step: it creates a plan, hands it to the nodes that lack it, starts them once all have loaded, or
+//! The coordinator keeps no state but the damaged rows. Each call compares the nodes with the request, and takes
+//! the next step: it creates a plan, hands it to the nodes that lack it, starts them once all have loaded, or
 //! waits for their first backup. A source can return at any time, so a plan is checked again when a command
 //! resumes it, and before the nodes start.
 
@@ -48,6 +48,10 @@ impl NodeService {
         request: &api::RestoreRequest,
     ) -> Result<api::RestoreResponse> {
         let _coordination = self.restore_state.coordination.lock().await;
+        if request.restore_id == 0 {
+            // The operator may have repaired the archive since the previous command.
+            self.restore_state.damaged_rows.clear();
+        }
         let options = RestoreOptions {
             is_clone: request.is_clone,
             max_time_us: Some(request.max_time_us).filter(|time_us| *time_us > 0),
@@ -139,11 +143,26 @@ impl NodeService {
             });
         };
 
+        let create_progress_response = |loaded_replica_count| api::RestoreResponse {
+            is_complete: false,
+            pending_backup_count: 0,
+            restore_id,
+            cluster_id: first_report.cluster_id.to_string(),
+            backup_time_us: first_report.origin.backup_time_us,
+            replica_count: first_report.cluster_replica_count,
+            loaded_replica_count,
+        };
         let own_reports = Vec::from_iter(outsiders.iter().filter_map(|(_, report)| *report));
         if let Some(error) = own_reports.iter().find_map(|report| report.failure.clone()) {
             if error.kind() == ErrorKind::InvalidArgument && member_map.is_none() {
                 self.open_packs(first_report.cluster_id).delete_claim(claim_id).await?;
                 self.call_addresses(addresses, SetPlan(None)).await?;
+                if options.accepts_data_loss
+                    && self.restore_state.damaged_rows.record_load_error(&error)
+                {
+                    // The next call selects other backups.
+                    return Ok(create_progress_response(0));
+                }
             }
             return Err(error);
         }
@@ -169,15 +188,7 @@ impl NodeService {
         {
             self.call_addresses(without_plan, SetPlan(Some(plan))).await?;
         }
-        Ok(api::RestoreResponse {
-            is_complete: false,
-            pending_backup_count: 0,
-            restore_id,
-            cluster_id: first_report.cluster_id.to_string(),
-            backup_time_us: first_report.origin.backup_time_us,
-            replica_count: first_report.cluster_replica_count,
-            loaded_replica_count: own_reports.iter().map(|report| report.loaded_count).sum(),
-        })
+        Ok(create_progress_response(own_reports.iter().map(|report| report.loaded_count).sum()))
     }
 
     /// Creates a plan. It writes to the archive only after all checks, because a running source stops its
@@ -222,7 +233,9 @@ impl NodeService {
         restore_id: u64,
     ) -> Result<RestorePlan> {
         self.check_archive_services(packs, options).await?;
-        let plan = create_plan(packs, options, founders, restore_id).await;
+        let plan =
+            create_plan(packs, options, founders, restore_id, &self.restore_state.damaged_rows)
+                .await;
         self.check_archive_services(packs, options).await.and(plan)
     }
 

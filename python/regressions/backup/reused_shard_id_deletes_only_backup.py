@@ -15,6 +15,7 @@ from _dropped_split import DroppedSplitScenario
 
 CONFIG = '[erasure]\ndeadline = "48s"\nrestart_hold = "1s"\n'
 VALUE = secrets.token_hex(12).encode()
+SPLIT_REFUSAL = "may have the only backup of a dropped shard"
 
 
 def check_restore(is_control: bool) -> bool:
@@ -32,7 +33,10 @@ def check_restore(is_control: bool) -> bool:
         loss_time = scenario.accept_loss()
         if not is_control:
             arguments = "shard", "split", "--at", f"{other_namespace}/m", "--timeout", "20s"
-            print(scenario.cluster.try_command(*arguments, timeout_s=60).stderr)
+            result = scenario.cluster.try_command(*arguments, timeout_s=60)
+            print(f"shard split exited with {result.returncode}: {result.stderr}")
+            if result.returncode != 0 and SPLIT_REFUSAL not in result.stderr:
+                raise RuntimeError(f"the split has failed without {SPLIT_REFUSAL!r}")
         for delay_s in [0, 50]:
             time.sleep(delay_s)
             print(f"after {delay_s} s, the value is in {deployment.find_archive_files(VALUE)}")

@@ -17,6 +17,7 @@ use tiermem_storage::pack::PackStore;
 use tiermem_storage::{Result, StorageError};
 use tokio::task::yield_now;
 
+use super::damaged_rows::describe_damaged_rows;
 use super::{RestorePlan, convert_error};
 use crate::format::{Manifest, decode_block, is_manifest, read_manifest, read_row_blocks};
 use crate::listing::{list_objects, read_live_packs, select_missing_packs};
@@ -88,6 +89,20 @@ async fn find_restore_marker(packs: &PackStore, manifest: PackId) -> Result<u64>
     let marker =
         objects.iter().rfind(|object| !is_manifest(object) && object.epoch < manifest.epoch);
     Ok(marker.map_or(0, |marker| marker.epoch.0))
+}
+
+/// As [`read_row_blocks`]. A second read rules out damage in transit, because the error may exclude the backup.
+async fn read_rows_or_report_damage(packs: &PackStore, object: PackId) -> Result<Vec<Bytes>> {
+    let mut result = read_row_blocks(packs, object).await;
+    if matches!(result, Err(StorageError::Corrupt(_))) {
+        result = read_row_blocks(packs, object).await;
+    }
+    result.map_err(|error| match error {
+        StorageError::Corrupt(cause) => {
+            StorageError::Corrupt(format!("{} {cause}", describe_damaged_rows(object)))
+        }
+        error => error,
+    })
 }
 
 impl Replica<'_> {
@@ -166,7 +181,7 @@ impl Replica<'_> {
 
     async fn load_rows(&mut self, packs: &PackStore, objects: Vec<PackId>) -> Result<()> {
         let read_object = |object| async move {
-            read_row_blocks(packs, object).await.map(|blocks| (object, blocks))
+            read_rows_or_report_damage(packs, object).await.map(|blocks| (object, blocks))
         };
         let mut objects = stream::iter(objects).map(read_object).buffered(OBJECT_CONCURRENCY);
         while let Some((object, blocks)) = objects.try_next().await? {

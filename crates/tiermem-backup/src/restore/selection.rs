@@ -9,7 +9,7 @@ use tiermem_proto::{BootId, Error, KeyRange, PackId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackStore;
 
-use super::{RestoreOptions, convert_error};
+use super::{DamagedRows, RestoreOptions, convert_error};
 use crate::format::{ControlManifest, Manifest, is_manifest, read_manifest};
 use crate::listing::list_objects;
 
@@ -92,11 +92,12 @@ fn format_time(time_us: u64) -> impl std::fmt::Display {
 }
 
 /// Reads the manifests of `shard` that `is_within_limit`, which must hold for all earlier ones too.
-/// With `accepts_data_loss`, a manifest counts as unreadable if one of its row objects is absent.
+/// With `accepts_data_loss`, a manifest counts as unreadable if one of its row objects is absent or in `damaged_rows`.
 async fn read_shard_backups(
     packs: &PackStore,
     shard: ShardId,
     accepts_data_loss: bool,
+    damaged_rows: &DamagedRows,
     is_within_limit: impl Fn(&Manifest) -> bool,
 ) -> Result<ShardBackups> {
     let listed = list_objects(packs, shard).await?;
@@ -106,9 +107,13 @@ async fn read_shard_backups(
         let read = async {
             let manifest: Manifest = read_manifest(packs, object).await?;
             max_counter = max_counter.max(manifest.counter);
-            for row_object in &manifest.row_objects {
+            if !accepts_data_loss {
+                return Ok(manifest);
+            }
+            for row_object in manifest.row_objects.iter().chain([&object]) {
+                damaged_rows.check_object(*row_object)?;
                 // A listing can miss an object that a running source has just written.
-                if accepts_data_loss && !listed.contains(row_object) {
+                if !listed.contains(row_object) {
                     packs.read_directory(*row_object).await?;
                 }
             }
@@ -266,6 +271,7 @@ async fn merge_dropped_splits(
 pub(super) async fn select_backups(
     packs: &PackStore,
     options: RestoreOptions,
+    damaged_rows: &DamagedRows,
 ) -> Result<Selection> {
     let max_time_us = options.max_time_us.unwrap_or(u64::MAX);
     let (maps, max_map_version) = list_manifests(packs, ShardId::CONTROL).await?;
@@ -297,7 +303,13 @@ pub(super) async fn select_backups(
     };
     let read_candidates = |shards: BTreeSet<ShardId>| async move {
         let reads = stream::iter(shards).map(|shard| {
-            read_shard_backups(packs, shard, options.accepts_data_loss, is_within_limit)
+            read_shard_backups(
+                packs,
+                shard,
+                options.accepts_data_loss,
+                damaged_rows,
+                is_within_limit,
+            )
         });
         reads.buffered(SHARD_CONCURRENCY).try_collect().await.map(Candidates::new)
     };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tiermem_backup::restore::{RestoreOptions, RestorePlan, load_replica};
+use tiermem_backup::restore::{DamagedRows, RestoreOptions, RestorePlan, load_replica};
 use tiermem_control::{ClusterMap, RestoreOrigin};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{RESTORE_KEY, encode_row, load_row};
@@ -111,6 +111,8 @@ impl PeerCall for PollFirstBackups {
 pub(crate) struct RestoreState {
     /// Serializes the calls that this node coordinates.
     pub(super) coordination: Mutex<()>,
+    /// What the loads of the coordinated command have reported.
+    pub(super) damaged_rows: DamagedRows,
     /// Locked while the row changes.
     load: Mutex<Load>,
     /// A load holds it until it has ended or been dropped, so two never write at once.

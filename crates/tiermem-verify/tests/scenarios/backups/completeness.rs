@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
-use tiermem_proto::Tier;
+use tiermem_proto::{BackupObjectKind, Tier};
+use tiermem_storage::pack::{PackStore, format_pack_path};
 
 use super::*;
 use crate::fixture::{run_script_once, run_script_with_options, sleep_seconds, wait_until};
@@ -171,6 +172,36 @@ fn damaged_manifest_stops_only_a_restore_that_needs_it() -> Result<()> {
             .put(&newest.context("no backup")?.into(), "damaged".into())
             .await?;
         expect_refusal(&create_isolated_nodes(scenario), CLONE, "newest backup of shard 1").await
+    })
+}
+
+#[test]
+fn accept_data_loss_skips_the_backups_with_damaged_rows() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        let (cluster, mut backups) = (&scenario.cluster, Vec::new());
+        let packs = PackStore::new(Arc::new(cluster.archive.clone()), cluster.get_cluster_id());
+        for _ in 0..3 {
+            scenario.write_turns().await?;
+            cluster.create_backup().await?;
+            let objects = packs.list_backup_objects(ShardId(1)).await?.into_iter();
+            let manifest = objects
+                .map(|(object, _)| object)
+                .rfind(|object| object.get_backup_kind() == Some(BackupObjectKind::Manifest));
+            backups.push((manifest.context("no backup")?, read_groups(scenario, cluster).await?));
+        }
+        for damaged_index in [1, 2] {
+            let target = create_isolated_nodes(scenario);
+            let path = format_pack_path(cluster.get_cluster_id(), backups[damaged_index].0);
+            let mut data = target.archive.objects().get(&path).await?.bytes().await?.to_vec();
+            // The first block has rows, so the manifest stays readable.
+            data[0] ^= 1;
+            target.archive.objects().put(&path, data.into()).await?;
+            expect_refusal(&target, CLONE, "checksum").await?;
+            target.restore(api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
+            check_groups(scenario, &target, &backups[damaged_index - 1].1).await?;
+            target.power_off_all();
+        }
+        Ok(())
     })
 }
 
