@@ -122,10 +122,9 @@ impl ControlBackups {
                 backups.store.replicas.get_led_shard(ShardId::CONTROL)?;
                 let writer = backups.clone();
                 let attempt = async move { writer.write_backup().await };
-                backups
-                    .requests
-                    .poll_request(request_id, &backups.store.member.tasks, attempt)
-                    .await
+                let (tasks, health) =
+                    (&backups.store.member.tasks, backups.store.packs.get_health());
+                backups.requests.poll_request(request_id, tasks, health, attempt).await
             },
         );
         let backups = self.clone();

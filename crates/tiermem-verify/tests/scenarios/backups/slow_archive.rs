@@ -1,7 +1,7 @@
 //! Backups to two archive services with seconds of latency.
 
 use tiermem_verify::simulation::{ArchiveFaults, SimulatedArchive};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::*;
 use crate::fixture::{run_script_once, sleep_seconds, wait_until};
@@ -88,5 +88,35 @@ fn polls_fail_until_the_map_is_backed_up() -> Result<()> {
         cluster.archive.set_faults(ArchiveFaults::default());
         let is_complete = async || poll_backup(cluster, &mut cursor.clone()).await.is_ok();
         wait_until("the backup resumes at its cursor", 30, is_complete).await
+    })
+}
+
+#[test]
+fn polls_succeed_during_a_slow_retry_after_an_outage() -> Result<()> {
+    run_script_once(create_options(900, 3600), async |scenario| {
+        let (cluster, mut cursor) = (&scenario.cluster, bytes::Bytes::new());
+        let second_service = start_slow_services(cluster, 100).await?;
+        let set_error_rate = |error_rate| {
+            for service in [&cluster.archive, &second_service] {
+                service.set_faults(ArchiveFaults { error_rate, ..Default::default() });
+            }
+        };
+        set_error_rate(1.0);
+        ensure!(poll_backup(cluster, &mut cursor).await.is_err(), "no poll has failed");
+        set_error_rate(0.0);
+        set_latencies(cluster, &second_service, 3000);
+        let (recovery_time, mut success_time) = (Instant::now(), Instant::now());
+        loop {
+            ensure!(recovery_time.elapsed().as_secs() < 300, "the backup is not complete");
+            match scenario.get_service(0)?.create_backup(&cursor).await {
+                Ok(response) if response.pending_shard_count == 0 => break,
+                Ok(response) => (cursor, success_time) = (response.cursor, Instant::now()),
+                // A client retries for its default timeout.
+                Err(error) => ensure!(success_time.elapsed().as_secs() < 10, error),
+            }
+            sleep_seconds(1).await;
+        }
+        set_latencies(cluster, &second_service, 100);
+        Ok(())
     })
 }
