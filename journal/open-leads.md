@@ -10,7 +10,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
-| BACKUP | `restore` may not detect a dropped split if only the child has been backed up since. One unrelated shard without a backup may make it discard all adopted splits. |
+| BACKUP | `restore` may not detect a dropped split if only the child has been backed up since. |
 | BACKUP | `--accept-data-loss` does not name the shards that it starts empty. |
 | QUORUM | In one of six runs, `shard repair` printed "has resumed" for a shard without a leader: one halted node was lost and replaced, and another voter was stopped. |
 | QUORUM | QUORUM-50 may remain if the archive is full. A coordinator of an accepted loss with a rolled-back disk is untested. |

@@ -168,9 +168,15 @@ impl Candidates {
         covering.max_by_key(|(object, _)| self.compute_rank(object))
     }
 
-    fn list_uncovered_ranges<'a>(&self, map: &'a ClusterMap) -> Vec<&'a KeyRange> {
-        let ranges = map.data_shards().map(|(_, shard)| &shard.range);
-        ranges.filter(|range| self.find_newest_backup(range).is_none()).collect()
+    /// Finds the newest backup with the keys of `range`, unless it precedes a dropped split of `shard`.
+    fn find_current_backup(
+        &self,
+        shard: ShardId,
+        range: &KeyRange,
+        map_number: u64,
+    ) -> Option<PackId> {
+        let (object, _) = self.find_newest_backup(range)?;
+        (!self.has_dropped_split(shard, range, map_number)).then_some(*object)
     }
 
     /// Whether the newest backup of `shard` has only a part of `range`, and thus follows a split that the
@@ -239,8 +245,9 @@ async fn read_control_state(
     result.map(|()| None)
 }
 
-/// Adds the splits of `earlier_maps` to `state`, if there are any, and all divide shards without a current backup.
+/// Adds the splits of `earlier_maps` to `state`, if one of them divides a shard without a current backup.
 /// The survivors of an accepted loss may have missed the split of a shard that has lost all its members.
+/// It adds all splits or none, because shard IDs must be consecutive.
 async fn merge_dropped_splits(
     packs: &PackStore,
     earlier_maps: &[PackId],
@@ -248,9 +255,9 @@ async fn merge_dropped_splits(
     map_number: u64,
     candidates: &Candidates,
 ) -> Result<Option<ClusterMap>> {
-    let (mut uncovered, mut merged) = (candidates.list_uncovered_ranges(state), state.clone());
-    uncovered.extend(state.data_shards().filter_map(|(id, shard)| {
-        candidates.has_dropped_split(id, &shard.range, map_number).then_some(&shard.range)
+    let mut merged = state.clone();
+    let uncovered = Vec::from_iter(state.data_shards().filter(|(id, shard)| {
+        candidates.find_current_backup(*id, &shard.range, map_number).is_none()
     }));
     if uncovered.is_empty() {
         return Ok(None);
@@ -261,10 +268,9 @@ async fn merge_dropped_splits(
             result => merged.merge_shards(&result.map_err(convert_error)?.state),
         }
     }
-    let keeps_covered_shards = state.data_shards().all(|(id, shard)| {
-        uncovered.contains(&&shard.range) || merged.shards[&id].range == shard.range
-    });
-    Ok((keeps_covered_shards && merged.shards.len() > state.shards.len()).then_some(merged))
+    let divides_uncovered_shard =
+        uncovered.iter().any(|(id, shard)| merged.shards[id].range != shard.range);
+    Ok(divides_uncovered_shard.then_some(merged))
 }
 
 /// Selects a backup of the cluster map, and one for each of its shards.
@@ -320,7 +326,17 @@ pub(super) async fn select_backups(
     {
         let shards = shards.into_iter().chain(merged.data_shards().map(|(id, _)| id)).collect();
         let merged_candidates = read_candidates(shards).await?;
-        if merged_candidates.list_uncovered_ranges(&merged).is_empty() {
+        // Each part of a divided shard needs a backup, and no dropped child may replace a current one.
+        let is_restorable = merged.data_shards().all(|(_, part)| {
+            let id = state.find_shard(&part.range.start);
+            let range = &state.shards[&id].range;
+            *range == part.range
+                || merged_candidates.find_newest_backup(&part.range).is_some_and(|(object, _)| {
+                    let current = candidates.find_current_backup(id, range, map_number);
+                    current.is_none_or(|current| current == *object)
+                })
+        });
+        if is_restorable {
             (state, candidates) = (merged, merged_candidates);
         }
     }

@@ -1,8 +1,8 @@
 //! The backups and packs of the writes that an accepted loss, a restore or an older copy discards.
 
 use anyhow::{Context, Result, ensure};
-use tiermem_proto::Tier;
 use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::{PackId, Tier};
 use tiermem_storage::Payload;
 use tiermem_storage::pack::{PackBuilder, PackStore};
 use tiermem_storage::scheduler::Priority;
@@ -177,22 +177,65 @@ fn restore_prefers_the_backups_after_a_dropped_split() -> Result<()> {
     check_restore_of_dropped_split(3600)
 }
 
+/// Copies the newest backup of the map, under an ID that follows those of all later backups.
+async fn copy_map_backup(source: &Cluster) -> Result<(PackId, PackBuilder)> {
+    let packs = PackStore::new(Arc::new(source.archive.clone()), source.get_cluster_id());
+    let newest = packs.list_backup_objects(ShardId::CONTROL).await?.pop();
+    let (mut object, _) = newest.context("the map has no backup")?;
+    let mut builder = PackBuilder::default();
+    for entry in packs.read_directory(object).await? {
+        let data = packs.read(object, &[entry.extent], Priority::Foreground).await?.remove(0);
+        builder
+            .add(&entry.group, Payload { id: entry.id, checksum: entry.extent.checksum, data })?;
+    }
+    object.epoch.0 += 1 << 20;
+    Ok((object, builder))
+}
+
+#[test]
+fn restore_adopts_a_dropped_split_beside_one_without_later_backups() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turns().await?;
+        split_after_group(scenario, 1).await?;
+        source.create_backup().await?;
+        let (map_object, builder) = copy_map_backup(source).await?;
+        let service = get_leader_service(source, 0)?;
+        let first_range = service.get_map()?.shards[&ShardId(1)].range.clone();
+        // Shard 2 splits first, and then only the halves of shard 1 are backed up.
+        let (namespace, group) = (scenario.workload.name_group(1).0, "~".into());
+        let request = api::SplitShardRequest { namespace, group, ..Default::default() };
+        service.split_shard(&request).await?;
+        split_after_group(scenario, 0).await?;
+        for group in [0, 1] {
+            scenario.write_turn(group).await?;
+        }
+        let mut cursor = bytes::Bytes::from(codec::encode(&vec![(first_range, u64::MAX)]));
+        wait_until("the halves of shard 1 are backed up", 60, async || {
+            let Ok(response) = service.create_backup(&cursor).await else { return false };
+            cursor = response.cursor;
+            response.pending_shard_count == 0
+        })
+        .await?;
+
+        let clone = create_isolated_nodes(scenario);
+        PackStore::new(Arc::new(clone.archive.clone()), source.get_cluster_id())
+            .upload(map_object, builder)
+            .await?;
+        clone.restore(CLONE).await?;
+        ensure!(clone.list_shard_ids() == source.list_shard_ids(), "the clone lacks a split");
+        check_groups(scenario, &clone, &read_groups(scenario, source).await?).await?;
+        clone.power_off_all();
+        Ok(())
+    })
+}
+
 fn check_restore_of_dropped_split(retention_seconds: u64) -> Result<()> {
     run_script_with_options(create_options(30, retention_seconds), async |scenario| {
         let source = &scenario.cluster;
-        let packs = PackStore::new(Arc::new(source.archive.clone()), source.get_cluster_id());
         scenario.write_turns().await?;
         source.create_backup().await?;
-        let (mut map_object, _) = packs.list_backup_objects(ShardId::CONTROL).await?[0];
-        let mut builder = PackBuilder::default();
-        for entry in packs.read_directory(map_object).await? {
-            let data =
-                packs.read(map_object, &[entry.extent], Priority::Foreground).await?.remove(0);
-            builder.add(
-                &entry.group,
-                Payload { id: entry.id, checksum: entry.extent.checksum, data },
-            )?;
-        }
+        let (map_object, builder) = copy_map_backup(source).await?;
         split_after_group(scenario, 0).await?;
         sleep_seconds(10).await;
         scenario.write_turns().await?;
@@ -201,7 +244,6 @@ fn check_restore_of_dropped_split(retention_seconds: u64) -> Result<()> {
         let expected = read_groups(scenario, source).await?;
 
         let clone = create_isolated_nodes(scenario);
-        map_object.epoch.0 += 1 << 20;
         PackStore::new(Arc::new(clone.archive.clone()), source.get_cluster_id())
             .upload(map_object, builder)
             .await?;
