@@ -6,5 +6,5 @@
 - **Fix:** Until the archive is swept after an accepted loss of the control group, a split requires that the archive has nothing from its ID on,
   or that every shard has a leader. Splits for new nodes wait for that sweep.
 - **Test:** `shard_without_members_delays_no_erasure_of_other_shards_beyond_the_deadline` now requires the refusal, and failed without the fix.
-  The script now tolerates a refused split, and checks the same values.
+  The script now accepts that refusal of the split, but no other failure, and checks the same values.
 - **Cost:** After such a loss, splits for new nodes wait for at least `backup.retention`, unless the hold ends early.
