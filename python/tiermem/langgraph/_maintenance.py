@@ -12,6 +12,8 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import TypeAlias, cast
 
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
 from .. import _group
 from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
 from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
@@ -86,7 +88,9 @@ def _encode_hidden_markers(names: Iterable[str]) -> list[_Change]:
     return [(layout.HIDDEN + name, marker) for name in names]
 
 
-def copy_thread(source_group: GroupBase, target_group: GroupBase) -> Operation[None]:
+def copy_thread(
+    source_group: GroupBase, target_group: GroupBase, serde: SerializerProtocol
+) -> Operation[None]:
     """Add one version of `source_group` to `target_group`."""
     source = yield from _read_thread(source_group, is_source=True)
     if not source.records and not source.batches:
@@ -95,7 +99,7 @@ def copy_thread(source_group: GroupBase, target_group: GroupBase) -> Operation[N
     backoff = Backoff(target_group)
     while True:
         target = yield from _read_thread(target_group, is_source=False)
-        if reason := _find_divergence(source, target):
+        if reason := _find_divergence(source, target, serde):
             raise ConflictError(f"{source_group!r} and {target_group!r} have {reason}")
         version = target.fence.group_version
         changes: list[_Change] = list(target.fence.create_successor().encode().items())
@@ -119,7 +123,7 @@ def _omit_unreferenced_data(thread: _Thread) -> _Thread:
     return replace(thread, values=values, entries=entries)
 
 
-def _find_divergence(source: _Thread, target: _Thread) -> str | None:
+def _find_divergence(source: _Thread, target: _Thread, serde: SerializerProtocol) -> str | None:
     """Describe a difference because of which one thread cannot hold the states of both."""
     existing_data = {stored.name: stored.data for stored in target.entries}
     if any(existing_data.get(s.name, s.data) != s.data for s in source.entries):
@@ -130,17 +134,20 @@ def _find_divergence(source: _Thread, target: _Thread) -> str | None:
     ]
     fork_names = shared_names.intersection(*(map(Record.get_parent_name, side) for side in added))
     has_fork = any(r.delta_steps and r.get_parent_name() in fork_names for s in added for r in s)
-    if has_fork or _changes_delta_history(source, target, added):
+    if has_fork or _changes_delta_history(source, target, added, serde):
         return "different writes to a delta channel after the same checkpoint"
     return None
 
 
-def _changes_delta_history(source: _Thread, target: _Thread, added: list[list[Record]]) -> bool:
+def _changes_delta_history(
+    source: _Thread, target: _Thread, added: list[list[Record]], serde: SerializerProtocol
+) -> bool:
     """Return whether a copy changes the writes that the `added` records of either side replay."""
     if not target.records and not target.batches:
         return False
     for thread, records in zip((source, target), added, strict=True):
-        replayed = retention.find_delta_ancestors(thread.records, records)
+        dependencies = retention.collect_dependencies(serde, thread.records, thread.batches)
+        replayed = retention.find_delta_ancestors(thread.records, records, dependencies)
         source_writes, target_writes = (_resolve_writes(t, replayed) for t in (source, target))
         if source_writes | target_writes != (source_writes if thread is source else target_writes):
             return True
@@ -214,7 +221,9 @@ def delete_thread(group: GroupBase) -> Operation[None]:
         yield from backoff.wait()
 
 
-def delete_runs(group: GroupBase, run_digests: Collection[str]) -> Operation[None]:
+def delete_runs(
+    group: GroupBase, serde: SerializerProtocol, run_digests: Collection[str]
+) -> Operation[None]:
     """Delete the checkpoints and the writes of the runs. A thread without any is not touched."""
     prefixes = layout.RECORDS, layout.WRITES, TAG_PREFIX, layout.FENCE
     ranges = [select_prefix(prefix, metadata_only=True) for prefix in prefixes]
@@ -227,15 +236,17 @@ def delete_runs(group: GroupBase, run_digests: Collection[str]) -> Operation[Non
         or tag_names & tags.format_run_tags(run_digests)
         or (fences and tags.MARKER not in tag_names)
     ):
-        yield from _delete_checkpoints(group, run_digests)
+        yield from _delete_checkpoints(group, serde, run_digests)
 
 
-def prune_thread(group: GroupBase) -> Operation[None]:
+def prune_thread(group: GroupBase, serde: SerializerProtocol) -> Operation[None]:
     """Delete all but the latest checkpoints and the ancestors that their delta channels need."""
-    return _delete_checkpoints(group, None)
+    return _delete_checkpoints(group, serde, None)
 
 
-def _delete_checkpoints(group: GroupBase, run_digests: Collection[str] | None) -> Operation[None]:
+def _delete_checkpoints(
+    group: GroupBase, serde: SerializerProtocol, run_digests: Collection[str] | None
+) -> Operation[None]:
     """Delete the runs `run_digests`, or prune the thread if that is `None`.
 
     Raises:
@@ -244,8 +255,9 @@ def _delete_checkpoints(group: GroupBase, run_digests: Collection[str] | None) -
     backoff = Backoff(group)
     while True:
         thread = yield from _read_thread(group, is_source=False)
+        dependencies = retention.collect_dependencies(serde, thread.records, thread.batches)
         retained = retention.select_retained(
-            thread.records, thread.batches, thread.hidden_names, run_digests
+            thread.records, thread.batches, thread.hidden_names, run_digests, dependencies
         )
         changes = _encode_hidden_markers(retained.hidden_names - thread.hidden_names)
         changes += _plan_deletion(thread, retained)

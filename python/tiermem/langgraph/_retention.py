@@ -8,9 +8,14 @@ from __future__ import annotations
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
 from . import _order as order
 from ._layout import Record
 from ._pending_writes import WriteBatch
+from ._values import deserialize_value
+
+_TRIGGER_PREFIX = "branch:to:"
 
 
 class Retained(NamedTuple):
@@ -26,17 +31,17 @@ def select_retained(
     batches: Sequence[WriteBatch],
     hidden_names: Collection[str],
     run_digests: Collection[str] | None,
+    dependencies: Mapping[str, set[str]],
 ) -> Retained:
     """Delete the runs `run_digests`, or all but the latest checkpoints if that is `None`."""
 
     def is_deleted(stored: Record | WriteBatch) -> bool:
         return stored.name in hidden_names or stored.run_digest in (run_digests or ())
 
-    dependencies = _collect_dependencies(records)
     visible = [record for record in records if not is_deleted(record)]
     selected = list(order.select_latest(visible)) if run_digests is None else visible
     names = {record.name for record in selected}
-    names.update(name for name, _ in find_delta_ancestors(records, selected))
+    names.update(name for name, _ in find_delta_ancestors(records, selected, dependencies))
     retained = Retained([record for record in records if record.name in names], [], set())
     children: dict[str | None, list[str]] = {}
     for record in retained.records:
@@ -70,23 +75,66 @@ def find_unattributed_writes(
     return sorted((names & continued) - retained.hidden_names)
 
 
-def _collect_dependencies(records: Sequence[Record]) -> dict[str, set[str]]:
+def collect_dependencies(
+    serde: SerializerProtocol, records: Sequence[Record], batches: Iterable[WriteBatch]
+) -> dict[str, set[str]]:
     """Return for each record name the channels whose value depends on its parent."""
     delta_channels: dict[str, set[str]] = {}
+    records_by_ns: dict[str, list[Record]] = {}
     for record in records:
+        records_by_ns.setdefault(record.checkpoint_ns, []).append(record)
         delta_channels.setdefault(record.checkpoint_ns, set()).update(record.delta_steps)
+    for checkpoint_ns, channel in _find_replayable_channels(records, batches):
+        if channel not in delta_channels[checkpoint_ns] and not any(
+            _excludes_delta_channel(serde, record, channel)
+            for record in records_by_ns[checkpoint_ns]
+        ):
+            delta_channels[checkpoint_ns].add(channel)
     return {
         record.name: set(filter(record.needs_history, delta_channels[record.checkpoint_ns]))
         for record in records
     }
 
 
+def _find_replayable_channels(
+    records: Sequence[Record], batches: Iterable[WriteBatch]
+) -> set[tuple[str, str]]:
+    """Return the checkpoint namespace and name of each possible delta channel without counters.
+
+    `update_state` stores no counters before LangGraph 1.2.13. Its record has no value for a delta
+    channel, although the parent has a write to it or a value of the same version.
+    """
+    records_by_name = {record.name: record for record in records}
+    written = {(b.get_record_name(), write.channel) for b in batches for write in b.writes}
+    return {
+        (record.checkpoint_ns, name)
+        for record in records
+        if not record.delta_steps
+        and (parent := records_by_name.get(record.get_parent_name() or ""))
+        for name, channel in record.channels.items()
+        if not channel.has_value() and not name.startswith(_TRIGGER_PREFIX)
+        if (parent.name, name) in written
+        or (parent.has_value(name) and parent.channels[name].version == channel.version)
+    }
+
+
+def _excludes_delta_channel(serde: SerializerProtocol, record: Record, channel: str) -> bool:
+    """Return whether a superstep stored `record` with neither value nor counter of `channel`."""
+    if not record.needs_history(channel):
+        return False
+    try:
+        metadata = deserialize_value(serde, record.metadata)
+    except Exception:  # Maintenance does not require the serializer that stored the thread.
+        return False
+    counters = metadata.get("counters_since_delta_snapshot") or {}
+    return metadata.get("source") == "loop" and channel not in counters
+
+
 def find_delta_ancestors(
-    records: Sequence[Record], selected: Iterable[Record]
+    records: Sequence[Record], selected: Iterable[Record], dependencies: Mapping[str, set[str]]
 ) -> set[tuple[str, str]]:
     """Return each record name and channel whose snapshot or writes one of `selected` replays."""
     records_by_name = {record.name: record for record in records}
-    dependencies = _collect_dependencies(records)
     ancestors: set[tuple[str, str]] = set()
     for start in selected:
         for channel in dependencies[start.name]:

@@ -104,7 +104,7 @@ def delete_for_runs(self: _SaverOperations, run_ids: Sequence[str]) -> Operation
     digests.discard("")  # It would select the checkpoints that have no run ID.
 
     def delete_in_thread(group: GroupBase, is_unmarked: bool) -> Operation[int]:
-        yield from maintenance.delete_runs(group, digests)
+        yield from maintenance.delete_runs(group, self.serde, digests)
         if is_unmarked:
             yield from tags.backfill_tags(group, tags.write_run_tags)
         return 1
@@ -119,7 +119,7 @@ def copy_thread(
     """Add all checkpoints and writes of one thread to another."""
     source, target = _get_thread(self, source_thread_id), _get_thread(self, target_thread_id)
     if source.name != target.name:
-        yield from maintenance.copy_thread(source, target)
+        yield from maintenance.copy_thread(source, target, self.serde)
 
 
 def prune(
@@ -134,7 +134,7 @@ def prune(
         if strategy == "delete":
             yield from delete_thread(self, thread_id)
         else:
-            yield from maintenance.prune_thread(_get_thread(self, thread_id))
+            yield from maintenance.prune_thread(_get_thread(self, thread_id), self.serde)
 
 
 class _SaverOperations:
