@@ -190,14 +190,23 @@ impl Client {
         Ok(Call::new(async move { client.create_request_id().await.map(format_request_id) }))
     }
 
-    /// Returns the time, and whether it is confirmed. `for_deletion` accepts only the clocks of nodes.
-    fn get_cluster_time(&self, py: Python<'_>, for_deletion: bool) -> PyResult<Call> {
+    /// Returns the time, its bounds, and whether it is confirmed. `for_deletion` accepts only the clocks of nodes.
+    fn get_cluster_time(
+        &self,
+        py: Python<'_>,
+        namespace: String,
+        read_group: Option<String>,
+        for_deletion: bool,
+    ) -> PyResult<Call> {
         let client = self.get_client(py)?;
         Ok(Call::new(async move {
-            let now = client.refresh_cluster_time().await?;
+            let read_group = read_group.as_deref().map(|name| (&*namespace, name));
+            let now = client.refresh_cluster_time(read_group).await?;
             let is_confirmed =
                 if for_deletion { now.is_confirmed_by_nodes } else { now.is_confirmed };
-            Ok((export_time(now.time), is_confirmed))
+            let [time, min_time, max_time] =
+                [now.time, now.min_time, now.max_time].map(export_time);
+            Ok((time, min_time, max_time, is_confirmed))
         }))
     }
 

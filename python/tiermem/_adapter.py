@@ -29,6 +29,17 @@ _MAX_DELAY_SECONDS = 1.0
 _jitter = random.SystemRandom()
 
 
+class DisputedTime(float):
+    """A cluster time on which the nodes disagree. The correct time is within `bounds`."""
+
+    bounds: tuple[float, float]
+
+    def __new__(cls, now: float, min_time: float, max_time: float) -> DisputedTime:
+        instance = super().__new__(cls, now)
+        instance.bounds = min_time, max_time
+        return instance
+
+
 class Namespace:
     """The tiermem namespace of an adapter. Either kind of client serves both kinds of call."""
 
@@ -42,21 +53,23 @@ class Namespace:
         return GroupBase(self._client._native, self._name, name)
 
     def get_cluster_time(
-        self, *, refresh: bool = False, for_deletion: bool = False
+        self, *, read_group: str | None = None, for_deletion: bool = False
     ) -> Operation[tuple[float, bool]]:
         """Return the Unix time of the cluster, and whether a quorum of clocks has confirmed it.
 
         The cached time can miss a pause of this machine, so both options bypass it.
 
         Args:
-            refresh: A TTL starts at this time.
+            read_group: The group in which a TTL starts. The caller must just have read it, so that
+                its leader, which reports the time, has noticed any pause of its machine.
             for_deletion: The local clock does not count for the quorum.
         """
-        may_use_cache = not refresh and not for_deletion
+        may_use_cache = read_group is None and not for_deletion
         if may_use_cache and (now := self._client._native.get_cached_cluster_time()) is not None:
             return now, True
-        call = self._client._native.get_cluster_time(for_deletion)
-        return (yield from run_call(call))
+        call = self._client._native.get_cluster_time(self._name, read_group, for_deletion)
+        now, min_time, max_time, is_confirmed = yield from run_call(call)
+        return DisputedTime(now, min_time, max_time) if min_time < max_time else now, is_confirmed
 
     def list_groups(
         self, prefix: str = "", *, tags: NameRange | None = None, unmarked: bool = False

@@ -147,12 +147,19 @@ impl Client {
 
     /// Fetches the shard map and the cluster time from any node.
     pub async fn get_routing(&self) -> Result<Routing> {
-        self.fetch_routing(GetRoutingRequest::default()).await
+        self.fetch_routing(Target::AnyNode, 0).await
     }
 
-    pub(crate) async fn fetch_routing(&self, request: GetRoutingRequest) -> Result<Routing> {
+    /// A node that answers instead of the leader of a [`Target::Key`] first verifies its time.
+    pub(crate) async fn fetch_routing(
+        &self,
+        target: Target<'_>,
+        known_map_version: u64,
+    ) -> Result<Routing> {
         let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
+        self.call_unary(target, state, |attempt| async move {
+            let verify_time = matches!(target, Target::Key(_)) && attempt.route.leader_id.is_none();
+            let request = GetRoutingRequest { known_map_version, verify_time };
             let response = attempt.create_memory_stub().get_routing(request).await?;
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
             Ok(response)

@@ -27,6 +27,10 @@ pub struct ClusterTime {
     /// Whether the nodes alone form that quorum. Otherwise it includes the local clock, which counts
     /// twice if this machine also runs a node, so nothing may be deleted by `time`.
     pub is_confirmed_by_nodes: bool,
+    /// With `is_confirmed`, the earliest time that may be correct. A TTL ends by this time.
+    pub min_time: SystemTime,
+    /// With `is_confirmed`, the latest time that may be correct. A TTL starts at this time.
+    pub max_time: SystemTime,
 }
 
 /// A time that a node has reported, with both local clocks at its receipt.
@@ -35,7 +39,6 @@ pub(crate) struct TimeSample {
     cluster_time: SystemTime,
     local_time: SystemTime,
     receipt_time: Instant,
-    is_confirmed_by_nodes: bool,
 }
 
 fn is_within_tolerance(left: SystemTime, right: SystemTime) -> bool {
@@ -49,15 +52,15 @@ pub(crate) fn has_confirmed_time(routing: &Routing) -> bool {
         || routing.is_time_verifiable && is_within_tolerance(cluster_time, local_time)
 }
 
+/// The latest time that may be correct according to `routing`.
+fn compute_max_time(routing: &Routing) -> SystemTime {
+    TimeSample::new(routing).cluster_time + Duration::from_micros(routing.max_time_lag_us)
+}
+
 impl TimeSample {
     fn new(routing: &Routing) -> Self {
         let cluster_time = SystemTime::UNIX_EPOCH + Duration::from_micros(routing.unix_time_us);
-        Self {
-            cluster_time,
-            local_time: SystemTime::now(),
-            receipt_time: Instant::now(),
-            is_confirmed_by_nodes: !routing.is_time_unconfirmed,
-        }
+        Self { cluster_time, local_time: SystemTime::now(), receipt_time: Instant::now() }
     }
 
     fn get_current_time(&self) -> Option<SystemTime> {
@@ -79,50 +82,77 @@ impl Client {
     /// Returns the time of the cluster, even if the local clock is wrong. It sends about one request
     /// a minute.
     pub async fn get_cluster_time(&self) -> Result<ClusterTime> {
-        let sample = *self.time_sample.lock();
-        if let Some(sample @ TimeSample { is_confirmed_by_nodes, .. }) = sample
-            && let Some(time) = sample.get_current_time()
-        {
-            return Ok(ClusterTime { time, is_confirmed: true, is_confirmed_by_nodes });
+        match self.get_cached_cluster_time() {
+            Some(time) => Ok(ClusterTime {
+                time,
+                is_confirmed: true,
+                is_confirmed_by_nodes: true,
+                min_time: time,
+                max_time: time,
+            }),
+            None => self.refresh_cluster_time(None).await,
         }
-        self.refresh_cluster_time().await
     }
 
     /// As [`Self::get_cluster_time`], but it always sends a request. The start of a TTL needs that, because
     /// a pause of this machine can stop both its clocks.
-    pub async fn refresh_cluster_time(&self) -> Result<ClusterTime> {
-        let routing = self.fetch_best_time().await?;
+    ///
+    /// A node on this machine may not have noticed that pause either. The leader of `read_group`, the namespace
+    /// and name of a group that the caller has just read, has: that read has brought it the times of a quorum.
+    pub async fn refresh_cluster_time(
+        &self,
+        read_group: Option<(&str, &str)>,
+    ) -> Result<ClusterTime> {
+        let key = read_group
+            .map(|(namespace, name)| self.encode_group_key(namespace, name))
+            .transpose()?;
+        let target = key.as_ref().map_or(Target::AnyNode, |key| Target::Key(key.as_bytes()));
+        let first = self.fetch_time(target).await?;
+        let leader_time = key.is_some().then(|| compute_max_time(&first));
+        let mut routing = self.replace_unconfirmed_time(first).await;
         let (mut sample, mut is_confirmed) =
             (TimeSample::new(&routing), has_confirmed_time(&routing));
         let expected_time = self.get_cached_cluster_time().unwrap_or(sample.local_time);
-        // Either the local clocks are wrong, or the node has not noticed a pause of its machine yet.
-        if is_confirmed && !is_within_tolerance(sample.cluster_time, expected_time) {
+        let is_contradicted = !is_within_tolerance(sample.cluster_time, expected_time)
+            || leader_time > Some(compute_max_time(&routing) + TOLERANCE);
+        // Either the other clock is wrong, or the node has not noticed a pause of its machine yet.
+        if is_confirmed && is_contradicted {
             let request = GetRoutingRequest { verify_time: true, ..Default::default() };
             match self.fetch_confirmed_time(request).await {
-                Ok(verified) => sample = TimeSample::new(&verified),
+                Ok(verified) => (sample, routing) = (TimeSample::new(&verified), verified),
                 Err(_) => is_confirmed = false,
             }
         }
-        *self.time_sample.lock() = is_confirmed.then_some(sample);
+        let is_confirmed_by_nodes = is_confirmed && !routing.is_time_unconfirmed;
+        *self.time_sample.lock() = is_confirmed_by_nodes.then_some(sample);
         let time =
             sample.get_current_time().filter(|_| is_confirmed).unwrap_or(sample.cluster_time);
-        let is_confirmed_by_nodes = is_confirmed && sample.is_confirmed_by_nodes;
-        Ok(ClusterTime { time, is_confirmed, is_confirmed_by_nodes })
+        let min_time = time - Duration::from_micros(routing.max_time_lead_us);
+        let max_time = time + Duration::from_micros(routing.max_time_lag_us);
+        Ok(ClusterTime { time, is_confirmed, is_confirmed_by_nodes, min_time, max_time })
     }
 
     /// Fetches the routing of a node with a confirmed time, or of another node if there is none.
     pub(crate) async fn fetch_best_time(&self) -> Result<Routing> {
+        let first = self.fetch_time(Target::AnyNode).await?;
+        Ok(self.replace_unconfirmed_time(first).await)
+    }
+
+    async fn fetch_time(&self, target: Target<'_>) -> Result<Routing> {
         // A sample implies an earlier complete routing, which the selection of an identity needs.
         let has_sample = self.get_cached_cluster_time().is_some();
         let known_map_version = if has_sample { self.router.get_known_map_version() } else { 0 };
-        let first =
-            self.fetch_routing(GetRoutingRequest { known_map_version, verify_time: false }).await?;
+        self.fetch_routing(target, known_map_version).await
+    }
+
+    /// Returns `first`, unless its time is unconfirmed and that of another node is confirmed.
+    async fn replace_unconfirmed_time(&self, first: Routing) -> Routing {
         if has_confirmed_time(&first) {
-            return Ok(first);
+            return first;
         }
         let confirmed = self.fetch_confirmed_time(GetRoutingRequest::default());
         let result = timeout(CONFIRMATION_TIMEOUT, confirmed).await;
-        Ok(result.ok().and_then(Result::ok).unwrap_or(first))
+        result.ok().and_then(Result::ok).unwrap_or(first)
     }
 
     /// Sends `request` to one node after another, until one has a confirmed time.
@@ -160,12 +190,7 @@ mod tests {
         ];
         for (case_name, receipt_ms, now_ms, expected_ms) in cases {
             let (cluster_time, local_time) = (create_time(50_000), create_time(receipt_ms));
-            let sample = TimeSample {
-                cluster_time,
-                local_time,
-                receipt_time: Instant::now(),
-                is_confirmed_by_nodes: true,
-            };
+            let sample = TimeSample { cluster_time, local_time, receipt_time: Instant::now() };
             let time = sample.extrapolate_time(Duration::from_secs(10), create_time(now_ms));
             assert_eq!(time, expected_ms.map(create_time), "case: {case_name}");
         }

@@ -62,6 +62,13 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     let verifiable_time_us =
         verified_time_us.or_else(|| node.member.clock.get_verifiable_time_us());
     let unix_time_us = verifiable_time_us.unwrap_or_else(|| node.member.get_unix_time_us());
+    let (min_time_us, max_time_us) = match verified_time_us {
+        Some(time_us) => (time_us, time_us),
+        None => (
+            node.member.clock.get_deletion_time_us().unwrap_or(0),
+            node.member.clock.get_upper_bound_us().unwrap_or(unix_time_us),
+        ),
+    };
     api::Routing {
         map_version: map.version,
         deduplication_window_us: if can_replace_ids {
@@ -71,6 +78,8 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         },
         is_time_unconfirmed: verified_time_us.is_none(),
         is_time_verifiable: verifiable_time_us.is_some(),
+        max_time_lead_us: unix_time_us.saturating_sub(min_time_us),
+        max_time_lag_us: max_time_us.saturating_sub(unix_time_us),
         cluster_time_us: map.convert_to_request_time(unix_time_us),
         unix_time_us,
         nodes: nodes.collect(),

@@ -39,7 +39,6 @@ from .._adapter import (
 from .._arguments import check_integer, create_type_error
 from .._client import AsyncClient, Client
 from .._errors import ConflictError, InvalidArgumentError, TiermemError
-from .._group import GroupBase
 from .._operation import (
     MethodCall,
     Operation,
@@ -82,9 +81,8 @@ class _Put(NamedTuple):
         """Encode the item with the creation time of the live item `old` that it replaces."""
         if self.value_json is None:
             return None
-        is_kept = old and (isinstance(now, items.UnconfirmedTime) or items.is_live(old, now))
-        created = float(old.metadata["created"]) if old and is_kept else now
-        expires = self.ttl_minutes and items.require_confirmed(now) + self.ttl_minutes * 60
+        created = float(old.metadata["created"]) if old and items.may_be_live(old, now) else now
+        expires = self.ttl_minutes and items.compute_expiry_time(self.ttl_minutes * 60, now)
         times = items.encode_times(created, now, self.ttl_minutes, expires)
         return items.encode_item(self.value_json, self.vectors, times)
 
@@ -210,10 +208,22 @@ class TiermemStore(BaseStore):
                 raise create_type_error("an item of ops", "a LangGraph store operation", op)
         for group_name, puts in puts_by_group.items():
             for batch in split_list(puts, ITEMS_PER_COMMIT):
-                has_ttl = any(put.ttl_minutes for put in batch)
-                now = yield from items.read_time(self._namespace, refresh=has_ttl)
-                yield from _commit_puts(self._namespace.get_group(group_name), batch, now)
+                yield from self._commit_puts(group_name, batch)
         return results
+
+    def _commit_puts(self, group_name: str, puts: Sequence[_Put]) -> Operation[writes.Changes]:
+        read_group = group_name if any(put.ttl_minutes for put in puts) else None
+        now = math.nan
+
+        def read_time() -> Operation[None]:
+            nonlocal now
+            now = yield from items.read_time(self._namespace, read_group=read_group)
+
+        def encode_puts(old: Mapping[str, Object]) -> writes.Changes:
+            return {put.name: put.encode(old.get(put.name), now) for put in puts}
+
+        group, names = self._namespace.get_group(group_name), [put.name for put in puts]
+        return writes.update_items(group, names, encode_puts, after_first_read=read_time)
 
     def _prepare_puts(
         self, ops: list[PutOp], embedder: _Embedder | None
@@ -351,12 +361,12 @@ class TiermemStore(BaseStore):
             batches = split_list(objects, ITEMS_PER_COMMIT)
             while batches:
                 batch = batches.pop()
-                now = yield from items.read_time(self._namespace, refresh=True)
-                if isinstance(now, items.UnconfirmedTime):
-                    return
-                if not (batch := [stored for stored in batch if items.is_live(stored, now)]):
-                    continue
                 try:
+                    now = yield from items.read_time(self._namespace, read_group=group_name)
+                    if isinstance(now, items.UnconfirmedTime):
+                        return
+                    if not (batch := [s for s in batch if items.may_be_live(s, now)]):
+                        continue
                     yield from _group.commit(
                         self._namespace.get_group(group_name),
                         {stored.name: items.extend_expiry(stored, now) for stored in batch},
@@ -368,10 +378,3 @@ class TiermemStore(BaseStore):
                 except TiermemError as error:
                     _logger.warning("the TTL of the items that were read is unchanged: %s", error)
                     return
-
-
-def _commit_puts(group: GroupBase, puts: Sequence[_Put], now: float) -> Operation[writes.Changes]:
-    def encode_puts(old: Mapping[str, Object]) -> writes.Changes:
-        return {put.name: put.encode(old.get(put.name), now) for put in puts}
-
-    return writes.update_items(group, [put.name for put in puts], encode_puts)

@@ -35,7 +35,10 @@ _SLOTS_SELECTION = select_prefix(vector_index.SLOTS_PREFIX, metadata_only=True)
 
 
 def update_items(
-    group: GroupBase, names: Sequence[str], plan_changes: Callable[[Mapping[str, Object]], Changes]
+    group: GroupBase,
+    names: Sequence[str],
+    plan_changes: Callable[[Mapping[str, Object]], Changes],
+    after_first_read: Callable[[], Operation[None]] | None = None,
 ) -> Operation[Changes]:
     """Commit and return what `plan_changes` derives from the descriptions of the items `names`."""
     selections = [ObjectRead(name, metadata_only=True) for name in names]
@@ -48,6 +51,9 @@ def update_items(
     backoff = Backoff(group)
     while True:
         snapshot = yield from _group.read(group, selections, ranges=ranges, touch=False)
+        if after_first_read:
+            yield from after_first_read()
+            after_first_read = None
         slots, first_items, first_tags = (page.objects for page in snapshot.ranges)
         old = snapshot.objects
         state, marker = old.pop(vector_index.STATE_NAME, None), old.pop(tags.MARKER, None)

@@ -58,6 +58,36 @@ async fn verifiable_time_is_confirmed_only_by_a_matching_local_clock() {
 }
 
 #[tokio::test]
+async fn disputed_time_has_the_bounds_of_the_nodes_and_is_not_cached() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().verifiable_skews = Some([0, 3600, 3600].map(Duration::from_secs));
+    let client = cluster.connect();
+    let now = client.get_cluster_time().await.unwrap();
+    assert_eq!((now.min_time, now.max_time), (now.time, now.time + Duration::from_secs(3600)));
+    assert_eq!(client.get_cached_cluster_time(), None);
+}
+
+#[tokio::test]
+async fn time_after_a_read_includes_a_pause_of_the_client_and_its_seed() {
+    const PAUSE_US: u64 = 3_600_000_000;
+    for unconfirmed_node_id in [0, 2] {
+        let cluster = MockCluster::start([]).await;
+        cluster.elect(2);
+        let client = cluster.connect();
+        client.group("n", "g").commit().put("a", "value").await.unwrap();
+        client.get_cluster_time().await.unwrap();
+        cluster.state.lock().time_offsets_us = [0, PAUSE_US, PAUSE_US];
+        cluster.state.lock().unconfirmed_node_id = unconfirmed_node_id;
+        let now = client.refresh_cluster_time(Some(("n", "g"))).await.unwrap();
+        let expected = SystemTime::UNIX_EPOCH + Duration::from_micros(CLUSTER_TIME_US + PAUSE_US);
+        assert!(
+            now.is_confirmed && now.time >= expected,
+            "unconfirmed_node_id={unconfirmed_node_id}: {now:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn time_that_contradicts_the_local_clock_is_verified() {
     let cluster = MockCluster::start([]).await;
     cluster.state.lock().has_outdated_time = true;

@@ -44,6 +44,8 @@ pub struct State {
     pub empty_node_id: u32,
     /// This node has an unconfirmed time, which is far ahead.
     pub unconfirmed_node_id: u32,
+    /// How far the time of each of the nodes 1, 2 and 3 has advanced. `verify_time` yields the greatest value.
+    pub time_offsets_us: [u64; 3],
     /// Each node reports the time 0 as confirmed, unless the request has `verify_time`.
     pub has_outdated_time: bool,
     /// Each node reports the local time plus its skew, as unconfirmed but verifiable.
@@ -207,7 +209,12 @@ impl Memory for MockNode {
         let time_us = CLUSTER_TIME_US * if is_time_unconfirmed { 100 } else { 1 };
         let is_outdated =
             self.cluster.state.lock().has_outdated_time && !request.get_ref().verify_time;
-        let time_us = if is_outdated { 0 } else { time_us };
+        let offsets_us = self.cluster.state.lock().time_offsets_us;
+        let offset_us = match request.get_ref().verify_time {
+            true => offsets_us.into_iter().max().unwrap(),
+            false => offsets_us[self.node_id as usize - 1],
+        };
+        let time_us = if is_outdated { 0 } else { time_us + offset_us };
         let nodes = (1..).zip(&self.cluster.proxies).map(|(node_id, proxy)| routing::Node {
             node_id,
             name: format!("node-{node_id}"),
@@ -219,6 +226,8 @@ impl Memory for MockNode {
         let nodes = nodes.collect();
         let identity = self.cluster.state.lock().identities[self.node_id as usize - 1].clone();
         let skews = self.cluster.state.lock().verifiable_skews;
+        let skews_us = skews.unwrap_or_default().map(|skew| skew.as_micros() as u64);
+        let skew_us = skews_us[self.node_id as usize - 1];
         let time_us = skews.map_or(time_us, |skews| {
             (UNIX_EPOCH.elapsed().unwrap() + skews[self.node_id as usize - 1]).as_micros() as u64
         });
@@ -229,6 +238,8 @@ impl Memory for MockNode {
             unix_time_us: time_us,
             is_time_unconfirmed: is_time_unconfirmed || skews.is_some(),
             is_time_verifiable: skews.is_some(),
+            max_time_lead_us: skew_us - skews_us.iter().min().unwrap(),
+            max_time_lag_us: skews_us.iter().max().unwrap() - skew_us,
             nodes,
             shards,
             ..Routing::default()

@@ -64,6 +64,8 @@ pub(super) struct State {
     /// The lowest offset that neither clock of one node had passed in `round`.
     min_peer_offset_us: Option<i64>,
     pub agreement: Agreement,
+    /// The sample count of the latest complete round that had a quorum.
+    reachable_node_count: usize,
     /// When commits stop waiting for the end of the current disagreement.
     pub agreement_deadline: Option<Instant>,
 }
@@ -81,6 +83,7 @@ impl State {
             max_peer_offset_us: None,
             min_peer_offset_us: None,
             agreement: Agreement::Insufficient,
+            reachable_node_count: 0,
             agreement_deadline: None,
         }
     }
@@ -124,6 +127,9 @@ impl State {
         is_round_complete: bool,
         now: Instant,
     ) -> bool {
+        if is_round_complete && samples.len() >= quorum_size {
+            self.reachable_node_count = samples.len();
+        }
         if samples.len() < quorum_size || round < self.round {
             return false;
         }
@@ -157,6 +163,11 @@ impl State {
         (self.estimate, self.round) = (estimate, round);
         if self.is_unanimous() {
             self.agreement_deadline = None;
+        } else if samples.len() < self.reachable_node_count
+            && (samples.len() == quorum_size || self.agreement == Agreement::Partial)
+        {
+            // The first two nodes that agree may both be wrong, so the remaining samples decide.
+            self.agreement = Agreement::Insufficient;
         }
         true
     }

@@ -240,6 +240,48 @@ fn wrong_wall_clock_does_not_confirm_the_jump_of_a_peer() -> Result<()> {
 }
 
 #[test]
+fn bounds_of_a_disputed_time_include_the_correct_time() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        scenario.cluster.power_off(4);
+        tokio::join!(scenario.pause_virtual_machine(0, 15), scenario.pause_virtual_machine(1, 15));
+        sleep_seconds(15).await;
+        for machine in (0..4).cycle().take(20) {
+            let service = scenario.get_service(machine)?;
+            // This returns after three samples, of which two may be from the resumed machines.
+            service.get_node()?.member.clock.wait_for_round(Duration::ZERO).await?;
+            for is_round_complete in [false, true] {
+                let routing = service.get_routing()?;
+                let lead_us =
+                    routing.unix_time_us as i64 - scenario.cluster.get_unix_time_us() as i64;
+                let is_bounded = lead_us < routing.max_time_lead_us as i64 + SECOND_US
+                    && -lead_us < routing.max_time_lag_us as i64 + SECOND_US
+                    && (14..16).contains(
+                        &((routing.max_time_lead_us + routing.max_time_lag_us) as i64 / SECOND_US),
+                    );
+                let is_valid =
+                    if routing.is_time_verifiable { is_bounded } else { !is_round_complete };
+                ensure!(is_valid, "machine={machine}, lead_us={lead_us}: {routing:?}");
+                sleep_seconds(1).await;
+            }
+        }
+        scenario.cluster.heal();
+        Ok(())
+    })
+}
+
+#[test]
+fn resumed_leader_reports_no_past_time_after_a_read() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let leader = pause_leader_without_election(scenario).await?;
+        has_group(scenario, "a").await?;
+        let error_us = measure_reported_error_us(scenario, leader)?;
+        ensure!(error_us.is_none(), "error_us={error_us:?}");
+        scenario.cluster.heal();
+        Ok(())
+    })
+}
+
+#[test]
 fn two_paused_machines_of_four_leave_the_confirmation_to_clients() -> Result<()> {
     run_script(async |scenario| {
         scenario.cluster.power_off(4);
