@@ -1,7 +1,8 @@
 //! The time from which the TTL of a commit counts.
 //!
 //! A leader that has kept its term during a pause of its machine has no local sign of that pause. The
-//! responses that commit its entry carry the time of a quorum, so it checks the start afterwards.
+//! responses to a round of heartbeats carry the time of a quorum, so one precedes each commit to a group
+//! with a TTL. An entry that is not applied yet may set a TTL too, so each start is also checked afterwards.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +10,25 @@ use std::time::Duration;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, api};
 use tiermem_replica::Shard;
-use tiermem_shard::{Command, Outcome, WriteOutcome, query};
+use tiermem_shard::{Command, Outcome, OverrideAddress, WriteOutcome, query};
 use tokio::time::Instant;
 
 use crate::node::Node;
 
 /// A smaller error of a TTL start is within the precision of the cluster time.
 const MAX_ERROR: Duration = Duration::from_secs(1);
+
+/// Whether the applied state has a TTL for `group` or its namespace.
+fn has_ttl(node: &Node, shard: &Shard, group: &GroupKey) -> Result<bool> {
+    let rows = shard.take_snapshot().rows;
+    for address in [OverrideAddress::of_namespace(group), OverrideAddress::Group(group.clone())] {
+        let overrides = node.member.check_index(query::get_overrides(&rows, &address))?;
+        if overrides.is_some_and(|overrides| overrides.ttl.is_some()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
 
 pub(super) struct TtlStart<'a> {
     node: &'a Arc<Node>,
@@ -58,6 +71,9 @@ impl<'a> TtlStart<'a> {
         group: &'a GroupKey,
         request: api::RequestId,
     ) -> Result<Self> {
+        if has_ttl(node, shard, group)? {
+            Box::pin(shard.take_linearizable_snapshot()).await?;
+        }
         let time = node.member.get_ttl_start_time().await?;
         Ok(Self {
             node,

@@ -1,6 +1,7 @@
 //! Machines whose monotonic clock stops or jumps, so that their confirmed time is wrong.
 
-use futures::FutureExt;
+use tiermem_proto::GroupKey;
+use tiermem_shard::query;
 
 use super::*;
 use crate::fixture::run_script_once;
@@ -66,26 +67,40 @@ fn leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past() -> Resu
     })
 }
 
+/// Sends `request` to `machine`, and cancels the call before the check of its TTL start.
+async fn cancel_applied_commit(
+    scenario: &Scenario,
+    machine: usize,
+    request: &api::CommitRequest,
+    crashes_leader: bool,
+) -> Result<()> {
+    let leader = scenario.get_service(machine)?;
+    let breakpoint = scenario.breakpoints.set("Commit.after_apply");
+    tokio::select! {
+        biased;
+        hit = breakpoint.wait_for_hit() => drop(hit?),
+        result = leader.commit(DEFAULT_TENANT, request) => anyhow::bail!("the commit returned {result:?}"),
+    }
+    drop(leader);
+    if crashes_leader {
+        scenario.cluster.power_off(machine);
+    }
+    Ok(())
+}
+
 /// Cancels a commit to a resumed leader after its proposal, and retries it `retry_delay_seconds` later.
 fn retry_cancelled_commit(retry_delay_seconds: u64, crashes_leader: bool) -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
         let machine = pause_leader_without_election(scenario).await?;
-        let leader = scenario.get_service(machine)?;
         let issue_time_us = scenario.cluster.get_unix_time_us();
         let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low: 1 });
         let request = api::CommitRequest { request_id, ..build_put("a", "state", 100) };
-        ensure!(leader.commit(DEFAULT_TENANT, &request).now_or_never().is_none());
-        drop(leader);
-        if crashes_leader {
-            tokio::time::sleep(Duration::from_millis(500)).await;
-            scenario.cluster.power_off(machine);
-        }
+        cancel_applied_commit(scenario, machine, &request, crashes_leader).await?;
         scenario.cluster.heal();
         sleep_seconds(retry_delay_seconds).await;
-        // If the proposal was lost, the retry starts the TTL. It does not recreate an expired group.
-        let age_seconds = if has_group(scenario, "a").await? { retry_delay_seconds } else { 0 };
+        // The retry does not recreate an expired group.
         scenario.client.commit(request).await?;
-        expect_expiry(scenario, "a", 30 - age_seconds).await
+        expect_expiry(scenario, "a", 30 - retry_delay_seconds).await
     })
 }
 
@@ -100,9 +115,41 @@ fn cancelled_commit_does_not_expire_before_a_late_retry() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "has expired early")]
-fn commit_of_a_crashed_leader_does_not_expire_before_a_late_retry() {
-    retry_cancelled_commit(15, true).unwrap();
+fn commit_of_a_crashed_leader_does_not_expire_before_a_late_retry() -> Result<()> {
+    retry_cancelled_commit(15, true)
+}
+
+/// The start matters if an earlier entry, which the leader has not applied yet, sets a TTL.
+#[test]
+fn resumed_leader_raises_the_ttl_start_of_a_group_without_a_ttl() -> Result<()> {
+    for is_cancelled in [false, true] {
+        run_script_once(ClusterOptions::new(0), async |scenario| {
+            let machine = scenario.find_leader()?;
+            write_group(scenario, "b").await?;
+            power_off_followers(scenario, 2)?;
+            scenario.pause_virtual_machine(machine, 35).await;
+            let (leader, request) = (scenario.get_service(machine)?, build_put("a", "state", 100));
+            let min_time_us = scenario.cluster.get_unix_time_us() - SECOND_US as u64;
+            if is_cancelled {
+                cancel_applied_commit(scenario, machine, &request, false).await?;
+                sleep_seconds(3).await;
+            } else {
+                leader.commit(DEFAULT_TENANT, &request).await?;
+            }
+            let (node, group) = (leader.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a"));
+            let rows = node.replicas.find_key_leader(group.as_bytes())?.take_snapshot().rows;
+            let start =
+                query::get_group(&rows, &group)?.context("the group is absent")?.ttl_start_time;
+            let min_start = node.member.get_map().convert_to_ttl_time(min_time_us);
+            ensure!(
+                start >= min_start,
+                "is_cancelled={is_cancelled}: {start:?} precedes {min_start:?}"
+            );
+            scenario.cluster.heal();
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
