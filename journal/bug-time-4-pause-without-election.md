@@ -17,9 +17,7 @@ misses those that fail during the pause.
 **Cost.** Up to 18 bytes in each peer message. The time follows an optional integer, whose absence is therefore encoded as
 an invalid varint, which earlier builds already read as absent.
 
-**Not covered.** TIME-8: a commit that is proposed before the first message after the resume, and whose call then ends without
-an answer, can keep its early start until it is retried. See `attempt-time-8-cancelled-commit.md`.
-At cluster version 4, all commits that are proposed before that message keep it.
+**Not covered.** A commit whose call ends without an answer; see [TIME-8](bug-time-8-early-start-of-unanswered-commit.md).
 
 **Tests.** `leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past` and
 `retry_raises_the_ttl_start_of_a_cancelled_commit`. Both were seen to fail without the fix.
