@@ -14,6 +14,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 | BACKUP | `--accept-data-loss` does not name the shards that it starts empty. |
 | QUORUM | In one of six runs, `shard repair` printed "has resumed" for a shard without a leader: one halted node was lost and replaced, and another voter was stopped. |
 | QUORUM | QUORUM-50 may remain if the archive is full. A coordinator of an accepted loss with a rolled-back disk is untested. |
+| QUORUM | A silent survivor that is `down` may bring a split into its parent after the control group has dropped the child, so that no shard owns those keys. A late node keeps the floor of a dropped child, which may then apply to a new shard with that ID. |
 | COPY | `foreign_directory` did not appear in two runs in which only three members of the shard had run in the snapshot. |
 | TIME | Holds that count monotonic time end early after a jump of that clock. `check_request_age` uses the time of one node. Restarted nodes may adopt the past time of two paused machines. |
 | ERASE | A new process that has seen no version ID, and may neither read the versioning state nor list versions, deletes without a probe. With suspended versioning, a version may stay. |

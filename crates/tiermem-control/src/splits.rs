@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Error, ShardId, limits};
+use tiermem_proto::{CommitFloors, Error, ShardId, limits};
 
 use crate::map::MAX_SHARD_COUNT;
 use crate::{ClusterMap, Command};
@@ -68,6 +68,29 @@ impl ClusterMap {
         // A map with a floor of the parent has each earlier split that remains, or its request.
         let floor = self.extension.commit_floors.get_floor(self.find_shard(start_key));
         floor.get_resume_term() > applied_term || floor.position.term >= self.extension.resume_term
+    }
+
+    /// Whether `other` precedes an accepted loss of the control group in `floors`, and has or requests
+    /// a split that this map lacks and that the loss has dropped. Its child would have no quorum.
+    pub fn lacks_dropped_split(&self, other: &Self, floors: &CommitFloors) -> bool {
+        let term = floors.get_floor(ShardId::CONTROL).get_resume_term();
+        if other.extension.resume_term >= term
+            || other.extension.commit_floors.has_newer_loss(floors)
+        {
+            return false;
+        }
+        let start_keys = other.data_shards().map(|(_, shard)| &shard.range.start);
+        start_keys.chain(other.split_requests.values().map(|request| &request.key)).any(|key| {
+            let parent = self.find_shard(key);
+            let replicas = &other.shards[&other.find_shard(key)].replicas;
+            self.shards[&parent].range.start != *key
+                && self.split_requests.values().all(|request| request.key != *key)
+                && floors.get_floor(parent).losses.last().is_some_and(|loss| {
+                    // A survivor that is not up may have sent no report, and may have the split.
+                    let mut survivors = replicas.iter().filter(|id| loss.survivors.contains(id));
+                    loss.term == term && survivors.all(|id| self.is_up(*id))
+                })
+        })
     }
 
     /// Requests splits of the widest shards while there are fewer than `min_shards_per_node` for

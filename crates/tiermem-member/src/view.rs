@@ -247,8 +247,21 @@ impl ClusterView {
         map
     }
 
+    /// Whether `map` has a split that an accepted loss has dropped from the map of this node.
+    pub fn has_dropped_split(&self, map: &ClusterMap) -> bool {
+        let record = self.record.read();
+        record.map.lacks_dropped_split(map, &record.extension.commit_floors)
+    }
+
+    /// As [`Self::adopt_map_with_all_splits`], unless [`Self::has_dropped_split`] holds for `map`.
+    pub fn adopt_map(&self, map: ClusterMap) {
+        if !self.has_dropped_split(&map) {
+            self.adopt_map_with_all_splits(map);
+        }
+    }
+
     /// Replaces the map if `map` is newer, and of the same history or of a copy of it.
-    pub fn adopt_map(&self, mut map: ClusterMap) {
+    pub fn adopt_map_with_all_splits(&self, mut map: ClusterMap) {
         let mut record = self.record.write();
         let position = get_ownership(&record.map).lineage.position;
         if (map.cluster_id, map.get_restore_id()) == (self.cluster_id, self.restore_id)

@@ -56,7 +56,7 @@ struct MergeDeclarations {
 
 impl MergeDeclarations {
     async fn apply_to(self, member: &Member) -> Result<()> {
-        member.cluster.adopt_map(Arc::unwrap_or_clone(self.map));
+        member.cluster.adopt_map_with_all_splits(Arc::unwrap_or_clone(self.map));
         Ok(member.cluster.merge_declarations(&self.declared).await?)
     }
 }
@@ -182,7 +182,11 @@ pub(super) async fn adopt_confirmation(node: &Node, peer: NodeId) {
 }
 
 pub(super) async fn fetch_declarations(node: &Node, peer: NodeId) -> Result<()> {
-    node.member.call(peer, GetDeclarations, CALL_TIMEOUT).await?.apply_to(&node.member).await
+    let reply = node.member.call(peer, GetDeclarations, CALL_TIMEOUT).await?;
+    if node.member.cluster.has_dropped_split(&reply.declared) {
+        return Ok(());
+    }
+    reply.apply_to(&node.member).await
 }
 
 /// Returns the replies of those `peers` that answer `call`.
@@ -259,7 +263,9 @@ async fn collect_first_reports(
         reports.extend(replies.iter().map(|(peer, report)| (*peer, report.replicas.clone())));
         for (peer, report) in replies {
             if report.map_version > node.member.get_map().version {
-                fetch_declarations(node, peer).await?;
+                // The command plans a floor for the child of a dropped split too.
+                let reply = node.member.call(peer, GetDeclarations, CALL_TIMEOUT).await?;
+                reply.apply_to(&node.member).await?;
             }
             adopt_lost_nodes(node, peer, report.lost).await?;
             pending.extend(report.pending);

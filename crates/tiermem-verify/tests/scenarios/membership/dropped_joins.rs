@@ -11,7 +11,7 @@ use super::outdated_survivors::{
     accept_loss, accept_loss_of, add_drained_machine, ensure_exit, get_exit_error,
     replace_majority, run_without_failure_detection, start_twin,
 };
-use crate::fixture::{run_script, sleep_seconds};
+use crate::fixture::{Scenario, run_script, sleep_seconds};
 
 #[test]
 fn lost_nodes_that_only_the_archive_lists_exit_again_behind_a_partition() -> Result<()> {
@@ -140,33 +140,47 @@ fn late_node_with_a_dropped_split_makes_the_parent_discard_no_keys() -> Result<(
     })
 }
 
+async fn has_child_replica(scenario: &Scenario) -> Result<bool> {
+    let node = scenario.get_service(5)?.get_node()?.clone();
+    let replicas = node.replicas.summarize_replicas().await?;
+    let child = replicas.get(&tiermem_proto::ShardId(2));
+    Ok(child.is_some_and(|replica| replica.applied.index > 0))
+}
+
+/// Accepts a loss that drops a split. Only machine 5, which stays off, has a replica of the child.
+async fn drop_split(scenario: &Scenario) -> Result<()> {
+    let cluster = &scenario.cluster;
+    cluster.add_machine();
+    sleep_seconds(30).await;
+    cluster.power_off(5);
+    sleep_seconds(60).await;
+    (0..2).for_each(|machine| cluster.power_off(machine));
+    cluster.power_on(5);
+    sleep_seconds(60).await;
+    let (namespace, _) = scenario.workload.name_group(0);
+    let request = api::SplitShardRequest { namespace, ..Default::default() };
+    scenario.get_service(2)?.split_shard(&request).await?;
+    sleep_seconds(10).await;
+    ensure!(has_child_replica(scenario).await?, "machine 5 lacks the child");
+    cluster.power_off(5);
+    (2..5).for_each(|machine| cluster.destroy(machine));
+    (0..2).for_each(|machine| cluster.power_on(machine));
+    sleep_seconds(5).await;
+    accept_loss(cluster).await
+}
+
+async fn check_split_is_dropped(scenario: &Scenario) -> Result<()> {
+    let shard_count = scenario.get_service(0)?.get_map()?.data_shards().count();
+    ensure!(shard_count == 1, "shard_count={shard_count}");
+    ensure!(!has_child_replica(scenario).await?, "machine 5 has the dropped child");
+    scenario.write_turn(0).await
+}
+
 #[test]
 fn late_replica_of_a_dropped_child_is_removed() -> Result<()> {
     run_script(async |scenario| {
         let cluster = &scenario.cluster;
-        let has_child_replica = async || {
-            let node = scenario.get_service(5)?.get_node()?.clone();
-            let replicas = node.replicas.summarize_replicas().await?;
-            let child = replicas.get(&tiermem_proto::ShardId(2));
-            anyhow::Ok(child.is_some_and(|replica| replica.applied.index > 0))
-        };
-        cluster.add_machine();
-        sleep_seconds(30).await;
-        cluster.power_off(5);
-        sleep_seconds(60).await;
-        (0..2).for_each(|machine| cluster.power_off(machine));
-        cluster.power_on(5);
-        sleep_seconds(60).await;
-        let (namespace, _) = scenario.workload.name_group(0);
-        let request = api::SplitShardRequest { namespace, ..Default::default() };
-        scenario.get_service(2)?.split_shard(&request).await?;
-        sleep_seconds(10).await;
-        ensure!(has_child_replica().await?, "machine 5 lacks the child");
-        cluster.power_off(5);
-        (2..5).for_each(|machine| cluster.destroy(machine));
-        (0..2).for_each(|machine| cluster.power_on(machine));
-        sleep_seconds(5).await;
-        accept_loss(cluster).await?;
+        drop_split(scenario).await?;
         (0..3).for_each(|_| drop(cluster.add_machine()));
         sleep_seconds(60).await;
         scenario.write_turn(0).await?;
@@ -176,9 +190,23 @@ fn late_replica_of_a_dropped_child_is_removed() -> Result<()> {
         cluster.destroy(6);
         declare_lost(scenario, 0, &[6], false).await?;
         sleep_seconds(30).await;
-        let shard_count = scenario.get_service(0)?.get_map()?.data_shards().count();
-        ensure!(shard_count == 1, "shard_count={shard_count}");
-        ensure!(!has_child_replica().await?, "machine 5 has the dropped child");
-        scenario.write_turn(0).await
+        check_split_is_dropped(scenario).await
+    })
+}
+
+#[test]
+fn replica_that_returns_before_the_control_group_resumes_adds_no_dropped_child() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        drop_split(scenario).await?;
+        cluster.partition(&[1]);
+        cluster.power_on(5);
+        sleep_seconds(20).await;
+        let resume_term = scenario.get_service(0)?.get_map()?.extension.resume_term;
+        ensure!(resume_term == 0, "the control group has resumed: resume_term={resume_term}");
+        cluster.partition(&[]);
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        sleep_seconds(60).await;
+        check_split_is_dropped(scenario).await
     })
 }
