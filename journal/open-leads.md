@@ -12,7 +12,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
 | BACKUP | `restore` may not detect a dropped split if only the child has been backed up since. |
 | BACKUP | `--accept-data-loss` does not name the shards that it starts empty. |
-| QUORUM | In one of six runs, `shard repair` printed "has resumed" for a shard without a leader: one halted node was lost and replaced, and another voter was stopped. |
 | QUORUM | QUORUM-50 may remain if the archive is full. A coordinator of an accepted loss with a rolled-back disk is untested. |
 | QUORUM | A silent survivor that is `down` may bring a split into its parent after the control group has dropped the child, so that no shard owns those keys. A late node keeps the floor of a dropped child, which may then apply to a new shard with that ID. |
 | COPY | `foreign_directory` did not appear in two runs in which only three members of the shard had run in the snapshot. |

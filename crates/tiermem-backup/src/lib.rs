@@ -27,5 +27,5 @@ mod service;
 
 pub use erasure::{erase_backups, supersede_dropped_backups, unpin_packs};
 pub use host::ArchiveAuthority;
-pub use replacement::{replace_all_backups, require_all_leaders};
+pub use replacement::{replace_all_backups, require_all_leaders, require_range_leaders};
 pub use service::BackupService;

@@ -31,6 +31,11 @@ pub async fn replace_all_backups(replicas: &ReplicaHost) -> Result<()> {
 
 /// Fails unless each data shard has a leader.
 pub async fn require_all_leaders(replicas: &ReplicaHost) -> Result<()> {
+    require_range_leaders(replicas, &KeyRange::default()).await
+}
+
+/// Fails unless each data shard with keys in `range` has a leader with a quorum.
+pub async fn require_range_leaders(replicas: &ReplicaHost, range: &KeyRange) -> Result<()> {
     let probe = BackupCall::UnpinPacks { packs: Vec::new(), is_forced: false };
-    call_owners(replicas, &KeyRange::default(), probe).await.map(drop)
+    call_owners(replicas, range, probe).await.map(drop)
 }

@@ -310,4 +310,24 @@ impl NodeService {
     ) -> Result<api::SplitShardResponse> {
         split_shard(self.get_node()?, request).await
     }
+
+    /// Serves `Admin.RepairShard`. It returns a `halted_count` of 0 only if the shard has a leader.
+    pub async fn repair_shard(
+        &self,
+        request: api::RepairShardRequest,
+    ) -> Result<api::RepairShardResponse> {
+        let (node, shard) = (self.get_node()?, ShardId(request.shard_id));
+        let response = node.replicas.repair_shard(request).await?;
+        if response.halted_count == 0
+            && let Some(assignment) = node.member.get_map().shards.get(&shard)
+        {
+            let probe = tiermem_backup::require_range_leaders(&node.replicas, &assignment.range);
+            probe.await.map_err(|error| {
+                Error::unavailable(format!(
+                    "shard {shard} has been repaired, but has not resumed: {error}; see `tiermem status`"
+                ))
+            })?;
+        }
+        Ok(response)
+    }
 }

@@ -136,7 +136,7 @@ impl Admin for Gateway {
         request: Request<api::RepairShardRequest>,
     ) -> Reply<api::RepairShardResponse> {
         let service = self.confirm_admin_token(&request).await?;
-        let call = service.get_node()?.replicas.repair_shard(request.into_inner());
+        let call = service.repair_shard(request.into_inner());
         Ok(Response::new(run_change(&service, call).await?))
     }
 

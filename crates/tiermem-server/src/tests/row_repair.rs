@@ -106,7 +106,7 @@ async fn request_repair(
     log_index: u64,
 ) -> Result<api::RepairShardResponse, Error> {
     let request = api::RepairShardRequest { shard_id, log_index, accept_data_loss: false };
-    node.gateway.get_service()?.get_node()?.replicas.repair_shard(request).await
+    node.gateway.get_service()?.repair_shard(request).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -201,4 +201,30 @@ async fn repair_is_unavailable_until_restarted_replicas_have_halted_or_rejoined(
             break;
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repair_is_not_confirmed_while_the_shard_has_no_quorum() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client, shard_id) = halt_three_voters(root.path()).await;
+    let names = vec![nodes.remove(0).stop().await.name];
+    client.declare_lost(api::DeclareLostRequest { names, accept_data_loss: false }).await.unwrap();
+    // Two active voters and a recovering one remain, which are no quorum.
+    let stopped = nodes.pop().unwrap().stop().await;
+    let (deadline, mut log_index) = (Instant::now() + TIMEOUT, 0);
+    loop {
+        let result = request_repair(&nodes[0], shard_id, log_index).await;
+        match &result {
+            Ok(response) => {
+                assert_ne!(response.halted_count, 0, "the repair was confirmed");
+                log_index = response.log_index;
+            }
+            Err(error) if error.message.contains("has not resumed") => break,
+            Err(_) => {}
+        }
+        assert!(Instant::now() < deadline, "result={result:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    nodes.push(TestNode::start(stopped).await.unwrap());
+    client.repair_shard(shard_id, false).await.unwrap();
 }
