@@ -87,6 +87,14 @@ fn estimate_charge_bytes(candidate: &Candidate) -> u64 {
     2 * rewritten_bytes + candidate.live_payload_count * PAYLOAD_CHARGE_BYTES
 }
 
+/// Whether a responsive member of `shard` has reported that it has no space for commits.
+fn has_full_member(store: &PayloadStore, shard: ShardId) -> bool {
+    store.replicas.get_shard(shard).is_some_and(|shard| {
+        let members = Vec::from_iter(shard.get_membership().members.keys().copied());
+        store.measure_spaces(&members).values().any(|space| space.available_bytes == 0)
+    })
+}
+
 impl Compactor {
     pub async fn run_round(
         &mut self,
@@ -127,6 +135,13 @@ impl Compactor {
         let mut backlog_bytes: u64 = running.iter().map(estimate_charge_bytes).sum();
         let free_count = MAX_RUNNING_COUNT.saturating_sub(self.request_times.len());
         let mut requests = Vec::new();
+        // Each relocation grows the index and the log of all members, and may use up the headroom of a
+        // full one. A holder that is short of space must compact to accept commits.
+        let is_deferred = |candidate: &Candidate| {
+            !space.is_short()
+                && !candidate.has_low_metadata_cost()
+                && references[&candidate.id].keys().any(|shard| has_full_member(store, *shard))
+        };
         // An admitted evacuation keeps others from starting, so its request is repeated first.
         let (mut selected, mut candidates): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|candidate| {
@@ -137,7 +152,8 @@ impl Compactor {
             candidate.physical_bytes - candidate.garbage_bytes
                 <= store.segments.get_max_evacuation_bytes(candidate.live_payload_count)
         };
-        candidates.retain(can_finish);
+        let can_start = |candidate: &Candidate| can_finish(candidate) && !is_deferred(candidate);
+        candidates.retain(can_start);
         let pending_bytes = running.iter().chain(&selected).map(|c| c.garbage_bytes).sum();
         selected.extend(select_segments(candidates, HolderSpace { pending_bytes, ..space }));
         for Candidate { id, .. } in selected.into_iter().take(free_count) {
@@ -154,7 +170,7 @@ impl Compactor {
                 continue;
             };
             // The payload count is unknown until the directory has been read.
-            if !can_finish(&candidate) && !store.segments.is_evacuating(id) {
+            if !can_start(&candidate) && !store.segments.is_evacuating(id) {
                 continue;
             }
             let size = EvacuationSize {

@@ -79,6 +79,11 @@ impl Candidate {
         self.garbage_bytes as f64 / self.physical_bytes as f64
     }
 
+    /// Whether the index and log writes of a compaction are small compared with the space that it frees.
+    pub fn has_low_metadata_cost(&self) -> bool {
+        self.garbage_bytes >= self.live_payload_count * MIN_GAIN_BYTES_PER_PAYLOAD
+    }
+
     /// Whether the gain of a compaction justifies its cost on a holder with `space`.
     pub fn is_worth_compacting(&self, space: HolderSpace) -> bool {
         let garbage_ratio = self.compute_garbage_ratio();
@@ -89,9 +94,8 @@ impl Candidate {
             self.stable_time >= MIN_IDLE_TIME
                 || garbage_ratio >= available_ratio / MIN_AVAILABLE_RATIO
         } else {
-            let cost_bytes = self.live_payload_count * MIN_GAIN_BYTES_PER_PAYLOAD;
             self.idle_time >= MIN_IDLE_TIME
-                && (self.garbage_bytes >= cost_bytes || garbage_ratio >= SPARSE_GARBAGE_RATIO)
+                && (self.has_low_metadata_cost() || garbage_ratio >= SPARSE_GARBAGE_RATIO)
         };
         is_cheap && self.garbage_bytes >= MIN_GAIN_BYTES && garbage_ratio > TOLERATED_GARBAGE_RATIO
     }

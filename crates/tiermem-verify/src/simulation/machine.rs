@@ -116,6 +116,11 @@ impl DiskImage {
         self.log.set_added_latency(latency);
     }
 
+    /// Sets the size of the segment disk, which determines its free space.
+    pub fn set_disk_capacity_bytes(&self, capacity_bytes: u64) {
+        self.disk.set_capacity_bytes(capacity_bytes);
+    }
+
     /// Makes all writes fail with ENOSPC, or succeed again.
     pub fn set_full(&self, is_full: bool) {
         self.disk.set_out_of_space(is_full);

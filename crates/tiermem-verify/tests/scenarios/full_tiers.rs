@@ -1,5 +1,6 @@
 //! A full NVMe tier refuses commits, and returns the space of deleted data.
 
+mod full_peers;
 mod leader_changes;
 mod reserve;
 mod sudden;
