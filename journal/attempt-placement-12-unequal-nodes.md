@@ -29,3 +29,7 @@ failed with 3 seeds, and one of 8 with 6.
 
 The tolerance is thus not the cause. The deficit is a few MiB, which matters on a tier of 32 MiB, and no longer on one of 128 MiB. No change was kept.
 A fix would probably compare holders without their garbage and the copies that await an upload, which their heartbeats do not report.
+
+## A third attempt
+
+While any holder was above its share, new copies went to the holders in the order of their utilization. The fifth seed still had a spread of 11 points, so the change was dropped.

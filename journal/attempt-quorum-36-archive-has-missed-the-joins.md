@@ -18,3 +18,7 @@ that are not lost answered, or the archive accepted a write. It prevented this s
 - Two rolled-back disks, or an archive that was started empty, still hide the joins.
 
 Admitting two such joins would keep the replacement of failed nodes, but those and one returning `down` node are a quorum too.
+
+**Review.** Another model checked these arguments against the code. The one about the command holds: its only sources are the control leader, the maps of the answering nodes and the
+claims, and none of them has the joins. The rejection of a waiting join is a trade-off, not a proof that no fix exists. That rule would prevent this scenario, but would leave
+shards without replacements for as long as the archive is down or full, so that further failures could lose data. The rejection stands for that reason.

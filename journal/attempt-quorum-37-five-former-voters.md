@@ -8,3 +8,7 @@ has the index of its configuration. A replica that has passed the floor in an ol
 restarts in `quorum_of_former_voters_deletes_no_pack_or_replica` failed without that.
 
 **Remainder.** The five serve their own clients during the partition. A floor that was recorded before this change has no such index until the next move.
+
+**Review.** Another model checked the argument against the quorum rule, and it holds. Three disks that have lost the end of the configuration, and two that never had it, are
+a state that a power cut of all five can leave. Any rule that refuses them needs an answer from outside the five, and so also refuses a shard that restarts without the
+control group and the archive. No fix keeps both promises.

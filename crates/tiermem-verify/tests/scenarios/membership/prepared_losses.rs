@@ -188,31 +188,36 @@ fn wiped_coordinator_aborts_no_prepared_loss() -> Result<()> {
     })
 }
 
+/// Makes machine 5 refuse a loss that machine 1 has prepared. The machines 0 and 1 stay off.
+async fn refuse_prepared_loss(scenario: &Scenario) -> Result<()> {
+    let cluster = &scenario.cluster;
+    add_drained_machine(scenario).await?;
+    cluster.partition(&[0, 1, 5]);
+    sleep_seconds(5).await;
+    let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
+    let isolate_participant = async {
+        let _hit = breakpoint.wait_for_hit().await;
+        cluster.partition(&[1, 5]);
+        cluster.power_off(0);
+    };
+    let stop_participant = async {
+        isolate_participant.await;
+        sleep_seconds(1).await;
+        cluster.power_off(1);
+    };
+    let start_time = tokio::time::Instant::now();
+    let (result, ()) = tokio::join!(declare_lost(scenario, 5, &[2, 3, 4], true), stop_participant);
+    let (error, duration) = (result.err().context("the loss was accepted")?, start_time.elapsed());
+    ensure!(error.to_string().contains("node-0"), "error: {error}");
+    ensure!(duration < Duration::from_secs(10), "duration={duration:?}");
+    Ok(())
+}
+
 #[test]
 fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;
-        add_drained_machine(scenario).await?;
-        cluster.partition(&[0, 1, 5]);
-        sleep_seconds(5).await;
-        let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
-        let isolate_participant = async {
-            let _hit = breakpoint.wait_for_hit().await;
-            cluster.partition(&[1, 5]);
-            cluster.power_off(0);
-        };
-        let stop_participant = async {
-            isolate_participant.await;
-            sleep_seconds(1).await;
-            cluster.power_off(1);
-        };
-        let start_time = tokio::time::Instant::now();
-        let (result, ()) =
-            tokio::join!(declare_lost(scenario, 5, &[2, 3, 4], true), stop_participant);
-        let (error, duration) =
-            (result.err().context("the loss was accepted")?, start_time.elapsed());
-        ensure!(error.to_string().contains("node-0"), "error: {error}");
-        ensure!(duration < Duration::from_secs(10), "duration={duration:?}");
+        refuse_prepared_loss(scenario).await?;
         cluster.partition(&[]);
         sleep_seconds(10).await;
         cluster.power_off(5);
@@ -220,4 +225,20 @@ fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
         sleep_seconds(15).await;
         scenario.write_turn(0).await
     })
+}
+
+#[test]
+#[should_panic(expected = "the late participant has suspended the shard")]
+fn refused_loss_suspends_no_shard_if_only_its_coordinator_knows_the_abort() {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        refuse_prepared_loss(scenario).await?;
+        cluster.power_off(5);
+        cluster.partition(&[]);
+        scenario.write_turn(0).await?;
+        cluster.power_on(1);
+        sleep_seconds(15).await;
+        scenario.write_turn(0).await.context("the late participant has suspended the shard")
+    })
+    .unwrap();
 }
