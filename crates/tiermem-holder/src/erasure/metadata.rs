@@ -8,8 +8,9 @@ use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::has_surplus_keyspaces;
 use tiermem_storage::StorageError;
 use tiermem_storage::log::LogWrite;
+use tokio::time::{Instant, sleep};
 
-use super::wait_until_done;
+use super::{POLL_INTERVAL, wait_until_done};
 use crate::store::PayloadStore;
 
 /// Removes all entries that the replicas have applied, and all rows that they have deleted.
@@ -41,7 +42,10 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
     wait_until_done(store, describe_wait).await?;
 
     state.set_activity("rewrites its index");
-    stop_unless_transient(store, environment.index.purge().await)?;
+    state.progress.lock().purge_start_time = Some(Instant::now());
+    let purge_result = environment.index.purge().await;
+    state.progress.lock().purge_start_time = None;
+    stop_unless_transient(store, purge_result)?;
     state.set_activity("rewrites its Raft log");
     // The event loop has queued the same truncations, but they may not have been written yet.
     stop_unless_transient(store, environment.log.write(&truncations, true).await)?;
@@ -63,6 +67,22 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
     .await;
     (removal.unwrap_or_else(|error| Err(error.into())))
         .map_err(|error| Error::unavailable(format!("cannot delete {}: {error}", path.display())))
+}
+
+/// Returns once a snapshot of the index that is open at the first poll has delayed a pass for an
+/// eighth of `erasure.deadline`. The caller must then drop it.
+pub async fn wait_for_snapshot_expiry(store: &PayloadStore) {
+    let snapshot_time = Instant::now();
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let purge_start_time = store.erasure.progress.lock().purge_start_time;
+        if purge_start_time.is_some_and(|time| {
+            time.max(snapshot_time).elapsed()
+                >= store.member.policy.get_config().erasure.deadline / 8
+        }) {
+            return;
+        }
+    }
 }
 
 fn stop_unless_transient(store: &PayloadStore, result: Result<(), StorageError>) -> Result<()> {

@@ -34,6 +34,7 @@ use crate::pins::HoldLimits;
 use crate::store::PayloadStore;
 
 pub use live_bytes::LiveBytes;
+pub use metadata::wait_for_snapshot_expiry;
 pub use replicas::load_hashes;
 pub use segments::request_evacuation;
 pub use trims::{RewriteTrimmedPayloads, rewrite_trimmed_payloads};
@@ -65,6 +66,8 @@ struct Progress {
     /// The start of the last complete pass, if the cluster time was provisional then. Such a time is
     /// not stored, because the pass would count as overdue after the confirmation.
     provisional_pass_time: Option<Instant>,
+    /// The start of the running purge of the index, which waits for earlier snapshots.
+    purge_start_time: Option<Instant>,
     /// What the running pass does or waits for.
     activity: String,
     /// What the leader of each shard on this node waits for in the archive.

@@ -152,7 +152,8 @@ async fn read(
             node.store.admission.check_delay(Resource::Bulk, reader.flow)?;
             node.member.check_index(source.inline_source.release_snapshot(&slices))?;
             let data = reader.stream(slices, source, permits.into_memory_permit());
-            return Ok((response, Some(spawn_relay(&node.member.tasks, data, Bytes::len))));
+            let data = spawn_relay(&node.member.tasks, data, Bytes::len, std::future::pending());
+            return Ok((response, Some(data)));
         }
         let quantity = "the size of a read without ReadStream in bytes";
         limits::check_limit(quantity, data_bytes, limits::MAX_MESSAGE_BYTES as u64)?;

@@ -9,13 +9,16 @@ use tokio::sync::mpsc;
 
 /// Feeds the returned stream from a task, which drops `parts` if the receiver takes nothing for
 /// `compute_download_timeout` of the bytes that `measure_part` counts. A stream that is not polled could not do that itself.
+/// If `cancellation` ends first, the task drops `parts` at once, and the stream ends with that error.
 pub(super) fn spawn_relay<T: Send + 'static>(
     tasks: &Tasks,
     mut parts: BoxStream<'static, Result<T>>,
     measure_part: fn(&T) -> usize,
+    cancellation: impl Future<Output = Error> + Send + 'static,
 ) -> BoxStream<'static, Result<T>> {
     let (sender, receiver) = mpsc::channel(1);
-    tasks.spawn(async move {
+    let error_sender = sender.clone();
+    let send_parts = async move {
         let mut sent_bytes = 0;
         loop {
             let item = parts.try_next().await;
@@ -26,6 +29,14 @@ pub(super) fn spawn_relay<T: Send + 'static>(
                 return;
             }
         }
+    };
+    tasks.spawn(async move {
+        let error = tokio::select! {
+            biased;
+            error = cancellation => error,
+            () = send_parts => return,
+        };
+        let _ = error_sender.send_timeout(Err(error), compute_download_timeout(0)).await;
     });
     let parts = stream::try_unfold(receiver, |mut receiver| async {
         let item = receiver.recv().await.ok_or_else(|| {
@@ -51,6 +62,7 @@ mod tests {
                 &Tasks::default(),
                 stream::repeat(Ok("data")).take(5).boxed(),
                 |part| part.len(),
+                std::future::pending(),
             );
             tokio::time::sleep(delay).await;
             let result = parts.try_collect::<Vec<_>>().await;

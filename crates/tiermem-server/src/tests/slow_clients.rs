@@ -275,3 +275,36 @@ async fn stalled_download_of_an_inline_payload_delays_no_purge_of_the_index() {
     let last_part = &parts.last().unwrap().part;
     assert!(matches!(last_part, Some(read_part::Part::Data(data)) if data.ends_with(b"inline")));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_export_delays_an_erasure_only_for_a_part_of_the_deadline() {
+    let fixture = Fixture::start(16 * MIB).await;
+    let leader = &fixture.nodes[0];
+    let service = leader.gateway.get_service().unwrap();
+    let mut stub = MemoryClient::new(leader.connect_with_small_window().await);
+    // The export needs its snapshot for the page of this object.
+    let mut commit = create_commit("agent", "inline".into());
+    commit.puts[0].name = "title".into();
+    stub.commit(commit).await.unwrap();
+    service.get_node().unwrap().member.environment.index.flush().await.unwrap();
+    let request = api::ExportGroupRequest { namespace: "agent".into(), group: "group".into() };
+    let parts = stub.export_group(request.clone()).await.unwrap().into_inner();
+    let set_deadline = async |deadline: &str| {
+        let values = [("erasure.deadline".into(), deadline.into())].into();
+        let request = api::UpdatePolicyRequest { values, ..Default::default() };
+        service.update_policy(&request).await.unwrap();
+    };
+
+    set_deadline("30s").await;
+    let client = Client::new(&leader.get_endpoint(), ClientOptions::default()).unwrap();
+    // The node ends an unread stream after 60 s in any case.
+    client.erase_within(Duration::from_secs(45), |_| {}).await.unwrap();
+    let status = parts.map_ok(drop).try_collect::<()>().await.unwrap_err();
+    assert_eq!(get_kind(&status), ErrorKind::Unavailable, "{status:?}");
+    assert!(status.message().contains("erasure.deadline"), "{status:?}");
+
+    set_deadline("24h").await;
+    let parts: Vec<_> = client.export_group(request).await.unwrap().try_collect().await.unwrap();
+    let last_part = parts.last().unwrap();
+    assert!(matches!(last_part, api::export_part::Part::Data(data) if data.ends_with(b"inline")));
+}

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_admission::{BULK_STEP_BYTES, FlowId, Resource};
-use tiermem_holder::Pin;
+use tiermem_holder::{Pin, wait_for_snapshot_expiry};
 use tiermem_migration::create_absent_group_error;
 use tiermem_proto::api::export_part::Part;
 use tiermem_proto::api::trace_read::Start;
@@ -139,11 +139,20 @@ pub(crate) async fn export_group(
         Subtask::spawn(&tasks, plan_page).join().await?
     });
     let parts = steps.try_flatten().map_ok(run_step).try_buffered(STEPS_IN_FLIGHT).try_flatten();
+    let store = node.store.clone();
+    let cancellation = async move {
+        wait_for_snapshot_expiry(&store).await;
+        Error::unavailable(
+            "the export of the group has delayed an erasure for an eighth of erasure.deadline; \
+             repeat it, read it faster, or raise that deadline",
+        )
+    };
     Ok(spawn_relay(
         &node.member.tasks,
         stream::iter([Ok(Part::Header(header))]).chain(parts).boxed(),
         // An export holds a snapshot, for which erasure waits, so it has the shortest timeout.
         |_| 0,
+        cancellation,
     ))
 }
 
