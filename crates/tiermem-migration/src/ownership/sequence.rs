@@ -196,6 +196,7 @@ async fn record_new_markers(
     is_adoption: bool,
 ) -> Result<(), ClaimError> {
     let packs = &manager.store.packs;
+    let mut first_conflict_sequence = None;
     for _ in 0..MAX_ATTEMPT_COUNT {
         let (sequence, new_id) = (packs.get_recorded_markers().0 + 1, manager.member.draw_random());
         let markers = packs.advance_sequence(&mut state.writer, new_id, is_adoption).await?;
@@ -210,6 +211,11 @@ async fn record_new_markers(
         packs.require_markers(recorded.0, recorded.1.clone());
         // Otherwise another node has recorded markers that this attempt has not checked.
         if recorded == (sequence, markers) {
+            return Ok(());
+        }
+        // A node writes the markers of a sequence number after it has read the preceding number. So the
+        // second advance after a conflict has begun after this call, and a slow node need not win.
+        if !is_adoption && recorded.0 >= *first_conflict_sequence.get_or_insert(recorded.0) + 2 {
             return Ok(());
         }
     }

@@ -52,6 +52,7 @@ struct Shared {
     deletion_count: AtomicU64,
     object_faults: Mutex<ObjectFaults>,
     disconnected_machine: Mutex<Option<usize>>,
+    slow_machine: Mutex<Option<(usize, Duration)>>,
 }
 
 /// The archive that all simulated nodes share, and the index of the machine that uses this handle.
@@ -78,6 +79,7 @@ impl SimulatedArchive {
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             deletion_count: AtomicU64::new(0),
             disconnected_machine: Mutex::default(),
+            slow_machine: Mutex::default(),
         };
         Self(Arc::new(shared), None)
     }
@@ -89,6 +91,11 @@ impl SimulatedArchive {
     /// Makes all requests of the machine `index` fail without an effect.
     pub fn set_disconnected_machine(&self, index: Option<usize>) {
         *self.0.disconnected_machine.lock() = index;
+    }
+
+    /// Adds a latency to all requests of the machine with the given index.
+    pub fn set_slow_machine(&self, index_and_latency: Option<(usize, Duration)>) {
+        *self.0.slow_machine.lock() = index_and_latency;
     }
 
     /// Replaces the faults.
@@ -142,9 +149,11 @@ impl SimulatedArchive {
             let is_error = random.random_bool(faults.error_rate);
             (random.random_range(range), is_error, !is_error || random.random_bool(0.3))
         };
+        let slow_machine = self.0.slow_machine.lock().filter(|(index, _)| self.1 == Some(*index));
+        let added_latency = slow_machine.map_or(Duration::ZERO, |(_, latency)| latency);
         let effect = effect(self.0.clone());
         let request = tokio::spawn(async move {
-            tokio::time::sleep(Duration::from_millis(delay)).await;
+            tokio::time::sleep(Duration::from_millis(delay) + added_latency).await;
             let result = if has_effect { Some(effect.await) } else { None };
             let unavailable = || create_error(StorageError::Unavailable("503".into()));
             result.filter(|_| !is_error).unwrap_or_else(|| Err(unavailable()))

@@ -1,19 +1,22 @@
 //! A local copy is dropped only after the right archive has returned the same bytes.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
-use tiermem_proto::{Tier, api};
+use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier, api};
 use tiermem_verify::simulation::{
     ArchiveFaults, ClusterOptions, ObjectFaults, SimulatedArchive, SimulatedClient,
 };
 use tiermem_verify::workload::Workload;
 
 use crate::cluster_copies::list_problems;
-use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::fixture::{
+    GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+};
 use crate::placement::create_options;
 
 /// Makes the archive have exactly the objects of `volume`.
@@ -195,6 +198,56 @@ fn move_succeeds_if_the_control_leader_cannot_reach_the_archive() -> Result<()> 
         archive.set_disconnected_machine(Some(separate_leaders(scenario).await?));
         check_recent_copy_is_refused(scenario, false).await?;
         archive.set_disconnected_machine(None);
+        Ok(())
+    })
+}
+
+#[test]
+fn slow_node_completes_a_move_while_another_node_records_markers() -> Result<()> {
+    let options = ClusterOptions { shard_count: 3, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        sleep_seconds(30).await;
+        let control_leader = scenario.cluster.find_leader(0).context("no control leader")?;
+        let find_led_group = |machine: usize| {
+            let replicas = scenario.get_service(machine).ok()?.get_node().ok()?.replicas.clone();
+            let is_led = |group: &usize| {
+                let (namespace, name) = scenario.workload.name_group(*group);
+                replicas.find_led_shard(&GroupKey::new(DEFAULT_TENANT, &namespace, &name)).is_ok()
+            };
+            Some((machine, (0..GROUP_COUNT).find(is_led)?))
+        };
+        let machines = (0..5).filter(|machine| *machine != control_leader);
+        let leaders = Vec::from_iter(machines.filter_map(find_led_group));
+        let [(slow_machine, slow_group), (_, fast_group), ..] = leaders[..] else {
+            anyhow::bail!("expected two shard leaders, but leaders={leaders:?}");
+        };
+        let archive = &scenario.cluster.archive;
+        archive.set_latency(5..10);
+        archive.set_disconnected_machine(Some(control_leader));
+        archive.set_slow_machine(Some((slow_machine, Duration::from_secs(3))));
+        let archive_turn = async |group| {
+            scenario.write_turn(group).await?;
+            while scenario.move_group(group, Tier::Archive).await.is_err() {
+                sleep_seconds(1).await;
+            }
+            anyhow::Ok(())
+        };
+        let has_finished = Cell::new(false);
+        let fast_moves = async {
+            while !has_finished.get() {
+                archive_turn(fast_group).await?;
+            }
+            Ok(())
+        };
+        let slow_move = async {
+            let result =
+                tokio::time::timeout(Duration::from_secs(60), archive_turn(slow_group)).await;
+            has_finished.set(true);
+            result.context("the move of the slow node has timed out")?
+        };
+        futures::try_join!(fast_moves, slow_move)?;
+        archive.set_disconnected_machine(None);
+        archive.set_slow_machine(None);
         Ok(())
     })
 }
