@@ -21,6 +21,7 @@ use super::overload::UploadLimiter;
 use super::retry::{
     AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, is_empty_object_error, run_attempts,
 };
+use super::striped::AnyService;
 use crate::{Result, StorageError};
 
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
@@ -74,6 +75,17 @@ impl ArchiveClient {
     }
 
     pub async fn get(&self, path: &Path, range: GetRange, is_urgent: bool) -> Result<FetchedRange> {
+        self.get_from_services(path, range, is_urgent, false).await
+    }
+
+    /// As [`Self::get`]. `accepts_any_service` sets [`AnyService`].
+    pub async fn get_from_services(
+        &self,
+        path: &Path,
+        range: GetRange,
+        is_urgent: bool,
+        accepts_any_service: bool,
+    ) -> Result<FetchedRange> {
         let _permit = self.admit_request(is_urgent).await?;
         let try_acquire_hedge = || self.latency.lock().try_acquire_hedge();
         let mut overlap = self.overlap_on_stall();
@@ -86,7 +98,7 @@ impl ArchiveClient {
         let fetched =
             run_attempts(&|| format!("GET {path}"), overlap, &progress, |attempt_index| {
                 self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
-                self.attempt_overlapping_get(path, range.clone(), &progress)
+                self.attempt_overlapping_get(path, range.clone(), accepts_any_service, &progress)
             })
             .await;
         let fetched = self.health.record(ArchiveOperation::Read, fetched)?;
@@ -133,10 +145,11 @@ impl ArchiveClient {
         &self,
         path: &Path,
         range: GetRange,
+        accepts_any_service: bool,
         progress: &Progress,
     ) -> Result<FetchedRange, AttemptError> {
         let start_time = Instant::now();
-        let response = self.send_get(path, range.clone()).await?;
+        let response = self.send_get(path, range.clone(), accepts_any_service).await?;
         let is_recent = |time: Instant| time > start_time && time.elapsed() < MIN_STALL_DELAY / 2;
         if progress.get_last_time().is_some_and(is_recent) {
             drop(response);
@@ -151,14 +164,22 @@ impl ArchiveClient {
         range: GetRange,
         progress: &Progress,
     ) -> Result<FetchedRange, AttemptError> {
-        let response = self.send_get(path, range.clone()).await?;
+        let response = self.send_get(path, range.clone(), false).await?;
         self.receive_body(path, range, response, progress).await
     }
 
-    async fn send_get(&self, path: &Path, range: GetRange) -> Result<GetResult, AttemptError> {
+    async fn send_get(
+        &self,
+        path: &Path,
+        range: GetRange,
+        accepts_any_service: bool,
+    ) -> Result<GetResult, AttemptError> {
         self.traffic.lock().get_requests += 1;
         let is_suffix = matches!(range, GetRange::Suffix(_));
-        let options = GetOptions { range: Some(range), ..GetOptions::default() };
+        let mut options = GetOptions { range: Some(range), ..GetOptions::default() };
+        if accepts_any_service {
+            options.extensions.insert(AnyService);
+        }
         let result = self.store.get_opts(path, options).await;
         if is_suffix
             && result.as_ref().is_err_and(is_empty_object_error)

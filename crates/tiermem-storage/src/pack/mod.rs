@@ -276,10 +276,20 @@ impl PackStore {
         };
         let (client, cluster_id) = (self.client.clone(), self.cluster_id);
         let get_range = GetRange::Bounded(range.clone());
+        // After a wrong checksum, the caller repeats the GET without `may_reuse`.
+        let accepts_any_service = may_reuse && self.get_service_count() > 1;
         let fetch = async move {
-            client.get(&format_pack_path(cluster_id, pack), get_range, is_urgent).await
+            let path = format_pack_path(cluster_id, pack);
+            client.get_from_services(&path, get_range, is_urgent, accepts_any_service).await
         };
-        let fetch = self.single_flight.join_or_start(pack, range, is_urgent, may_reuse, fetch);
+        let fetch = self.single_flight.join_or_start(
+            pack,
+            range,
+            is_urgent,
+            may_reuse,
+            accepts_any_service,
+            fetch,
+        );
         self.confirm_absence(fetch.await).await
     }
 

@@ -24,6 +24,7 @@ type FlightKey = (PackId, u64);
 struct Flight {
     range: Range<u64>,
     is_urgent: bool,
+    accepts_any_service: bool,
     fetch: WeakShared<Fetch>,
     /// Set when the GET has succeeded.
     buffer: Weak<SharedBuffer>,
@@ -76,13 +77,15 @@ pub(super) struct SingleFlight(Arc<Mutex<FlightTable>>);
 
 impl SingleFlight {
     /// Returns a GET that covers `range`, or else registers `fetch`. An urgent reader never joins a
-    /// background GET, which is not hedged. A completed GET is joined only if `may_reuse`.
+    /// background GET, which is not hedged. A completed GET is joined only if `may_reuse`, and one that may
+    /// return a duplicate of the pack only if `accepts_any_service`.
     pub fn join_or_start(
         &self,
         pack: PackId,
         range: Range<u64>,
         is_urgent: bool,
         may_reuse: bool,
+        accepts_any_service: bool,
         fetch: impl Future<Output = Result<FetchedRange>> + Send + 'static,
     ) -> Shared<Fetch> {
         let mut table = self.0.lock();
@@ -92,6 +95,7 @@ impl SingleFlight {
             .map(|(_, flight)| flight)
             .filter(|flight| flight.range.start <= range.start && range.end <= flight.range.end)
             .filter(|flight| flight.is_urgent || !is_urgent)
+            .filter(|flight| accepts_any_service || !flight.accepts_any_service)
             .find_map(|flight| match may_reuse.then(|| flight.buffer.upgrade()).flatten() {
                 Some(buffer) => {
                     let data = Bytes::from_owner(BufferOwner(buffer));
@@ -110,7 +114,10 @@ impl SingleFlight {
         let guarded_fetch = async move { Ok(guard.share_buffer(fetch.await?)) };
         let shared = guarded_fetch.boxed().shared();
         let fetch = shared.downgrade().expect("the future has not been polled");
-        table.flights.insert(key, Flight { range, is_urgent, fetch, buffer: Weak::new() });
+        table.flights.insert(
+            key,
+            Flight { range, is_urgent, accepts_any_service, fetch, buffer: Weak::new() },
+        );
         shared
     }
 }

@@ -5,16 +5,17 @@
 //! is reported absent or empty only if no service has more.
 //! Services may thus be added or listed in any order.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::{join_all, try_join_all};
-use futures::stream::{self, BoxStream, FuturesOrdered, StreamExt};
+use futures::future::{FutureExt, join_all, try_join_all};
+use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    CopyOptions, Error, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use tokio::time::timeout;
@@ -33,6 +34,11 @@ pub(super) struct AllServices;
 /// An extension of `PutOptions` that sends the object only to the service with this index.
 #[derive(Clone)]
 pub(super) struct ServiceIndex(pub usize);
+
+/// An extension of `GetOptions` that accepts the first reply with the whole bounded range, so that an
+/// unresponsive service blocks no read of another. That reply may be from a damaged duplicate.
+#[derive(Clone)]
+pub(super) struct AnyService;
 
 /// Presents `stores`, of which there is at least one, as one store.
 pub fn stripe_stores(stores: Vec<Arc<dyn ObjectStore>>) -> Arc<dyn ObjectStore> {
@@ -104,15 +110,30 @@ impl ObjectStore for StripedStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let (mut reported_error, mut tombstone) = (None, None);
-        let (stores, mut requests) = (self.rank_stores(path), FuturesOrdered::new());
-        requests.push_back(stores[0].get_opts(path, options.clone()));
+        let (stores, mut requests) = (self.rank_stores(path), FuturesUnordered::new());
+        let send_get = |rank: usize| {
+            stores[rank].get_opts(path, options.clone()).map(move |result| (rank, result))
+        };
+        requests.push(send_get(0));
         let first_result = timeout(FAN_OUT_DELAY, requests.next()).await.ok().flatten();
         // No request is sent before `requests` is polled again.
-        for store in &stores[1..] {
-            requests.push_back(store.get_opts(path, options.clone()));
-        }
+        requests.extend((1..stores.len()).map(send_get));
         let mut results = stream::iter(first_result).chain(requests);
-        while let Some(result) = results.next().await {
+        let is_sufficient = |object: &GetResult| {
+            options.extensions.get::<AnyService>().is_some()
+                && options.range == Some(GetRange::Bounded(object.range.clone()))
+        };
+        let mut received = BTreeMap::new();
+        for rank in 0..stores.len() {
+            let result = loop {
+                if let Some(result) = received.remove(&rank) {
+                    break result;
+                }
+                match results.next().await.expect("each rank has a result") {
+                    (_, Ok(object)) if is_sufficient(&object) => return Ok(object),
+                    (other_rank, result) => received.insert(other_rank, result),
+                };
+            };
             match result {
                 Ok(object) if object.meta.size > 0 => return Ok(object),
                 Err(error) if !is_empty_object_error(&error) => {

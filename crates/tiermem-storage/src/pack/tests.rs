@@ -285,3 +285,51 @@ async fn hedged_get_transfers_its_bytes_once() {
     assert_eq!(fixture.packs.get_traffic().hedge_requests, 1);
     assert_eq!(start_time.elapsed(), 8 * LATENCY, "the body of the hedge was read");
 }
+
+/// Returns two services with the same pack, and a store for each order of them.
+async fn create_striped_stores() -> ([Fixture; 2], [PackStore; 2]) {
+    let services = [Fixture::upload(&[100]).await, Fixture::upload(&[100]).await];
+    let stores = [[0, 1], [1, 0]].map(|order| {
+        let objects = order.map(|index| services[index].objects.clone() as Arc<dyn ObjectStore>);
+        PackStore::new(stripe_stores(objects.to_vec()), CLUSTER_ID).with_identity(
+            2,
+            PACK.boot,
+            Default::default,
+        )
+    });
+    (services, stores)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_service_does_not_block_the_read_of_a_pack_on_another() {
+    let ([holder, paused], stores) = create_striped_stores().await;
+    paused.packs.delete(PACK).await.unwrap();
+    paused.set_get_latency(HANG);
+    for packs in &stores {
+        let result = packs.read(PACK, &holder.extents, Priority::Foreground).await;
+        assert_eq!(result.unwrap(), holder.payloads);
+    }
+    holder.packs.delete(PACK).await.unwrap();
+    for packs in &stores {
+        let result = packs.read(PACK, &holder.extents, Priority::Foreground).await;
+        assert!(matches!(result, Err(StorageError::Unavailable(_))), "result={result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_duplicate_does_not_hide_the_pack_of_a_slow_preferred_service() {
+    for is_truncated in [false, true] {
+        let ([intact, damaged], stores) = create_striped_stores().await;
+        let damage_pack = |bytes: &mut Vec<u8>| match is_truncated {
+            true => bytes.truncate(50),
+            false => bytes[50] ^= 1,
+        };
+        damaged.modify_pack(damage_pack).await;
+        intact.set_get_latency(Duration::from_secs(3));
+        let mut payloads = Vec::new();
+        for packs in stores {
+            payloads.extend(packs.read(PACK, &intact.extents, Priority::Foreground).await);
+        }
+        assert!(payloads.contains(&intact.payloads), "is_truncated={is_truncated}");
+    }
+}
