@@ -183,3 +183,20 @@ async fn idle_client_follows_the_second_move_of_copied_directories() {
     let (nodes, client) = move_three_nodes(nodes).await;
     check_idle_client_after_restart(nodes, &client).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_client_follows_a_move_during_the_first_boot_on_copied_directories() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = start_copied_cluster(root.path()).await;
+    client.take_archive_ownership().await.unwrap();
+    wait_for_copy_state(&client, &nodes, false).await;
+    let idle_client = create_client(&list_endpoints(&nodes));
+    write_value(&idle_client, "before").await.unwrap();
+    // The first two nodes keep running, because a restart before the move would store their generation.
+    let stopped = join_all(nodes.split_off(2).into_iter().map(TestNode::stop)).await;
+    let starts = stopped.into_iter().map(|options| {
+        start_at_new_address(ServerOptions { seed_endpoints: list_endpoints(&nodes), ..options })
+    });
+    nodes.extend(join_all(starts).await);
+    check_idle_client_after_restart(nodes, &idle_client).await;
+}
