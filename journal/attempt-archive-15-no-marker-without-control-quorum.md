@@ -18,3 +18,8 @@ or listed, and copying its objects into the real archive restores everything.
 |---|---|
 | Keep the local copies until the quorum returns | It breaks the promise that migrations continue without the control group. |
 | Record a marker in the log of the shard | It protects only that shard. A shard on other nodes, which may be cut off, has the same inputs as if the first had uploaded nothing, so it must use the copy. |
+
+## Review
+
+A second model agrees, without a new trial. A node can refuse the copy only after it has learned of an upload that the copy lacks.
+Passing markers between peers would narrow the case, but needs a new message, and a partition still hides them.

@@ -27,3 +27,7 @@ Each peer that got `ReportForeignNode` counted that node as lost. The prototype 
 | `four_nodes_resume_once_the_drilled_directory_is_emptied` | The cluster was not healthy after 60 s. |
 
 A rule only for directories that are marked as an unowned copy was not built. A cluster that was restored in place has that mark too, and serves real writes until `take-ownership`.
+
+## Review
+
+A second model agrees, without a new trial. The prototype's loss of acknowledged writes is worse than this outage, which is reported with its remedy.

@@ -10,3 +10,8 @@
   claim was superseded also has that ID and `is_copy`. A fix must prove that the seed's map succeeds the sender's.
 - **Tests:** `node_that_has_missed_take_ownership_changes_its_address` is an expected failure, and checks the workaround.
   The test of COPY-19 now waits until every node has the map with the ownership; its assertions are unchanged.
+
+## Review
+
+A second model agrees, without a new trial. `RecordListing` sets `is_copy` for a superseded claim without starting a history, so the history ID
+proves nothing. A wrong admission could lose data, while this refusal names the option that ends it.

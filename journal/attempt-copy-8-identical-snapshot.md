@@ -26,3 +26,8 @@ compiled without the fix, and no real snapshot was tried. The `inode` file is un
 
 **Open:** A snapshot on a device with the same identifiers, or with none. It has the inputs of that disk after a move, which the
 manual allows without an option, so no fix is possible.
+
+## Review
+
+A second model agrees, without a new trial. Turning `foreign_directory` into an exit would stop the node with the only copy of a write
+after three rollbacks. Requiring `--moved-from` for every new address would break documented moves.

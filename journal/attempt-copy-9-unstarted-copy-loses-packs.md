@@ -14,3 +14,7 @@ did that, so an identical snapshot and a restarted copy were healthy meanwhile. 
 listing for each shard with packs. While the archive fails, only a known copy stays unhealthy.
 
 `known_issues.rs` in the scenarios of copies has the expected failure.
+
+## Review
+
+A further review found no new input either. An unlimited restart hold would prevent the loss, but break the erasure deadline after each start of all nodes.

@@ -22,3 +22,8 @@ A shorter boundary hands an empty range from one shard to its neighbor. The syst
 
 Each needs a protocol across two logs and the map, which is a merge of shards. A mistake there loses data, while this leak is limited to a prefix
 that several group names shared. `tiermem erase ADDRESS` warns of it, and `split.automatic = false` avoids it.
+
+## Review
+
+A second model agrees, without a new trial. Routing needs the boundary, and no log command moves one. The warning is printed only by
+`tiermem erase ADDRESS`; a call without an address does not know the erased names.
