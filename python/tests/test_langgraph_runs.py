@@ -484,9 +484,9 @@ def test_copy_adds_no_pending_write_to_a_delta_history(create_saver, continued, 
     (other,) = {"thread", "copy"} - {continued}
     graph.invoke(Command(resume={first: "x"}), create_config(other))
     expected = read_questions(graph, "copy")
-    # If the target has its own write for each task, the copy adds none.
-    is_refused = continued == "thread" or not answers_both
-    with pytest.raises(ConflictError, match="delta channel") if is_refused else nullcontext():
+    # If the target has its own write for each task, a copy would not change its delta history.
+    reason = "delta channel" if continued == "thread" or not answers_both else "the other lacks"
+    with pytest.raises(ConflictError, match=reason):
         saver.copy_thread("thread", "copy")
     assert read_questions(graph, "copy") == expected
 

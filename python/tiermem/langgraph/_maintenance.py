@@ -20,6 +20,7 @@ from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemE
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import TAG_PREFIX, Object, Put
+from . import _divergence as divergence
 from . import _layout as layout
 from . import _order as order
 from . import _pending_writes as pending_writes
@@ -101,11 +102,18 @@ def copy_thread(
         target = yield from _read_thread(target_group, is_source=False)
         if reason := _find_divergence(source, target, serde):
             raise ConflictError(f"{source_group!r} and {target_group!r} have {reason}")
+        outdated_names = _find_outdated_writes(source, target, serde)
+        if outdated_names is None:
+            raise ConflictError(
+                f"{source_group!r} and {target_group!r} each have checkpoints or pending writes "
+                "that the other lacks; copy to a new thread, or delete the target first"
+            )
         version = target.fence.group_version
         changes: list[_Change] = list(target.fence.create_successor().encode().items())
         changes += (yield from tags.plan_thread_tags(target_group, version)).items()
+        changes += _plan_copy(source, target, outdated_names)
         with suppress(ConflictError):
-            yield from _commit_changes(target_group, changes + _plan_copy(source, target), version)
+            yield from _commit_changes(target_group, changes, version)
             return
         yield from backoff.wait()
 
@@ -156,7 +164,7 @@ def _changes_delta_history(
 
 def _resolve_writes(thread: _Thread, selected: Collection[tuple[str, str]]) -> dict[object, Value]:
     """Return the values of the valid writes whose record name and channel are in `selected`."""
-    logs = {key: Log(key).add_objects(part) for key, part in _group_by_log(thread.chunks).items()}
+    logs = _decode_logs(thread)
     return {
         (name, key): resolve_value(write.value, logs, {})
         for name, batches in pending_writes.group_by_record(thread.batches).items()
@@ -167,6 +175,42 @@ def _resolve_writes(thread: _Thread, selected: Collection[tuple[str, str]]) -> d
     }
 
 
+def _find_outdated_writes(
+    source: _Thread, target: _Thread, serde: SerializerProtocol
+) -> set[str] | None:
+    """Name the records whose writes `source` supersedes. `None` means that both have continued."""
+    shared_names = {r.name for r in source.records} & {r.name for r in target.records}
+    source_writes, target_writes = (_index_writes(t, shared_names) for t in (source, target))
+    if not (
+        divergence.has_new_heads(source.list_visible_records(), target.records)
+        or divergence.has_new_writes(serde, source_writes, target_writes)
+    ):
+        return set()
+    target_heads = divergence.find_unknown_heads(target.list_visible_records(), source.records)
+    if target_heads or divergence.has_new_writes(serde, target_writes, source_writes):
+        return None
+    return {key.record_name for key, value in target_writes.items() if value != source_writes[key]}
+
+
+def _index_writes(
+    thread: _Thread, record_names: Collection[str]
+) -> dict[divergence.WriteKey, Value]:
+    """Return the values of all writes of `record_names` that are not hidden."""
+    logs = _decode_logs(thread) if record_names else {}
+    writes = {}
+    for name, batches in pending_writes.group_by_record(thread.batches).items():
+        for batch in pending_writes.resolve_unnumbered(batches):
+            if name in record_names and batch.name not in thread.hidden_names:
+                for write in batch.writes:
+                    fields = name, batch.name, batch.run_digest, *write.get_key(), write.channel
+                    writes[divergence.WriteKey(*fields)] = resolve_value(write.value, logs, {})
+    return writes
+
+
+def _decode_logs(thread: _Thread) -> dict[str, Log]:
+    return {key: Log(key).add_objects(part) for key, part in _group_by_log(thread.chunks).items()}
+
+
 def _group_by_log(objects: Iterable[Object]) -> dict[str, list[Object]]:
     objects_by_log: dict[str, list[Object]] = {}
     for stored in objects:
@@ -174,9 +218,13 @@ def _group_by_log(objects: Iterable[Object]) -> dict[str, list[Object]]:
     return objects_by_log
 
 
-def _plan_copy(source: _Thread, target: _Thread) -> list[_Change]:
-    """Add what `target` lacks, and replace nothing that it has got since an earlier copy."""
-    old_batches = {batch.name: batch for batch in target.batches}
+def _plan_copy(source: _Thread, target: _Thread, outdated_names: Collection[str]) -> list[_Change]:
+    """Add what `target` lacks, and replace only the writes of the records `outdated_names`."""
+    old_batches = {
+        batch.name: batch
+        for batch in target.batches
+        if batch.get_record_name() not in outdated_names
+    }
     existing_names = {r.name for r in target.records} | old_batches.keys()
     existing_names |= {stored.name for stored in target.values + target.entries}
     old_keys = {(b.get_record_name(), w.get_key()) for b in target.batches for w in b.writes}
