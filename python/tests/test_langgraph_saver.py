@@ -159,6 +159,37 @@ def test_item_changed_in_place_is_stored(saver: TiermemSaver) -> None:
     assert repr(get_values(saver, first)["items"]) == repr(original)
 
 
+@pytest.mark.parametrize("extra_value", [None, date(2020, 1, 1)])
+@pytest.mark.parametrize("reverts_during_put", [False, True])
+@pytest.mark.parametrize("previous_items", [[], ["starts a new log" * 1000]], ids=len)
+def test_temporary_change_during_a_put_is_not_in_the_next_checkpoint(
+    client: Client, namespace: str, previous_items: Any, reverts_during_put: bool, extra_value: Any
+) -> None:
+    items = [{"id": index, "status": "idle", "extra": extra_value} for index in range(3)]
+    is_racing = True
+
+    def set_status(status: str) -> None:
+        for item in items:
+            item["status"] = status
+
+    class MutatingSerializer(EncryptedSerializer):
+        def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
+            if is_racing and obj is items[0]:
+                set_status("busy")
+            serialized = super().dumps_typed(obj)
+            if reverts_during_put and obj is items[1]:
+                set_status("idle")
+            return serialized
+
+    saver = TiermemSaver(client, namespace=namespace, serde=MutatingSerializer(RandomizedCipher()))
+    config = put_values(saver, create_config(), {"items": previous_items})
+    config = put_values(saver, config, {"items": items})
+    is_racing = False
+    set_status("idle")
+    config = put_values(saver, config, {"items": items})
+    assert get_values(saver, config) == {"items": items}
+
+
 def test_repeated_reads_return_equal_and_independent_messages(saver: TiermemSaver) -> None:
     call = {"name": "tool", "args": {"values": [1.0, True, None, b"\0"]}, "id": "call"}
     messages = [

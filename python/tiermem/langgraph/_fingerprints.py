@@ -24,6 +24,7 @@ _MESSAGE_TYPES: dict[str, type[BaseMessage]] = {
 }
 # Subclasses are excluded, because they may have state outside their fields.
 _MESSAGE_NAMES: dict[type, str] = {cls: name for name, cls in _MESSAGE_TYPES.items()}
+_UNKNOWN_FINGERPRINT: Fingerprint = ("tiermem-unknown", b"")
 # With these options `packb` fails for every value that it would not represent exactly.
 _EXACT_TYPES_ONLY = (
     ormsgpack.OPT_PASSTHROUGH_DATACLASS
@@ -37,6 +38,19 @@ _EXACT_TYPES_ONLY = (
 
 def serialize_item(serde: SerializerProtocol, item: Any) -> Serialized:
     return (item.value, b"") if type(item) is Bracket else serialize_value(serde, item)
+
+
+def serialize_new_item(
+    serde: SerializerProtocol, item: Any, fingerprint: Fingerprint
+) -> tuple[Serialized, Fingerprint]:
+    """Return the data of `item` and their fingerprint, although a node may be changing `item`.
+
+    No put reuses the data if `item` differs from `fingerprint` before or after `serde` runs.
+    """
+    was_equal = compute_fingerprints(serde, [item]) == [fingerprint]
+    serialized = serialize_item(serde, item)
+    is_unchanged = was_equal and compute_fingerprints(serde, [item]) == [fingerprint]
+    return serialized, fingerprint if is_unchanged else _UNKNOWN_FINGERPRINT
 
 
 def compute_fingerprints(serde: SerializerProtocol, items: Iterable[Any]) -> list[Fingerprint]:

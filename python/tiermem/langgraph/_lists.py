@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from ._fingerprints import compute_fingerprints, serialize_item
+from ._fingerprints import compute_fingerprints, serialize_new_item
 from ._layout import Channel, Serialized, Slice
 from ._log import Fingerprint, Log, count_bytes, merge_logs
 
@@ -62,7 +62,8 @@ def encode_list(
         if part is None:
             start = len(own_log.items) + len(encoded.new_items)
             part = Slice(own_log.log_id, start, start + 1)
-            encoded.new_items.append(serialize_item(serde, items[index]))
+            data, fingerprints[index] = serialize_new_item(serde, items[index], fingerprints[index])
+            encoded.new_items.append(data)
             encoded.new_fingerprints.append(fingerprints[index])
         elif part.log_id != own_log.log_id:
             encoded.borrowed_logs[part.log_id] = logs[part.log_id]
