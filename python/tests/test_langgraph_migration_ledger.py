@@ -435,3 +435,39 @@ def test_rerun_applies_deletions_after_a_refused_copy(backend, store, capsys):
     assert {item.key for item in store.search(())} == {"kept"}
     assert main(backend.arguments) == 0
     assert {item.key for item in store.search(())} == {"kept", "refused"}
+
+
+def put_future_item(source_store, number):
+    """Put an item as a source does whose clock is `number` hours ahead."""
+    source_store.put(("user",), "key", {"n": number})
+    update_time = datetime.now(timezone.utc) + timedelta(hours=number)
+    source_store.conn.execute(f"UPDATE store SET updated_at = '{update_time}'")
+
+
+def test_unchanged_item_with_a_future_time_replaces_no_update(backend, store, capsys):
+    put_future_item(backend.store, 1)
+    assert main(backend.arguments) == 0
+    store.put(("user",), "key", {"n": 2})
+    for _ in range(2):
+        assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
+        assert "warning: store namespace 'user': the item 'key'" in capsys.readouterr().err
+    put_future_item(backend.store, 3)
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 3})
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_item_that_a_restore_has_reverted_is_copied_again(
+    backend, store, client, namespace, monkeypatch, is_interrupted
+):
+    put_old_item(backend.store, 1)
+    assert main(backend.arguments) == 0
+    backup = read_objects(group := client.group(f"{namespace}-store", "user."))
+    backend.store.put(("user",), "key", {"n": 2})
+    assert main(backend.arguments) == 0
+    restore_objects(group, backup)
+    simulate_version_step(client, namespace, monkeypatch)
+    if is_interrupted:
+        error = UnavailableError("injected")
+        with mock.patch.object(_store_items, "_apply_changes", side_effect=error):
+            assert main(backend.arguments) == 1
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})

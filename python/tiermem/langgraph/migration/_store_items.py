@@ -6,6 +6,7 @@ import functools
 import itertools
 import json
 import math
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -173,6 +174,19 @@ def _import_page(
                     if not is_linked or ledger.may_be_same_source(old_entry):
                         skipped.older.append(key)
                     continue
+            elif (
+                is_outdated
+                and old_entry
+                and old_entry.content == version.content != stored.content
+                and old_entry.pending not in (version.content, stored.content)
+                and not ledger.precedes_restore(entry_names[name])
+            ):
+                # Only tiermem has changed since `old_entry`, so the two clocks do not matter.
+                is_outdated = False
+                sys.stderr.write(
+                    f"warning: store namespace {group.name[:-1]!r}: the item {key!r} has changed "
+                    "only in tiermem, so it stays although updated_at is later in the source\n"
+                )
             if is_outdated:
                 changes[name] = None if items.has_expired(version.expires, now) else puts[name]
         elif items.has_expired(version.expires, now):
