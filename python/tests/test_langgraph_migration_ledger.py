@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 from chat_graphs import CONFIG, create_chat, read_questions, run_turn
+from cluster import wait_until
 from cluster_time import replace_cluster_time
 from langgraph.store.sqlite import SqliteStore
 from test_langgraph_migration import OLD_TIME, backend
@@ -471,3 +472,36 @@ def test_item_that_a_restore_has_reverted_is_copied_again(
         with mock.patch.object(_store_items, "_apply_changes", side_effect=error):
             assert main(backend.arguments) == 1
     assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
+
+
+@only_sqlite
+@pytest.mark.parametrize("has_earlier_ledger", [False, True])
+def test_ttl_of_the_namespace_keeps_the_ledger(
+    backend, saver, store, client, namespace, capsys, has_earlier_ledger
+):
+    run_turn(create_chat(backend.saver), "a")
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    names = [namespace, f"{namespace}-store"]
+    if has_earlier_ledger:
+        for name in names:
+            client.group(name, LEDGER_NAME).set_ttl(None)
+        assert main(backend.arguments) == 0
+    saver.delete_thread("thread")
+    store.delete(("user",), "key")
+    for name in names:
+        client.set_ttl(name, 0.001)
+        client.group(name, "sentinel").commit()
+        wait_until(lambda name=name: not client.group(name, "sentinel").stat().version)
+        client.set_ttl(name, timedelta(days=1))
+    assert (main(backend.arguments), saver.get_tuple(CONFIG), list_values(store)) == (0, None, {})
+    assert capsys.readouterr().err.count("has a TTL") == 2
+
+
+@only_sqlite
+def test_rerun_keeps_an_explicit_ttl_of_the_ledger(backend, store, client, namespace):
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    ledger = client.group(f"{namespace}-store", LEDGER_NAME)
+    ledger.set_ttl(timedelta(days=1))
+    assert (main(backend.arguments), ledger.get_overrides().ttl) == (0, timedelta(days=1))

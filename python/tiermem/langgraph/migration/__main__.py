@@ -19,7 +19,7 @@ from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from ..._adapter import split_list
 from ..._client import Client
 from ..._errors import QuotaExceededError
-from ._ledger import Ledger
+from ._ledger import RECOPY_INSTRUCTIONS, Ledger
 from ._serde import VerbatimSerializer
 from ._source import open_source
 from ._store_items import import_items, list_unrecorded_items, plan_item_deletions
@@ -123,6 +123,12 @@ def _run_migration(arguments: argparse.Namespace) -> int:
             ),
         ]:
             ledger = Ledger(client, namespace, source.location)
+            if ledger.override_namespace_ttl() and client.get_overrides(namespace).ttl:
+                print(
+                    f"warning: namespace {namespace!r} has a TTL, and the copies that it has "
+                    f"deleted stay deleted; if they are needed, {RECOPY_INSTRUCTIONS}",
+                    file=sys.stderr,
+                )
             ledger.detect_restore()
             names = source.list_distinct_values(*column)
             copies = {name: functools.partial(import_one, source, ledger, name) for name in names}

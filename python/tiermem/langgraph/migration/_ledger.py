@@ -12,6 +12,7 @@ is unknown, so no run deletes it.
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from typing import Literal, NamedTuple
@@ -19,7 +20,7 @@ from typing import Literal, NamedTuple
 from ... import _group
 from ..._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix, split_list
 from ..._client import Client
-from ..._errors import ConflictError, QuotaExceededError
+from ..._errors import ConflictError, NotFoundError, QuotaExceededError
 from ..._group import GroupBase
 from ..._operation import Operation, run_blocking
 from .. import _layout as layout
@@ -94,10 +95,20 @@ class Ledger:
         self._run_id = layout.create_random_id()
         self._linked_run_ids: set[str] = set()
         self._has_written = False
+        self._has_own_ttl = False
         self._entry_versions: dict[str, int] = {}
         self._current_version = 0
         self._unrecorded_name, self._has_marked_unrecorded = _UNRECORDED_PREFIX + location, False
         self.deferred: dict[str, Callable[[], bool]] = {}
+
+    def override_namespace_ttl(self) -> bool:
+        """Give the group an infinite TTL unless it has its own, and return whether it exists."""
+        if not self._has_own_ttl:
+            with suppress(NotFoundError):
+                if self._group.get_overrides().ttl is None:
+                    self._group.set_ttl(math.inf)
+                self._has_own_ttl = True
+        return self._has_own_ttl
 
     def read_entries(self, names: Iterable[str] | None = None) -> dict[str, Entry]:
         """Return the entries `names` that exist, or all entries."""
@@ -144,6 +155,7 @@ class Ledger:
             if puts:
                 puts |= tags.encode_tags([tags.MARKER])
             self._group.commit(puts, deletes=deletes, if_object_versions=versions)
+            self.override_namespace_ttl()
 
     def precedes_restore(self, name: str) -> bool:
         """Return whether the cluster was restored since the entry `name`, which was read.
