@@ -18,7 +18,7 @@ from langgraph.store.memory import InMemoryStore
 from secure_cluster import SecureCluster
 
 import tiermem
-from tiermem import Client
+from tiermem import Client, _adapter, _group
 from tiermem.langgraph import TiermemStore
 
 LABELS = ["a", "ab", "a/b", "%🧠 :"]
@@ -281,3 +281,56 @@ def test_single_field_and_text_fields_select_the_embedded_text(client, namespace
     store = TiermemStore(client, namespace=namespace, index=config)
     store.put(("bela",), "seat", {"text": "window", "rank": 3}, index=index)
     assert embedded == ["window"]
+
+
+xfail_group_condition = pytest.mark.xfail(
+    strict=True, raises=tiermem.ConflictError, reason="ADAPTER-116: the commit needs if_version"
+)
+
+
+def create_full_batch(value: dict[str, Any], ttl: float | None = None) -> list[PutOp]:
+    return [PutOp(("user",), str(index), value, ttl=ttl) for index in range(5000)]
+
+
+@pytest.mark.parametrize(
+    ("value", "ttl"),
+    [
+        ({"rank": 1}, None),
+        pytest.param({"rank": 1}, 60, marks=xfail_group_condition),
+        pytest.param({"text": "embedded"}, None, marks=xfail_group_condition),
+    ],
+)
+def test_full_batch_ignores_the_refresh_of_another_item(
+    store: TiermemStore, monkeypatch: pytest.MonkeyPatch, value: dict[str, Any], ttl: float | None
+) -> None:
+    store.put(("user",), "settings", {}, ttl=60)
+    commit = _group.commit
+
+    def refresh_and_commit(group: Any, puts: Any, **options: Any) -> Any:
+        if "i/0" in puts:
+            store.get(("user",), "settings", refresh_ttl=True)
+        return commit(group, puts, **options)
+
+    monkeypatch.setattr(_group, "commit", refresh_and_commit)
+    monkeypatch.setattr(_adapter, "MAX_ATTEMPT_COUNT", 2)
+    store.batch(create_full_batch(value, ttl))
+    assert len(store.search(("user",), filter=value, limit=6000, refresh_ttl=False)) == 5000
+
+
+@pytest.mark.parametrize("key", ["0", "4999"])
+def test_full_batch_keeps_the_creation_time_of_a_concurrent_put(
+    store: TiermemStore, monkeypatch: pytest.MonkeyPatch, key: str
+) -> None:
+    store.put(("user",), "settings", {})
+    commit, concurrent_items = _group.commit, []
+
+    def put_and_commit(*arguments: Any, **options: Any) -> Any:
+        monkeypatch.setattr(_group, "commit", commit)
+        store.put(("user",), key, {"text": "concurrent"})
+        concurrent_items.append(store.get(("user",), key))
+        return commit(*arguments, **options)
+
+    monkeypatch.setattr(_group, "commit", put_and_commit)
+    store.batch(create_full_batch({"rank": 1}))
+    item = store.get(("user",), key)
+    assert (item.value, item.created_at) == ({"rank": 1}, concurrent_items[0].created_at)

@@ -70,6 +70,10 @@ def update_items(
             yield from commit.update_index(slots, removed, added)
         if added:
             commit.update_tags(marker, first_tags, is_empty=not first_items)
+        affects_index = removed or any(added.values()) or commit.index_changes
+        if len(changes) == ITEMS_PER_COMMIT and not affects_index:
+            # The items and their conditions already reach `MAX_COUNT`.
+            del commit.versions[vector_index.STATE_NAME]
         try:
             yield from commit.apply()
         except ConflictError:
@@ -176,7 +180,7 @@ class _Commit:
         yield from self._send(self.changes, [NameRange(vector_index.PREFIX)])
 
     def _send(self, changes: Changes, delete_ranges: list[NameRange]) -> Operation[None]:
-        has_space = len(changes) + len(self.versions) < MAX_COUNT
+        has_space = len(changes) + len(delete_ranges) + len(self.versions) <= MAX_COUNT
         yield from _group.commit(
             self._group,
             {name: put for name, put in changes.items() if put},
