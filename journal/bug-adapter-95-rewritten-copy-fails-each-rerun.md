@@ -19,7 +19,7 @@ is unknown: one run names the checkpoints, stores the full digest of the source,
 
 In `python/tests/test_langgraph_migration_ledger.py`, seen to fail without the fix:
 `test_rewritten_copy_with_a_digest_of_keys_fails_once` (both backends).
-The script expected exit code 0 from the first rerun too. It now accepts 1 there only with exactly the warning and the error for that checkpoint, and also requires that the deleted thread stays deleted.
+The script expected exit code 0 from the first rerun too. If that rerun names the checkpoint, it now requires 1 and exactly the warning and the error for that checkpoint. It also requires that the deleted thread stays deleted.
 
 ## Cost
 

@@ -43,9 +43,14 @@ def check_rerun(cluster: Cluster) -> bool:
     print(*(result.stderr for result in results))
     saver.delete_thread("thread")
     cluster.run_migration(path)
-    is_named = not IS_CONTROL and is_rewrite_refusal(results[0].stderr, saved.checkpoint["id"])
-    actual = [result.returncode for result in results], bool(saver.get_tuple(config))
-    return compare_results("exit codes, and the thread exists", ([int(is_named), 0], False), actual)
+    stderr, checkpoint_id = results[0].stderr, saved.checkpoint["id"]
+    is_named = not IS_CONTROL and checkpoint_id in stderr
+    exit_codes = [result.returncode for result in results]
+    return compare_results(
+        "exit codes, the specific refusal, and the thread exists",
+        ([int(is_named), 0], is_named, False),
+        (exit_codes, is_rewrite_refusal(stderr, checkpoint_id), bool(saver.get_tuple(config))),
+    )
 
 
 run_scenario(check_rerun)
