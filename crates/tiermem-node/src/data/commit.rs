@@ -252,6 +252,7 @@ impl PreparedCommit {
                         pin.add(&payload.locations);
                     }
                     reach_failpoint(node.member.id, "Commit.after_new_copies").await;
+                    Box::pin(ttl_start.renew_start(&mut command)).await?;
                 }
             }
         }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, api};
 use tiermem_replica::Shard;
-use tiermem_shard::{Command, Outcome, OverrideAddress, WriteOutcome, query};
+use tiermem_shard::{Command, Operation, Outcome, OverrideAddress, WriteOutcome, query};
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -38,6 +38,8 @@ pub(super) struct TtlStart<'a> {
     pub time: AgingTime,
     /// The monotonic time at which `time` was read.
     read_time: Instant,
+    /// The group had a TTL at `read_time`.
+    has_ttl: bool,
     /// The commit may be applied, and its start is unchecked. A drop then leaves the check to a task.
     pub needs_check: bool,
 }
@@ -48,15 +50,23 @@ impl Drop for TtlStart<'_> {
             return;
         }
         let (node, shard_id, group) = (self.node.clone(), self.shard.id, self.group.clone());
-        let Self { request, time, read_time, .. } = *self;
+        let Self { request, time, read_time, has_ttl, .. } = *self;
         self.node.member.tasks.spawn(async move {
             let Some(shard) = node.replicas.get_shard(shard_id) else { return };
             let (node, shard, group) = (&node, &*shard, &group);
-            let start =
-                TtlStart { node, shard, group, request, time, read_time, needs_check: false };
+            let start = TtlStart {
+                node,
+                shard,
+                group,
+                request,
+                time,
+                read_time,
+                has_ttl,
+                needs_check: false,
+            };
             // The responses to this round of heartbeats carry the times of a quorum.
             if shard.take_linearizable_snapshot().await.is_ok()
-                && let Err(error) = start.correct_commit().await
+                && let Err(error) = start.correct_pause().await
             {
                 tracing::warn!(shard = %shard_id, %error, "the TTL of a commit may end early");
             }
@@ -71,7 +81,8 @@ impl<'a> TtlStart<'a> {
         group: &'a GroupKey,
         request: api::RequestId,
     ) -> Result<Self> {
-        if has_ttl(node, shard, group)? {
+        let has_ttl = has_ttl(node, shard, group)?;
+        if has_ttl {
             Box::pin(shard.take_linearizable_snapshot()).await?;
         }
         let time = node.member.get_ttl_start_time().await?;
@@ -82,24 +93,46 @@ impl<'a> TtlStart<'a> {
             request,
             time,
             read_time: Instant::now(),
+            has_ttl,
             needs_check: false,
         })
     }
 
-    /// Raises the TTL start of the group if `self.time` was in the past. The commit must be applied.
+    /// Reads the clock again for a further proposal of `command`.
+    pub async fn renew_start(&mut self, command: &mut Command) -> Result<()> {
+        *self = Self::read_clock(self.node, self.shard, self.group, self.request).await?;
+        let Command::Commit(commit) = command else { return Ok(()) };
+        for operation in &mut commit.operations {
+            if let Operation::SetTtlStart { time } = operation {
+                *time = self.time;
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises the TTL start of the group after a pause or a slow commit. This attempt must have applied it.
     pub async fn correct_commit(&self) -> Result<()> {
+        self.correct_start(self.has_ttl && self.read_time.elapsed() > MAX_ERROR).await
+    }
+
+    /// Raises the TTL start of the group only if `self.time` was in the past when it was read.
+    async fn correct_pause(&self) -> Result<()> {
+        self.correct_start(false).await
+    }
+
+    async fn correct_start(&self, is_delayed: bool) -> Result<()> {
         let now_us = self.node.member.clock.resolve_upper_bound_us().await?;
         let now = self.node.member.get_map().convert_to_ttl_time(now_us);
-        if now > self.time + self.read_time.elapsed() + MAX_ERROR {
+        if is_delayed || now > self.time + self.read_time.elapsed() + MAX_ERROR {
             Box::pin(self.raise_start(now)).await?;
         }
         Ok(())
     }
 
-    /// As [`Self::correct_commit`], for a retry. The attempt that applied the commit may have ended before
+    /// As [`Self::correct_pause`], for a retry. The attempt that applied the commit may have ended before
     /// its correction, in which case the stored start precedes the issue time of the request ID.
     pub async fn correct_duplicate(&self) -> Result<()> {
-        self.correct_commit().await?;
+        self.correct_pause().await?;
         let now_us = self.node.member.clock.resolve_upper_bound_us().await?;
         let (member, map) = (&self.node.member, self.node.member.get_map());
         let age_us = map.convert_to_request_time(now_us).checked_sub(self.request.issue_time_us);

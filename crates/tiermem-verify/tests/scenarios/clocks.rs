@@ -1,6 +1,7 @@
 //! Wrong wall clocks. The groups here are outside the checked history.
 
 mod machine_pauses;
+mod slow_commits;
 
 use std::time::Duration;
 

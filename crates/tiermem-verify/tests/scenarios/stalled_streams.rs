@@ -120,6 +120,36 @@ fn upload_holds_its_segments_only_while_it_receives_data() -> Result<()> {
     })
 }
 
+pub async fn restart_followers(scenario: &Scenario) -> Result<()> {
+    for machine in scenario.list_followers()? {
+        scenario.cluster.power_off(machine);
+        scenario.cluster.power_on(machine);
+        sleep_seconds(3).await;
+    }
+    Ok(())
+}
+
+/// The client sees no progress after the end of its data, so that work must not grow with the upload.
+#[test]
+#[should_panic(expected = "replaces copies after the end")]
+fn upload_replaces_the_copies_of_a_restarted_node_before_its_end() {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let mut upload = service.begin_commit(DEFAULT_TENANT, &build_commit("large", Bytes::new()))?;
+        upload.add_put_data(0, create_value()).await?;
+        sleep_seconds(3).await;
+        restart_followers(scenario).await?;
+        sleep_seconds(30).await;
+        let new_copies = scenario.breakpoints.set("Commit.after_new_copies");
+        tokio::select! {
+            biased;
+            result = upload.finish() => Ok(result.map(drop)?),
+            Ok(_) = new_copies.wait_for_hit() => anyhow::bail!("the upload replaces copies after the end of its data"),
+        }
+    })
+    .unwrap();
+}
+
 #[test]
 fn commit_holds_the_copies_that_replace_those_of_a_restarted_node() -> Result<()> {
     crate::fixture::run_script(async |scenario| {
@@ -140,11 +170,7 @@ fn commit_holds_the_copies_that_replace_those_of_a_restarted_node() -> Result<()
                 .map(|name| scenario.breakpoints.set(name));
         let delay_commit = async {
             let hit = copies.wait_for_hit().await?;
-            for machine in scenario.list_followers()? {
-                scenario.cluster.power_off(machine);
-                scenario.cluster.power_on(machine);
-                sleep_seconds(3).await;
-            }
+            restart_followers(scenario).await?;
             drop(hit);
             let hit = new_copies.wait_for_hit().await?;
             sleep_seconds(120).await;
