@@ -21,4 +21,3 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ADAPTER | A migration may miss a restore if a sweep has removed all its ledger entries, and an accepted loss in any case. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
 | CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
-| EXPORT | An export of a half-imported group may succeed without a warning. |

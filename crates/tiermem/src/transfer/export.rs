@@ -22,7 +22,8 @@ use tiermem_client::{Client, ErrorKind};
 use super::data_file::{self, DataReader, DataWriter, GroupValidator, Position};
 use super::manifest::{self, Manifest};
 use super::{
-    Concurrency, MAX_ATTEMPT_COUNT, create_progress_bar, format_group, get_error_kind, should_retry,
+    Concurrency, MARKER_PREFIX, MAX_ATTEMPT_COUNT, create_progress_bar, format_group,
+    get_error_kind, should_retry,
 };
 use crate::connection::Connection;
 use crate::output::{format_bytes, print_diagnostic};
@@ -66,7 +67,13 @@ impl ExportArguments {
         let (mut ends, kept_groups) = scan_files(directory).await?;
         groups.retain(|group| !kept_groups.contains(group));
         let kept_count = kept_groups.len();
-        drop(kept_groups);
+        // The kept groups stay with the namespace overrides of the run that has exported them.
+        let kept_namespaces: BTreeSet<_> = kept_groups.into_iter().map(|group| group.0).collect();
+        manifest.overrides.retain(|name, _| kept_namespaces.contains(name));
+        self.extend_ttls(&client, &mut manifest).await?;
+        let overrides = overrides.into_iter().filter(|(name, _)| !kept_namespaces.contains(name));
+        manifest.overrides.extend(overrides.map(|(name, value)| (name, value.into())));
+        manifest.store(directory)?;
 
         let worker_count = groups.len().min(self.concurrency.group_count.into());
         ends.resize(ends.len().max(worker_count), Position::default());
@@ -92,6 +99,7 @@ impl ExportArguments {
         let ends = ends.with_context(|| {
             format!("the export to {directory:?} is incomplete; repeat the command to resume it")
         })?;
+        self.extend_ttls(&exporter.client, &mut manifest).await?;
         check_source(
             directory,
             &manifest,
@@ -99,8 +107,6 @@ impl ExportArguments {
         )?;
         manifest.source_id.clear();
         let file_bytes = ends.iter().map(|end| end.size).sum();
-        manifest.overrides =
-            overrides.into_iter().map(|(name, value)| (name, value.into())).collect();
         manifest.files = Some(ends);
         manifest.store(directory)?;
         print_diagnostic(format_args!(
@@ -142,6 +148,26 @@ impl ExportArguments {
             ensure!(exists, "the namespace {namespace:?} does not exist");
         }
         Ok((all_overrides, groups))
+    }
+
+    /// Adopts each namespace TTL that is now longer than in `manifest`, or removed, because a group
+    /// that is exported after that change may rely on it. A deleted namespace keeps its TTL.
+    async fn extend_ttls(&self, client: &Client, manifest: &mut Manifest) -> Result<()> {
+        let entries = manifest.overrides.iter_mut().filter(|(_, stored)| stored.ttl_us.is_some());
+        let updates = entries.map(async |(namespace, stored)| {
+            let request =
+                GetOverridesRequest { namespace: namespace.clone(), ..Default::default() };
+            if let Some(ttl_us) = client.get_overrides(request).await?.ttl_us {
+                stored.ttl_us = stored.ttl_us.max(Some(ttl_us));
+            } else if client.list_groups(namespace, "").try_next().await?.is_some() {
+                stored.ttl_us = None;
+            }
+            anyhow::Ok(())
+        });
+        let updates = stream::iter(updates).buffered(self.concurrency.group_count.into());
+        updates.try_collect::<()>().await?;
+        manifest.overrides.retain(|_, stored| Overrides::from(*stored) != Overrides::default());
+        Ok(())
     }
 
     /// Loads the manifest of an interrupted export, or creates one in an empty directory.
@@ -291,6 +317,16 @@ impl Exporter {
         let mut validator = GroupValidator::default();
         while let Some(part) = parts.try_next().await? {
             validator.check_part(&part)?;
+            if let Part::Page(page) = &part
+                && page.entries.iter().any(|entry| entry.name.starts_with(MARKER_PREFIX))
+            {
+                let address = format_group(&request.namespace, &request.group);
+                self.progress.suspend(|| {
+                    print_diagnostic(format_args!(
+                        "warning: '{address}' is incomplete, because its import has not finished"
+                    ));
+                });
+            }
             if let Part::Data(data) = &part {
                 let size = data.len() as u64;
                 let received_bytes = self.received_bytes.fetch_add(size, Relaxed) + size;

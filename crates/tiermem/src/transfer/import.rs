@@ -25,14 +25,14 @@ use tokio::sync::Semaphore;
 use super::data_file::{self, DataReader, MAX_BUFFERED_PAGE_BYTES, Position, StoredGroup};
 use super::manifest::Manifest;
 use super::{
-    Concurrency, MAX_ATTEMPT_COUNT, create_progress_bar, format_group, get_error_kind, should_retry,
+    Concurrency, MARKER_PREFIX, MAX_ATTEMPT_COUNT, create_progress_bar, format_group,
+    get_error_kind, should_retry,
 };
 use crate::connection::Connection;
 use crate::output::{format_bytes, format_error, print_diagnostic};
 
 /// The limit for the data that all groups in transfer keep in memory.
 const MAX_BUFFERED_BYTES: usize = 4 * REPLAY_LIMIT_BYTES;
-const MARKER_PREFIX: &str = ".tiermem-import-";
 const PAGE_COUNT_KEY: &str = "page_count";
 const BYTE_COUNTER: &str = "{bytes}/{total_bytes}, {bytes_per_sec}";
 

@@ -45,7 +45,8 @@ pub struct Manifest {
 pub struct StoredOverrides {
     latency_us: Option<u64>,
     pin: Option<i32>,
-    ttl_us: Option<u64>,
+    /// `None` if the groups do not expire.
+    pub ttl_us: Option<u64>,
 }
 
 impl From<Overrides> for StoredOverrides {

@@ -19,6 +19,8 @@ use crate::address::escape_name;
 
 /// How often the transfer of one group starts, if it is interrupted.
 const MAX_ATTEMPT_COUNT: usize = 5;
+/// Starts the name of the object that a group has until its import is complete.
+const MARKER_PREFIX: &str = ".tiermem-import-";
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The option that both commands share.

@@ -49,6 +49,16 @@ impl Fixture {
         run_command(self.create_command(name, options), b"").await
     }
 
+    /// The limit on the file size lets the export write its manifest, but only a few KiB of data.
+    async fn interrupt_export(&self, options: &[&str]) {
+        let export = self.create_command("export", options);
+        let mut limited = tokio::process::Command::new("sh");
+        limited.args(["-c", "trap '' XFSZ; ulimit -f 16; exec \"$@\"", "sh"]);
+        limited.arg(export.as_std().get_program()).args(export.as_std().get_args());
+        limited.env("TIERMEM_ENDPOINTS", &self.command_line.endpoints);
+        expect_failure(limited.output().await.unwrap(), &["is incomplete"]);
+    }
+
     /// Runs a command that must succeed, and returns its diagnostics.
     async fn get_summary(&self, name: &str, options: &[&str]) -> String {
         let output = self.run(name, options).await;
@@ -351,13 +361,7 @@ async fn interrupted_export_does_not_resume_for_the_next_tenant() {
     client.put_tenant(tenant.clone()).await.unwrap();
     let group = client.with_tenant("a").unwrap().group("n", "g");
     group.commit().put("state", generate_data(0, 1 << 20)).await.unwrap();
-    // The limit on the file size lets the export write its manifest, but not its data.
-    let export = fixture.create_command("export", &options);
-    let mut limited = tokio::process::Command::new("sh");
-    limited.args(["-c", "trap '' XFSZ; ulimit -f 16; exec \"$@\"", "sh"]);
-    limited.arg(export.as_std().get_program()).args(export.as_std().get_args());
-    limited.env("TIERMEM_ENDPOINTS", &fixture.command_line.endpoints);
-    expect_failure(limited.output().await.unwrap(), &["is incomplete"]);
+    fixture.interrupt_export(&options).await;
 
     client.delete_tenant_recursively("a").await.unwrap();
     client.put_tenant(tenant).await.unwrap();
@@ -386,4 +390,50 @@ async fn import_sets_no_ttl_on_a_group_that_another_client_has_modified() {
         GetOverridesRequest { namespace: "n".into(), group: Some("g".into()), object: None };
     let ttl_us = fixture.cluster.client.get_overrides(request).await.unwrap().ttl_us;
     assert_eq!(ttl_us.map(Duration::from_micros), Some(2 * DAY));
+}
+
+#[tokio::test]
+async fn resumed_export_never_shortens_the_ttl_of_a_group() {
+    let fixture = Fixture::start().await;
+    let (client, command_line) = (&fixture.cluster.client, &fixture.command_line);
+    // The TTL of the namespace in the first run, in the second run, and in the export.
+    let cases = [
+        ("added", "none", "1d", None),
+        ("lowered", "2d", "1d", Some(2 * DAY)),
+        ("raised", "1d", "2d", Some(2 * DAY)),
+        ("removed", "1d", "none", None),
+        ("deleted", "1d", "none", Some(DAY)),
+    ];
+    for (namespace, first_ttl, second_ttl, expected_ttl) in cases {
+        client.group(namespace, "a").commit().put("state", "kept").await.unwrap();
+        let commit = client.group(namespace, "b").commit();
+        commit.put("state", generate_data(0, 1 << 20)).await.unwrap();
+        command_line.get_text(&["override", namespace, "--ttl", first_ttl]).await;
+        fixture.interrupt_export(&["--concurrency=1"]).await;
+        command_line.get_text(&["override", namespace, "--ttl", second_ttl]).await;
+        if namespace == "deleted" {
+            client.delete_namespace(namespace).await.unwrap();
+        }
+        assert_contains(&fixture.get_summary("export", &[]).await, &["kept 1 from"]);
+
+        command_line.get_text(&["tenant", "create", namespace]).await;
+        fixture.get_summary("import", &["--tenant", namespace]).await;
+        let overrides = get_overrides(&client.with_tenant(namespace).unwrap(), &[namespace]).await;
+        assert_eq!(overrides.ttl_us.map(Duration::from_micros), expected_ttl, "{namespace}");
+        client.delete_namespace(namespace).await.unwrap();
+        fs::remove_dir_all(fixture.get_path()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn export_names_a_group_whose_import_is_incomplete() {
+    let fixture = Fixture::start().await;
+    let commit = fixture.cluster.client.group("source", "a").commit().append("1", ["first page"]);
+    commit.put("2", generate_data(0, 9 << 20)).await.unwrap();
+    assert!(!fixture.get_summary("export", &[]).await.contains("warning"));
+    fixture.command_line.get_text(&["tenant", "create", "copy", "--max-bytes=1MiB"]).await;
+    expect_failure(fixture.run("import", &["--tenant=copy"]).await, &["the import is incomplete"]);
+    fs::remove_dir_all(fixture.get_path()).unwrap();
+    let summary = fixture.get_summary("export", &["--tenant=copy"]).await;
+    assert_contains(&summary, &["warning: 'source/a' is incomplete"]);
 }
