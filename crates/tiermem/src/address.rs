@@ -3,10 +3,10 @@
 use std::fmt;
 use std::str::{Chars, FromStr};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow};
 use tiermem_client::{Client, Group, limits};
 
-use crate::output::escape_text;
+use crate::output::{UsageError, escape_text};
 
 /// The description of the syntax in `--help`.
 pub const HELP: &str = r"Data is addressed as NAMESPACE/GROUP/OBJECT. In a namespace or group name, write '/' as '\/'.
@@ -24,11 +24,16 @@ impl Address {
         &self.0
     }
 
+    /// The error for a command that needs an address of `expected_form`.
+    pub fn report_wrong_form(&self, expected_form: &str) -> anyhow::Error {
+        UsageError(format!("the address is '{self}', but it must be {expected_form}")).into()
+    }
+
     /// Requires the form `NAMESPACE/GROUP`.
     pub fn resolve_group(&self, client: &Client) -> Result<Group> {
         match self.names() {
             [namespace, group] => Ok(client.group(namespace, group)),
-            _ => bail!("the address is '{self}', but it must be NAMESPACE/GROUP"),
+            _ => Err(self.report_wrong_form("NAMESPACE/GROUP")),
         }
     }
 
@@ -36,7 +41,7 @@ impl Address {
     pub fn resolve_object(&self, client: &Client) -> Result<(Group, &str)> {
         match self.names() {
             [namespace, group, object] => Ok((client.group(namespace, group), object)),
-            _ => bail!("the address is '{self}', but it must be NAMESPACE/GROUP/OBJECT"),
+            _ => Err(self.report_wrong_form("NAMESPACE/GROUP/OBJECT")),
         }
     }
 

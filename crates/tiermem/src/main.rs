@@ -208,6 +208,9 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::StdoutClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             output::print_diagnostic(format_args!("error: {}", output::format_error(&error)));
+            if error.is::<output::UsageError>() {
+                return ExitCode::from(2);
+            }
             let signal = error.downcast_ref::<signal::Interrupted>();
             signal.map_or(ExitCode::FAILURE, signal::Interrupted::get_exit_code)
         }

@@ -13,6 +13,11 @@ use tiermem_client::{Kind, Tier};
 #[error("standard output is closed")]
 pub struct StdoutClosed;
 
+/// Arguments that parse, but do not fit their command. The command ends with exit code 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub String);
+
 /// Writes `data` to standard output and flushes it.
 pub fn write_stdout(data: &[u8]) -> Result<()> {
     let mut stdout = io::stdout().lock();

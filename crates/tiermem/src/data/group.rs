@@ -12,7 +12,9 @@ use tiermem_client::{Group, Kind, NameRange, NameStream, RangeRead, Tier, limits
 
 use crate::address::{Address, escape_name};
 use crate::connection::Connection;
-use crate::output::{format_kind, format_tier, print_json, print_line, print_table, write_stdout};
+use crate::output::{
+    UsageError, format_kind, format_tier, print_json, print_line, print_table, write_stdout,
+};
 
 /// A migration takes time in proportion to the size of its group.
 const MIN_MOVE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -109,7 +111,9 @@ pub async fn delete_address(
         [namespace] if is_recursive => {
             client.delete_namespace(namespace.as_str()).await.map(drop)?
         }
-        [_] => bail!("'{address}' is a namespace; pass --recursive to delete all its groups"),
+        [_] => bail!(UsageError(format!(
+            "'{address}' is a namespace; pass --recursive to delete all its groups"
+        ))),
         [_, _] => address.resolve_group(client)?.delete().await?,
         _ => {
             let (group, name) = address.resolve_object(client)?;

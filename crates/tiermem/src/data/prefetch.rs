@@ -26,7 +26,7 @@ impl PrefetchArguments {
     /// Prints the selected groups, the most recently used first.
     pub async fn run(self) -> Result<()> {
         let (address, names) = (&self.address, self.address.names());
-        ensure!(names.len() < 3, "the address is '{address}', but it must be NAMESPACE[/GROUP]");
+        ensure!(names.len() < 3, address.report_wrong_form("NAMESPACE[/GROUP]"));
         let request = PrefetchRequest {
             namespace: names[0].clone(),
             group: names.get(1).cloned(),

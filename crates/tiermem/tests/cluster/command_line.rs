@@ -240,3 +240,23 @@ async fn explain_names_the_target_of_each_scope_and_a_group_ttl_wins() {
     cli.get_text(&["override", "bela", "--ttl=100ms"]).await;
     wait_until("the exempt group remains", list_groups, |names| names == "kept\n").await;
 }
+
+#[tokio::test]
+async fn address_of_the_wrong_form_is_a_usage_error() {
+    let cluster = TestCluster::start().await;
+    let command_line = cluster.create_command_line();
+    let cases = [
+        (["put", "n/g"], 2),
+        (["get", "n/g"], 2),
+        (["tail", "n"], 2),
+        (["append", "n/g"], 2),
+        (["ls", "n/g/o"], 2),
+        (["rm", "n"], 2),
+        (["prefetch", "n/g/o"], 2),
+        (["get", "n/g/absent"], 1),
+    ];
+    for (arguments, expected_code) in cases {
+        let output = command_line.run(&arguments, b"").await;
+        assert_eq!(output.status.code(), Some(expected_code), "{arguments:?}: {output:?}");
+    }
+}
