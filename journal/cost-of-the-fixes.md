@@ -14,3 +14,13 @@ servers on 8 vCPUs. Each cell has the three runs in order. No run had an error o
 
 The host was busy in the last three runs, so the throughput shows no order. In the first two pairs, a recall at a fixed rate takes
 0.26 ms longer, which fits the additional network hop of each read, and a turn takes 5% to 15% more CPU time.
+
+## A cold scan on a nearly full tier
+
+`interference --case cold-scan --server-cpus 5 --groups 1000 --rate 100 --quiet 8 --warmup 5 --recovery 20` ran in the same way, on 8 vCPUs.
+
+| Figure | 86a5a7f | 32a53493 |
+|---|---|---|
+| Evicted month-old files | 236; 489; 613 | 0; 0; 0 |
+| Month-old p99, ms | 146; 162; 170 | 9.8; 6.9; 9.9 |
+| Recall p99, ms | 6.0; 7.1; 5.3 | 6.2; 6.2; 5.5 |
