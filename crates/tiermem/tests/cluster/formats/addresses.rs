@@ -40,12 +40,11 @@ impl Addresses {
 
     /// Replaces the listen ports that the launcher has stored in `directory` with free ones.
     pub fn rewrite_layout(directory: &Path) -> Self {
-        let (addresses, path) = (Self::reserve_ports(), directory.join("layout.json"));
-        let mut layout: serde_json::Value =
-            serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        layout["base_port"] = addresses.ports.base_port.into();
-        layout["node_ports"] = addresses.list_grpc_ports().into();
-        std::fs::write(path, layout.to_string()).unwrap();
+        let addresses = Self::reserve_ports();
+        super::update_layout(directory, |layout| {
+            layout["base_port"] = addresses.ports.base_port.into();
+            layout["node_ports"] = addresses.list_grpc_ports().into();
+        });
         addresses
     }
 

@@ -190,10 +190,10 @@ async fn stop_during_range_deletion(cluster: &mut TestCluster, tenant: &mut Expe
 
 /// Compresses `directory`, without the files that contain its path.
 fn write_fixture(directory: &Path, format_version: u32) {
-    let identity = std::fs::read_to_string(directory.join("node-1/identity")).unwrap();
-    let version_line = format!("format_version={format_version}");
-    assert!(identity.lines().any(|line| line == version_line), "this build writes {identity:?}");
     std::fs::remove_dir_all(directory.join("logs")).unwrap();
+    super::update_layout(directory, |layout| {
+        layout["credentials_directory"] = serde_json::Value::Null
+    });
     let files_with_path = find_files(directory, directory.as_os_str().as_encoded_bytes());
     assert!(files_with_path.is_empty(), "{files_with_path:?} contain {directory:?}");
     let path = get_fixture_path(format_version);
@@ -204,7 +204,7 @@ fn write_fixture(directory: &Path, format_version: u32) {
     assert!(size < MAX_FIXTURE_BYTES, "{path:?} has {size} bytes, expected < {MAX_FIXTURE_BYTES}");
 }
 
-/// Writes the fixture of `format_version`, which must be the version of this build.
+/// Writes the fixture of `format_version`, which must be the newest cluster version of this build.
 pub async fn generate_fixture(format_version: u32) {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();
@@ -221,7 +221,7 @@ pub async fn generate_fixture(format_version: u32) {
     cluster.stop().await;
     cluster.launch_healthy().await;
     write_storage_states(&cluster.client, "unflushed", &mut expected.default_tenant).await;
-    verify_cluster(&cluster, &expected).await;
+    verify_cluster(&cluster, &expected, format_version).await;
     write_deletions(&cluster.client, "unflushed", &mut expected.default_tenant).await;
     stop_during_range_deletion(&mut cluster, &mut expected.default_tenant).await;
     drop(cluster);

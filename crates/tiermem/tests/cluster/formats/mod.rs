@@ -37,6 +37,13 @@ fn run_tar(directory: &Path, fixture_path: &Path, arguments: &[&str]) {
     assert!(command.status().unwrap().success(), "{command:?} failed");
 }
 
+fn update_layout(directory: &Path, update: impl FnOnce(&mut serde_json::Value)) {
+    let path = directory.join("layout.json");
+    let mut layout = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    update(&mut layout);
+    std::fs::write(path, layout.to_string()).unwrap();
+}
+
 fn configure_directory(options: &mut ClusterOptions, directory: &Path, addresses: &Addresses) {
     options.data_directory = Some(directory.into());
     options.credentials_directory = Some(directory.join(CREDENTIALS_DIRECTORY));
@@ -65,11 +72,12 @@ fn create_token_client(cluster: &TestCluster, token: &str) -> Client {
     Client::new(&cluster.endpoints().join(","), options).unwrap()
 }
 
-async fn verify_cluster(cluster: &TestCluster, expected: &Expected) {
+async fn verify_cluster(cluster: &TestCluster, expected: &Expected, format_version: u32) {
     let status = cluster.client.get_status().await.unwrap();
     assert_eq!(status.cluster_id, expected.cluster_id);
     assert_eq!(status.shard_count, expected.shard_count);
-    assert_eq!(cluster.client.get_versions().await.unwrap().active_version, 4);
+    // Format 3 names no cluster version, so it opens at version 4.
+    assert_eq!(cluster.client.get_versions().await.unwrap().active_version, format_version.max(4));
     expected.default_tenant.verify(&cluster.client).await;
     expected.named_tenant.verify(&create_token_client(cluster, &expected.token)).await;
     let tenants = cluster.client.list_tenants().await.unwrap();
@@ -129,13 +137,13 @@ async fn verify_fixture(format_version: u32, prepare: impl AsyncFnOnce(&Path, &A
     // Without a configuration, the launcher reads the stored one.
     let mut cluster = start_cluster(directory, &addresses, |options| options.config = None).await;
     assert_eq!(cluster.nodes().len(), MIN_NODE_COUNT);
-    verify_cluster(&cluster, &expected).await;
+    verify_cluster(&cluster, &expected, format_version).await;
     wait_for_collection(&cluster.client, &expected).await;
 
     modify_groups(&cluster.client, &mut expected).await;
     cluster.kill_all();
     cluster.launch_healthy().await;
-    verify_cluster(&cluster, &expected).await;
+    verify_cluster(&cluster, &expected, format_version).await;
     let agents = Agent::create_all(&cluster.client, 8);
     commit_turns(&agents, 2).await;
     verify_all(&agents).await;
@@ -149,6 +157,11 @@ async fn format_3_fixture_is_readable_and_writable() {
 #[tokio::test]
 async fn format_4_fixture_is_readable_and_writable() {
     verify_fixture(4, async |_, _| {}).await;
+}
+
+#[tokio::test]
+async fn cluster_version_5_fixture_is_readable_and_writable() {
+    verify_fixture(5, async |_, _| {}).await;
 }
 
 /// At cluster version 4, it would accept the nodes of its source, which name no restore.
@@ -197,7 +210,7 @@ async fn upgrade_commands_report_versions_and_need_every_node() {
 }
 
 #[tokio::test]
-#[ignore = "writes tests/fixtures/format-4.tar.gz"]
-async fn generate_format_4_fixture() {
-    generator::generate_fixture(4).await;
+#[ignore = "writes tests/fixtures/format-5.tar.gz"]
+async fn generate_format_5_fixture() {
+    generator::generate_fixture(5).await;
 }
