@@ -18,7 +18,7 @@ use tiermem_storage::index::IndexRead;
 use crate::copies::has_local_copy_count;
 use crate::counter::Counter;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
-use crate::rows::{get_referenced_payload, get_row};
+use crate::rows::{get_group_row, get_referenced_payload, get_row};
 use crate::writer::Writer;
 use crate::{PayloadRecord, Slot};
 
@@ -95,6 +95,26 @@ impl Writer<'_> {
     pub(crate) fn remove_inline_row(&mut self, slot: Slot, size: u32) -> Result<()> {
         self.delete(&encode_key(slot));
         self.extension.inline_bytes.decrease(size.into())
+    }
+
+    /// Deletes the inline rows of the groups that a repair has deleted with their payload rows.
+    pub(crate) fn remove_orphaned_inline_rows(&mut self) -> Result<()> {
+        let rows = RowRange::of_table(Table::InlinePayloads);
+        for (key, value) in self.read_rows(&rows, usize::MAX)? {
+            let Ok(InlineRow { group, data }) = codec::decode(&value) else { continue };
+            let slot = KeyReader::new(&key).read_slot()?;
+            if self.rows.get(&keys::encode_payload(&group, slot))?.is_none()
+                && get_group_row(&self.rows, &group)?
+                    .is_none_or(|record| record.created_version > slot.version)
+            {
+                self.delete(&key);
+                let inline_bytes = &mut self.extension.inline_bytes;
+                *inline_bytes = inline_bytes.saturating_sub(data.len() as u64);
+                // After a split, both halves have the row, so the group may be outside the range.
+                self.record_deletion(group.as_bytes())?;
+            }
+        }
+        Ok(())
     }
 
     /// Skips each payload that is no longer inline, or whose segments take no new reference. The

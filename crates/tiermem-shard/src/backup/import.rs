@@ -77,6 +77,12 @@ impl BackupPackReferences {
                 put_row(transaction, &keys::encode_file(FileId::Pack(pack)), &record);
             }
         }
+        // A repair at cluster version 4 leaves such rows.
+        let membership = Membership::default();
+        let mut writer = Writer::open(transaction.lend_changes(), &membership)?;
+        writer.remove_orphaned_inline_rows()?;
+        transaction.restore_changes(writer.finish());
+
         let mut row = get_shard_row(transaction)?;
         let packs = query::list_packs(transaction, None, usize::MAX)?;
         let damaged = packs.iter().filter(|(_, file)| file.is_damaged && file.live_bytes > 0);

@@ -12,6 +12,7 @@ use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError};
 
 use super::{Contents, read_contents};
+use crate::backup::BackupState;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, Garbage, GarbageKind, IndexEntries, NamespaceRow};
 use crate::writer::Writer;
@@ -65,6 +66,7 @@ pub fn rebuild_derived_rows(
     run_step(&|writer| writer.rebuild_garbage_queue())?;
     run_step(&|writer| writer.rebuild_groups())?;
     run_step(&|writer| writer.rebuild_tags())?;
+    run_step(&|writer| writer.rebuild_inline_payloads())?;
     run_step(&|writer| writer.rebuild_files())
 }
 
@@ -90,6 +92,9 @@ impl Writer<'_> {
             for (key, _) in self.read_rows(&range, usize::MAX)? {
                 self.delete_object_row(&key)?;
             }
+        }
+        if self.is_version_5_active() {
+            self.outdate_backup();
         }
         self.record_group_deletion(group)
     }
@@ -172,17 +177,37 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// A replica on a build of cluster version 4 would keep its tag rows, and diverge.
+    /// A replica on a build of cluster version 4 omits the steps that need this, and would diverge.
+    fn is_version_5_active(&self) -> bool {
+        self.extension.cluster_version >= ClusterVersion::V5
+    }
+
     fn rebuild_tags(&mut self) -> Result<()> {
-        if self.extension.cluster_version < ClusterVersion::V5 {
+        if !self.is_version_5_active() {
             return Ok(());
         }
         self.clear_tables(&[Table::Tags, Table::TagMarkerCounts])?;
         self.index_all_tags()
     }
 
+    fn rebuild_inline_payloads(&mut self) -> Result<()> {
+        if !self.is_version_5_active() {
+            return Ok(());
+        }
+        self.remove_orphaned_inline_rows()?;
+        self.extension.inline_bytes = 0;
+        for row in RowRange::of_table(Table::Payloads).scan(&self.rows) {
+            let payload: PayloadRecord = codec::decode(&row?.1)?;
+            if payload.is_inline() {
+                self.extension.inline_bytes += u64::from(payload.size);
+            }
+        }
+        Ok(())
+    }
+
     fn rebuild_files(&mut self) -> Result<()> {
-        let mut files = BTreeMap::from_iter(query::list_files(&self.rows, None, usize::MAX)?);
+        let stored = BTreeMap::from_iter(query::list_files(&self.rows, None, usize::MAX)?);
+        let mut files = stored.clone();
         files.values_mut().for_each(|file| file.live_bytes = 0);
         self.shard.usage = Usage::default();
         let mut index_keys = Vec::new();
@@ -205,12 +230,19 @@ impl Writer<'_> {
         self.clear_tables(&[Table::PayloadDueTimes, Table::PayloadTargets])?;
         index_keys.iter().for_each(|key| self.put(key, &true));
         (self.shard.pack_bytes, self.shard.damaged_file_count) = (0, 0);
-        for (id, file) in files {
+        let must_pin_packs =
+            self.is_version_5_active() && self.extension.backup_state != BackupState::Never;
+        for (id, mut file) in files {
             self.shard.damaged_file_count += u64::from(file.is_damaged && file.live_bytes > 0);
             match id {
                 FileId::Segment(_) if file.live_bytes == 0 => self.delete(&keys::encode_file(id)),
                 FileId::Segment(_) => self.put(&keys::encode_file(id), &file),
                 FileId::Pack(_) => {
+                    let was_referenced = stored.get(&id).is_some_and(|file| file.live_bytes > 0);
+                    // The earlier backups refer to the pack; see `BackupRecord::pins_pack`.
+                    if must_pin_packs && was_referenced && file.live_bytes == 0 {
+                        file.max_version = self.shard.counter;
+                    }
                     self.shard.pack_bytes = self.shard.pack_bytes.wrapping_add(file.length);
                     self.put(&keys::encode_file(id), &file);
                 }

@@ -17,13 +17,13 @@ fn complete_backup(shard: &mut Shard, number: u64) -> Outcome {
     shard.apply(Command::Backup(BackupStep::Complete { backup, needs_sweep: false }))
 }
 
-fn create_backup(shard: &mut Shard) -> u64 {
+pub fn create_backup(shard: &mut Shard) -> u64 {
     let number = begin_backup(shard);
     assert_eq!(complete_backup(shard, number), Outcome::Began(Epoch(number)));
     number
 }
 
-fn create_archived_group(shard: &mut Shard, group: &GroupKey) -> Location {
+pub fn create_archived_group(shard: &mut Shard, group: &GroupKey) -> Location {
     shard.commit(group, vec![build_put("a", vec![create_payload(1, 5)])]);
     let epoch = shard.begin_migration(group);
     shard.relocate(&shard.build_relocation(epoch, group, &[locate_in_pack(epoch)], &[])).unwrap();
@@ -31,12 +31,12 @@ fn create_archived_group(shard: &mut Shard, group: &GroupKey) -> Location {
     locate_in_pack(epoch)
 }
 
-fn is_pinned(shard: &Shard, location: Location) -> bool {
+pub fn is_pinned(shard: &Shard, location: Location) -> bool {
     let file = shard.get_file(location).unwrap();
     get_backups(&*shard.snapshot()).unwrap().pins_pack(location.pack().unwrap(), &file)
 }
 
-fn get_state(shard: &Shard) -> BackupState {
+pub fn get_state(shard: &Shard) -> BackupState {
     query::get_shard_extension(&*shard.snapshot()).unwrap().backup_state
 }
 

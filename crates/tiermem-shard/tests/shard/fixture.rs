@@ -76,6 +76,17 @@ impl Shard {
         outcome
     }
 
+    /// Changes the rows without a command, as a repair or a restore does.
+    pub fn update_rows(
+        &mut self,
+        update: impl FnOnce(&mut Transaction<'_>, &Membership) -> tiermem_storage::Result<()>,
+    ) {
+        let snapshot = self.snapshot();
+        let mut transaction = Transaction::new(&*snapshot);
+        update(&mut transaction, &self.membership).unwrap();
+        self.index.write(transaction.into_batch());
+    }
+
     /// Asserts that a replica which applies all commands in batches has the same outcomes and rows,
     /// and that a repair leaves those rows unchanged.
     pub fn verify_batched_replay(&self) {

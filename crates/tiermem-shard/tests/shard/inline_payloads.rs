@@ -23,7 +23,7 @@ fn build_inline_commit(
     commit
 }
 
-fn commit_inline(shard: &mut Shard, group: &GroupKey, puts: &[(&str, &'static str)]) {
+pub fn commit_inline(shard: &mut Shard, group: &GroupKey, puts: &[(&str, &'static str)]) {
     let commit = build_inline_commit(shard, group, puts);
     assert!(matches!(shard.write(&commit), WriteOutcome::Applied { .. }));
 }
@@ -32,7 +32,7 @@ fn list_inline_payloads(shard: &Shard) -> Vec<InlinePayload> {
     scan_inline_payloads(&*shard.snapshot(), Slot::default()).map(Result::unwrap).collect()
 }
 
-fn list_inline_data(shard: &Shard) -> Vec<Bytes> {
+pub fn list_inline_data(shard: &Shard) -> Vec<Bytes> {
     list_inline_payloads(shard).into_iter().map(|payload| payload.data).collect()
 }
 

@@ -1,9 +1,14 @@
 //! The repair of wrong rows.
 
 use bytes::Bytes;
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_shard::backup::BackupState;
+use tiermem_shard::backup::import::{BackupPackReferences, import_row};
 use tiermem_storage::index::{Direction, IndexRead, Transaction};
 
+use crate::backups::{create_archived_group, create_backup, get_state, is_pinned};
 use crate::fixture::*;
+use crate::inline_payloads::{commit_inline, list_inline_data};
 
 const SHARD_TABLE: u8 = 1;
 const GARBAGE_TABLE: u8 = 11;
@@ -57,7 +62,7 @@ fn repair_restores_missing_derived_rows() {
 #[test]
 fn repair_restores_the_tag_index() {
     let (mut shard, [tags, marker_counts]) = (create_shard(), [40, 41]);
-    shard.apply(Command::ActivateVersion(tiermem_proto::codec::version::ClusterVersion::V5));
+    shard.apply(Command::ActivateVersion(ClusterVersion::V5));
     let names = ["", "color"].map(|tag| format!("{}{tag}", tiermem_proto::tags::TAG_PREFIX));
     let puts = names.iter().map(|name| build_put(name, Vec::new())).collect();
     let mut commit = shard.build_commit(&create_key("live", "a"), puts);
@@ -113,4 +118,76 @@ fn undecodable_row_costs_only_its_group() {
         expected.retain(|(group, ..)| *group != damaged[0]);
         assert_eq!(list_live_payloads(&transaction), Ok(expected));
     }
+}
+
+/// Two groups with inline payloads, after a repair at `version` has deleted one of them.
+fn create_repaired_shard(version: ClusterVersion) -> Shard {
+    let (mut shard, damaged) = (Shard::new(), create_key("n", "damaged"));
+    shard.apply(Command::ActivateVersion(version));
+    commit_inline(&mut shard, &damaged, &[("value", "secret")]);
+    commit_inline(&mut shard, &create_key("n", "intact"), &[("value", "kept")]);
+    shard.update_rows(|rows, membership| rebuild_derived_rows(rows, membership, &[damaged]));
+    shard
+}
+
+#[test]
+fn repair_deletes_the_inline_payloads_of_a_deleted_group() {
+    let shard = create_repaired_shard(ClusterVersion::V5);
+    assert_eq!(list_inline_data(&shard), ["kept"]);
+    assert_eq!(shard.audit().live_payload_count, 1);
+}
+
+#[test]
+#[should_panic(expected = "inline_bytes is 10, expected 4")] // BACKUP-49
+fn activation_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left() {
+    let mut shard = create_repaired_shard(ClusterVersion(4));
+    // A replica on a build of version 4 keeps the row, so every replica must.
+    assert!(shard.list_rows().iter().any(|(_, value)| value.ends_with(b"secret")));
+    let successor = shard.build_commit(&create_key("n", "damaged"), vec![build_put("a", vec![])]);
+    shard.apply_unverified(Command::Commit(successor));
+    let count_deletions =
+        |shard: &Shard| erasure::get_erasure(&*shard.snapshot()).unwrap().deletion_count;
+    let previous_count = count_deletions(&shard);
+    shard.apply(Command::ActivateVersion(ClusterVersion::V5));
+    assert_eq!(list_inline_data(&shard), ["kept"]);
+    assert_eq!(count_deletions(&shard), previous_count + 1);
+}
+
+#[test]
+fn restore_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left() {
+    let mut shard = create_repaired_shard(ClusterVersion(4));
+    let backup_rows = shard.list_rows();
+    shard.update_rows(|rows, _| {
+        for (key, value) in backup_rows {
+            rows.put(key.clone(), import_row(&key, value)?);
+        }
+        BackupPackReferences::default().write_rows(rows, &Default::default())
+    });
+    assert_eq!(list_inline_data(&shard), ["kept"]);
+    assert_eq!(shard.audit().live_payload_count, 1);
+}
+
+#[test]
+fn repair_keeps_the_inline_payload_of_a_damaged_group_that_it_does_not_delete() {
+    let (mut shard, group, payloads) = (Shard::new(), create_key("n", "damaged"), 5);
+    shard.apply(Command::ActivateVersion(ClusterVersion::V5));
+    commit_inline(&mut shard, &group, &[("value", "kept")]);
+    let (key, _) = shard.list_rows().into_iter().find(|(key, _)| key[0] == payloads).unwrap();
+    shard.update_rows(|rows, membership| {
+        rows.delete(key);
+        rebuild_derived_rows(rows, membership, &[])
+    });
+    assert!(shard.list_rows().iter().any(|(_, value)| value.ends_with(b"kept")));
+    shard.update_rows(|rows, membership| rebuild_derived_rows(rows, membership, &[group]));
+    assert_eq!(shard.audit(), Audit::default());
+}
+
+#[test]
+fn repair_outdates_the_backup_and_keeps_its_packs_pinned() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "damaged"));
+    shard.apply(Command::ActivateVersion(ClusterVersion::V5));
+    let location = create_archived_group(&mut shard, &group);
+    create_backup(&mut shard);
+    shard.update_rows(|rows, membership| rebuild_derived_rows(rows, membership, &[group]));
+    assert_eq!((get_state(&shard), is_pinned(&shard, location)), (BackupState::Outdated, true));
 }
