@@ -9,10 +9,14 @@ use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
 use tiermem_proto::{FileId, GroupKey, Result};
 use tiermem_shard::query;
+use tokio::time::Instant;
 
 use crate::attempt::Remainder;
 use crate::engine::{Engine, STEP_GROUP_COUNT, TICK};
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
+
+/// A move does not finish while a lost copy has no source, and erasure must not wait for that.
+const MOVE_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Engine {
     pub(crate) async fn compact_segments(&self) -> Result<TaskReport> {
@@ -20,9 +24,8 @@ impl Engine {
         tokio::time::sleep(TICK).await;
         // A cooling wave is about to drop many of the copies that compaction would rewrite.
         let has_space = || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
-        // The move of a replica would fence the compaction, and copy the same payloads again.
         let is_premature =
-            self.has_upload_backlog.load(Ordering::Relaxed) || self.is_moving_copies();
+            self.should_wait_for_move() || self.has_upload_backlog.load(Ordering::Relaxed);
         if is_premature && has_space() {
             return Ok(TaskReport::DONE.run_after(Duration::ZERO));
         }
@@ -36,6 +39,14 @@ impl Engine {
             }
         }
         Ok(TaskReport::DONE)
+    }
+
+    /// The move of a replica would fence a compaction, and copy the same payloads again.
+    fn should_wait_for_move(&self) -> bool {
+        let is_moving = self.is_moving_copies();
+        let mut start_time = self.task_states.move_wait_start_time.lock();
+        *start_time = is_moving.then(|| start_time.unwrap_or_else(Instant::now));
+        start_time.is_some_and(|time| time.elapsed() < MOVE_WAIT_TIMEOUT)
     }
 
     /// Moves the copies of each group out of its files.

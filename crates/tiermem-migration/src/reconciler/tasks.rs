@@ -41,6 +41,8 @@ pub(crate) struct TaskStates {
     pub repaired_position: parking_lot::Mutex<Option<(u64, u64)>>,
     /// The applied index at which a status last found no due group, and the time until which none is due.
     pub undue_position: parking_lot::Mutex<(u64, AgingTime)>,
+    /// The time since which each segment compaction has found a running move of a replica.
+    pub move_wait_start_time: parking_lot::Mutex<Option<tokio::time::Instant>>,
     /// The cluster time of the last check of the removed packs.
     pub removal_check_time_us: Mutex<Option<u64>>,
 }

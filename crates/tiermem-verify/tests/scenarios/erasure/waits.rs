@@ -96,3 +96,33 @@ fn lowered_deadline_is_met() -> Result<()> {
         wait_for_absence(scenario, 0, 90).await
     })
 }
+
+/// The move to the replacement cannot finish, because the lost warm copies need the archive.
+#[test]
+fn blocked_replica_move_does_not_stop_the_erasure_of_segments() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(1).await?;
+        scenario.move_group(1, Tier::Archive).await?;
+        scenario.move_group(1, Tier::Nvme).await?;
+        tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(2))?;
+        scenario.wait_for_write_back().await?;
+        cluster.archive.set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
+        let lost = scenario.list_holders(1).pop_first().context("group 1 has no warm copy")?;
+        let names = vec![cluster.get_machine(lost).name()];
+        cluster.destroy(lost);
+        let request = api::DeclareLostRequest { names, accept_data_loss: false };
+        scenario.get_service((lost + 1) % 5)?.declare_lost(&request).await?;
+        cluster.add_machine();
+        sleep_seconds(10).await;
+        scenario.delete_group(0).await?;
+        let is_erased = async || {
+            poll_erasure(scenario).await;
+            sleep_seconds(5).await;
+            find_group(scenario, 0).await.is_ok_and(|kinds| !kinds.contains(&"segments"))
+        };
+        wait_until("no segment has the group", 120, is_erased).await?;
+        cluster.archive.set_faults(ArchiveFaults::default());
+        erase_group(scenario, 0).await
+    })
+}
