@@ -138,7 +138,7 @@ fn repair_deletes_the_inline_payloads_of_a_deleted_group() {
 }
 
 #[test]
-#[should_panic(expected = "inline_bytes is 10, expected 4")] // BACKUP-49
+#[should_panic(expected = "inline_bytes is 10, expected 4")] // BACKUP-50
 fn activation_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left() {
     let mut shard = create_repaired_shard(ClusterVersion(4));
     // A replica on a build of version 4 keeps the row, so every replica must.

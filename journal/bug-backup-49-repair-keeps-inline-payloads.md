@@ -14,5 +14,4 @@ The repair already covered all other tables.
 
 **Cost.** A repair reads the payload rows once more.
 
-**Open.** At version 4 a repair keeps its effect, because the replicas of two builds would diverge. A refusal would be permanent: a halted shard
-cannot activate version 5. The rows that it leaves stay until a restore or another repair. Deleting them on activation would change the effect of `ActivateVersion`.
+A repair at version 4 keeps its effect; see BACKUP-50.
