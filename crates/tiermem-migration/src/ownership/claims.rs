@@ -3,6 +3,7 @@
 //! Invariant: a claim ID is committed before its object is written, and a replaced claim is deleted
 //! only after its successor exists. So a cluster always has a claim, and recognizes all its own.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -66,6 +67,30 @@ impl ClaimError {
     }
 }
 
+/// The predecessors of the published claims that this boot has seen. The map keeps only the latest ones,
+/// but a delayed PUT can create any of them again.
+#[derive(Default)]
+struct OutdatedClaims {
+    /// The generation and the resume term of the history to which `ids` belong.
+    history: (u32, u64),
+    published_claim: Option<u64>,
+    ids: BTreeSet<u64>,
+}
+
+impl OutdatedClaims {
+    fn record_map(&mut self, map: &ClusterMap) {
+        let ownership = tiermem_member::get_ownership(map);
+        let history = (ownership.lineage.position.generation, map.extension.resume_term);
+        if self.history != history {
+            *self = Self { history, ..Self::default() };
+        }
+        if self.published_claim != ownership.published_claim {
+            self.published_claim = ownership.published_claim;
+            self.ids.extend(ownership.list_outdated_claims());
+        }
+    }
+}
+
 /// The state of the claim requests of one boot.
 #[derive(Default)]
 pub(super) struct ClaimKeeper {
@@ -76,6 +101,7 @@ pub(super) struct ClaimKeeper {
     /// The start time and the result of the latest listing.
     listing: Option<(Instant, Result<(), ClaimError>)>,
     challenge: ClaimChallenge,
+    outdated_claims: OutdatedClaims,
     has_claim: bool,
     has_identified_service: bool,
 }
@@ -180,6 +206,7 @@ impl ClaimKeeper {
         let resume_term = find_unreconciled_term(&manager.member.get_map());
         let dropped_claims = self.challenge.challenge_dropped_claims(manager).await?;
         self.adopt_claims(manager, dropped_claims).await?;
+        self.outdated_claims.record_map(&manager.member.get_map());
         // A later leader may publish a claim that the listing lacks.
         let previous = get_ownership(manager);
         let mut listed = manager.store.packs.list_claims().await?;
@@ -190,6 +217,7 @@ impl ClaimKeeper {
         }
         let own_count = listed.iter().filter(|id| previous.has_claim(**id)).count();
         let has_listed_claim = own_count > 0;
+        let has_published_claim = previous.published_claim.is_some_and(|id| listed.contains(&id));
         let is_superseded =
             !has_listed_claim && has_superseding_claim(manager, &previous, &listed).await?;
         let mut content = describe_cluster(&manager.member.get_map());
@@ -256,11 +284,17 @@ impl ClaimKeeper {
         }
 
         let (ownership, is_published) = (get_ownership(manager), listed.contains(&claim));
+        // Without the published claim, such a claim is evidence of an outdated copy of the archive.
+        let is_outdated = |id: u64| {
+            has_published_claim
+                && self.outdated_claims.ids.contains(&id)
+                && !ownership.foreign_claims.contains(&id)
+        };
         let (own_claims, foreign_claims): (Vec<u64>, Vec<u64>) =
-            listed.into_iter().partition(|id| ownership.has_claim(*id));
+            listed.into_iter().partition(|id| ownership.has_claim(*id) || is_outdated(*id));
         // `previous` lacks any successor of `claim` that a later leader has drawn in the meantime.
         for id in own_claims {
-            if is_published && id != claim && previous.has_claim(id) {
+            if is_published && id != claim && (previous.has_claim(id) || is_outdated(id)) {
                 // A failure must not stop uploads. The next listing repeats the request.
                 let _ = manager.store.packs.delete_claim(id).await;
             }
@@ -396,6 +430,10 @@ pub(super) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
     let check_claims = async {
         loop {
             manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
+            // Any node can become the control leader.
+            if let Ok(mut keeper) = manager.keeper.try_lock() {
+                keeper.outdated_claims.record_map(&manager.member.get_map());
+            }
             if manager.replicas.is_control_leader() {
                 let result = manager.keeper.lock().await.check_claim(&manager).await;
                 let _ = result.inspect_err(|error| tracing::debug!(%error, "cannot check a claim"));

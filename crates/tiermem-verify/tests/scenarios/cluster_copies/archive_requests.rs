@@ -4,7 +4,7 @@ use tiermem_verify::simulation::ObjectFaults;
 
 use crate::archive_verification::{append_empty_service, list_claims};
 use futures::TryStreamExt;
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use super::*;
 
@@ -136,4 +136,41 @@ fn moved_cluster_takes_the_ownership_of_an_archive_that_refuses_empty_objects() 
         Ok(())
     });
     result.unwrap();
+}
+
+/// Creates a claim again after the map has dropped its ID, and after `inject_fault`.
+fn check_late_claim(inject_fault: impl Fn(&Cluster)) -> Result<()> {
+    run_script(async |scenario| {
+        let (cluster, objects) = (&scenario.cluster, scenario.cluster.archive.objects());
+        archive_groups(scenario, 0..2).await?;
+        let path = list_claims(objects).await?.remove(0).into();
+        let content = objects.get(&path).await?.bytes().await?;
+        for _ in 0..70 {
+            // Each call replaces the claim.
+            get_control_service(cluster)?.take_archive_ownership().await?;
+        }
+        inject_fault(cluster);
+        sleep_seconds(3).await;
+        objects.put(&path, content.into()).await?;
+        if cluster.find_leader(0).is_none() {
+            start_cluster(cluster).await?;
+        }
+        let claims = get_control_service(cluster)?.list_archive_claims().await?;
+        ensure!(claims.len() == 1 && claims[0].is_own, "the late claim remains: {claims:?}");
+        scenario.wait_until_healthy().await?;
+        scenario.delete_group(1).await?;
+        scenario.wait_for_pack_collection(COLLECTION_SECONDS).await
+    })
+}
+
+#[test]
+fn late_put_of_an_old_claim_holds_no_deletion() -> Result<()> {
+    check_late_claim(|_| {})?;
+    check_late_claim(|cluster| cluster.power_off(cluster.find_leader(0).unwrap()))
+}
+
+#[test]
+#[should_panic(expected = "the late claim remains")]
+fn late_put_of_an_old_claim_holds_no_deletion_after_a_restart() {
+    check_late_claim(|cluster| cluster.power_off_all()).unwrap();
 }
