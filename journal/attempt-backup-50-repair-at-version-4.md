@@ -5,3 +5,6 @@
 
 **Open.** At version 4 a repair keeps its effect, because the replicas of two builds would diverge. A refusal would be permanent: a halted shard
 cannot activate version 5. The rows that it leaves stay until a restore or another repair. Deleting them on activation would change the effect of `ActivateVersion`.
+
+A prototype did that, and passed the shard tests. It was not kept: every upgrade would then read these rows, and could halt on a damaged one, while
+the false confirmation of `erase` before `upgrade finalize` and the unpinned packs would remain.

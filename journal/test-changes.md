@@ -309,3 +309,9 @@ A model tester who wrote none of these changes read them, and ran none.
 | The final leak check lowers `backup.retention` during a loss hold | Yes. Its 90 s contradict the hold. | Nearly. A stuck hold still fails, but the lower retention also removes map backups, which could hide a leaked one. |
 | `deletion_fails_while_a_version_cannot_be_deleted` expects no delete marker | Yes. That marker caused ERASE-15. | Stricter overall. It no longer covers the removal of an existing marker. |
 | The unit tests of `pack/sequence.rs` use the step of the owner | The product changed. | Yes, with more cases. |
+
+## The users' case `archive_refused_puts_leave_tombstones`
+
+It expects no empty object in the bucket after a minute of refused PUTs, and now exits with 1. A run that printed the keys had one empty
+object, the marker `sequence/WRITER/00000000000000000001-0`, and no empty pack. Markers are empty so that a full archive accepts them, so
+the check must leave them out. `refused_upload_needs_no_tombstone_and_names_its_cause` tests the original bug.
