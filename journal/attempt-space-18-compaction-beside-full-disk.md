@@ -14,5 +14,6 @@
 - Two nodes that are followers in all their common shards exchange no Raft batches, and so no free space.
   `compaction_of_small_payloads_waits_for_a_full_member_that_leads_no_shard` is an expected failure. The leader cannot refuse instead, because erasure sends the same `Evacuate`.
 - A holder that is short of space still compacts. A peer does not report whether its disk or its capacity is the limit, so on a full tier all holders would wait for each other.
+  That is probably why the script of SPACE-16 fails in about one of three runs, with and without this fix.
 
 Both need a new field in a peer message.

@@ -15,6 +15,7 @@ use tiermem_storage::segment::{EvacuationSize, SegmentSummary};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
+use crate::pins::HOLD_PERIOD;
 use crate::reclaim::{References, is_settled};
 use crate::store::PayloadStore;
 
@@ -29,6 +30,8 @@ const PAYLOAD_CHARGE_BYTES: u64 = 24 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 /// A segment is stable while it keeps this share of its live bytes.
 const STABLE_LIVE_RATIO: f64 = 0.98;
+/// The copies of held segments take at most the capacity divided by this, or those of one segment.
+const HELD_COPY_DIVISOR: u64 = 32;
 
 /// Asks the leader of `shard` to move the live payloads of `groups` out of `file`.
 #[allow(missing_docs)]
@@ -58,6 +61,15 @@ pub(crate) struct Compactor {
     layouts: BTreeMap<SegmentId, Layout>,
     /// The live bytes of each sealed segment after their latest notable decrease, and its time.
     stable_levels: BTreeMap<SegmentId, (u64, Instant)>,
+    /// The compactions that began under a hold, until they have been abandoned or have freed their segment.
+    held_copies: BTreeMap<SegmentId, HeldCopies>,
+}
+
+/// The copies of a held segment, which a long read keeps from returning their space.
+struct HeldCopies {
+    rewritten_bytes: u64,
+    /// It applies while the segment has references, because an upload may still commit its payloads.
+    max_bytes: u64,
 }
 
 /// What one payload byte of a segment amounts to, on average.
@@ -66,16 +78,21 @@ struct Layout {
     /// Segment bytes after a rewrite.
     expansion: f64,
     payloads_per_byte: f64,
+    /// The share of the payload bytes that were not known to be dropped when the directory was read.
+    undropped_ratio: f64,
 }
 
 impl Layout {
-    fn new(entries: &[DirectoryEntry]) -> Self {
+    fn new(entries: &[DirectoryEntry], store: &PayloadStore) -> Self {
+        let undropped = entries.iter().filter(|entry| !store.dropped_payloads.contains(entry.id));
+        let undropped_bytes: u64 = undropped.map(|entry| u64::from(entry.extent.size)).sum();
         let payload_bytes: u64 = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
         let key_bytes: usize = entries.iter().map(|entry| entry.group.as_bytes().len()).sum();
         // Each entry is stored in its batch and in the directory.
         let overhead_bytes = 2 * (key_bytes as u64 + entries.len() as u64 * ENTRY_OVERHEAD_BYTES);
         Self {
             expansion: 1.0 + overhead_bytes as f64 / payload_bytes.max(1) as f64,
+            undropped_ratio: undropped_bytes as f64 / payload_bytes.max(1) as f64,
             payloads_per_byte: entries.len() as f64 / payload_bytes.max(1) as f64,
         }
     }
@@ -105,8 +122,14 @@ impl Compactor {
         self.layouts.retain(|id, _| references.contains_key(id));
         self.stable_levels.retain(|id, _| references.contains_key(id));
         self.remove_ended_requests(store, references);
-        let sealed: BTreeMap<_, _> =
-            segments.iter().filter(|segment| is_settled(segment)).map(|s| (s.id, s)).collect();
+        self.held_copies.retain(|id, _| match references.contains_key(id) {
+            true => store.segments.is_evacuating(*id),
+            false => segments.iter().any(|segment| segment.id == *id),
+        });
+        // Repeated reads hold a segment for as long as it has their payloads.
+        let is_sealed =
+            |segment: &&SegmentSummary| !segment.is_open && segment.write_idle_time >= HOLD_PERIOD;
+        let sealed: BTreeMap<_, _> = segments.iter().filter(is_sealed).map(|s| (s.id, s)).collect();
         let candidates: Vec<_> = sealed
             .values()
             .filter_map(|segment| self.assess_segment(segment, references))
@@ -154,6 +177,11 @@ impl Compactor {
         };
         let can_start = |candidate: &Candidate| can_finish(candidate) && !is_deferred(candidate);
         candidates.retain(can_start);
+        let has_copy_budget = |compactor: &Self, candidate: &Candidate| {
+            is_settled(sealed[&candidate.id])
+                || compactor.can_copy_held_segment(candidate, references, space)
+        };
+        candidates.retain(|candidate| has_copy_budget(self, candidate));
         let pending_bytes = running.iter().chain(&selected).map(|c| c.garbage_bytes).sum();
         selected.extend(select_segments(candidates, HolderSpace { pending_bytes, ..space }));
         for Candidate { id, .. } in selected.into_iter().take(free_count) {
@@ -162,7 +190,7 @@ impl Compactor {
             }
             // Without a directory, the scrub reports the segment, and repair empties it.
             let entries = store.segments.read_directory(id, priority).await.unwrap_or_default();
-            self.layouts.insert(id, Layout::new(&entries));
+            self.layouts.insert(id, Layout::new(&entries, store));
             let candidate = self.assess_segment(sealed[&id], references);
             let Some(candidate) =
                 candidate.filter(|candidate| candidate.is_worth_compacting(space))
@@ -170,7 +198,8 @@ impl Compactor {
                 continue;
             };
             // The payload count is unknown until the directory has been read.
-            if !can_start(&candidate) && !store.segments.is_evacuating(id) {
+            let is_eligible = can_start(&candidate) && has_copy_budget(self, &candidate);
+            if !is_eligible && !store.segments.is_evacuating(id) {
                 continue;
             }
             let size = EvacuationSize {
@@ -179,6 +208,11 @@ impl Compactor {
             };
             if !store.segments.admit_evacuation(id, Some(size)) {
                 break;
+            }
+            if !is_settled(sealed[&id]) {
+                let max_bytes = self.estimate_max_copy_bytes(&candidate);
+                let copies = HeldCopies { rewritten_bytes: size.rewritten_bytes, max_bytes };
+                self.held_copies.entry(id).or_insert(copies);
             }
             backlog_bytes += estimate_charge_bytes(&candidate);
             self.request_times.insert(id, Instant::now());
@@ -194,6 +228,28 @@ impl Compactor {
             }
         }
         join_all(requests).await;
+    }
+
+    /// Includes the payloads that an upload may still commit, once the directory has been read.
+    fn estimate_max_copy_bytes(&self, candidate: &Candidate) -> u64 {
+        let ratio = self.layouts.get(&candidate.id).map_or(0.0, |layout| layout.undropped_ratio);
+        let undropped_bytes = (candidate.physical_bytes as f64 * ratio) as u64;
+        undropped_bytes.max(candidate.physical_bytes - candidate.garbage_bytes)
+    }
+
+    fn can_copy_held_segment(
+        &self,
+        candidate: &Candidate,
+        references: &References,
+        space: HolderSpace,
+    ) -> bool {
+        let held_bytes =
+            self.held_copies.iter().map(|(id, copies)| match references.contains_key(id) {
+                true => copies.max_bytes,
+                false => copies.rewritten_bytes,
+            });
+        let total_bytes = held_bytes.sum::<u64>() + self.estimate_max_copy_bytes(candidate);
+        self.held_copies.is_empty() || total_bytes <= space.capacity_bytes / HELD_COPY_DIVISOR
     }
 
     fn remove_ended_requests(&mut self, store: &PayloadStore, references: &References) {
@@ -213,7 +269,7 @@ impl Compactor {
         segment: &SegmentSummary,
         references: &References,
     ) -> Option<Candidate> {
-        let SegmentSummary { id, physical_bytes, idle_time, .. } = *segment;
+        let SegmentSummary { id, physical_bytes, write_idle_time: idle_time, .. } = *segment;
         let live_bytes: u64 = references.get(&id)?.values().sum();
         let level = self.stable_levels.entry(id).or_insert_with(|| (live_bytes, Instant::now()));
         if (live_bytes as f64) < level.0 as f64 * STABLE_LIVE_RATIO {

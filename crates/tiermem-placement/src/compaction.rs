@@ -68,7 +68,7 @@ pub struct Candidate {
     pub garbage_bytes: u64,
     /// An estimate; 0 until the directory has been read.
     pub live_payload_count: u64,
-    /// The time since its last write or pin.
+    /// The time since its last write.
     pub idle_time: Duration,
     /// The time since it last lost a notable share of its live bytes.
     pub stable_time: Duration,

@@ -35,6 +35,7 @@ struct SegmentState {
     physical_bytes: u64,
     is_open: bool,
     last_use: Instant,
+    last_write: Instant,
 }
 
 pub(super) struct Catalog {
@@ -89,7 +90,8 @@ impl Catalog {
         if id.boot == self.options.boot {
             self.last_sequence = self.last_sequence.max(id.sequence);
         }
-        let state = SegmentState { physical_bytes, is_open, last_use: Instant::now() };
+        let now = Instant::now();
+        let state = SegmentState { physical_bytes, is_open, last_use: now, last_write: now };
         let old_bytes = self.segments.insert(id, state).map_or(0, |old| old.physical_bytes);
         self.used_bytes = self.used_bytes + physical_bytes - old_bytes;
         self.update_max_segment_bytes(old_bytes, physical_bytes);
@@ -326,7 +328,13 @@ impl Catalog {
 
 impl SegmentState {
     fn summarize(&self, id: SegmentId, now: Instant) -> SegmentSummary {
-        let Self { physical_bytes, is_open, last_use } = *self;
-        SegmentSummary { id, physical_bytes, is_open, idle_time: now - last_use }
+        let Self { physical_bytes, is_open, last_use, last_write } = *self;
+        SegmentSummary {
+            id,
+            physical_bytes,
+            is_open,
+            idle_time: now - last_use,
+            write_idle_time: now - last_write,
+        }
     }
 }

@@ -111,6 +111,8 @@ pub struct SegmentSummary {
     pub is_open: bool,
     /// The time since its last write, its last `hold` or the start of the store.
     pub idle_time: Duration,
+    /// As `idle_time`, but `hold` does not reset it.
+    pub write_idle_time: Duration,
 }
 
 /// The segments of one node.

@@ -1,6 +1,7 @@
 //! A full NVMe tier refuses commits, and returns the space of deleted data.
 
 mod full_peers;
+mod held_segments;
 mod leader_changes;
 mod reserve;
 mod sudden;
