@@ -214,7 +214,8 @@ impl ExportArguments {
 async fn fetch_source_id(client: &Client, namespace: Option<&str>) -> Result<String> {
     let namespace = namespace.unwrap_or("export").to_owned();
     let request = ListGroupsRequest { namespace, limit: 1, ..Default::default() };
-    Ok(client.list_groups_page(request).await?.source_id)
+    // The suffix excludes the incomplete manifests of earlier builds, which store no overrides.
+    Ok(client.list_groups_page(request).await?.source_id + "+overrides")
 }
 
 fn check_source(directory: &Path, manifest: &Manifest, source_id: &str) -> Result<()> {

@@ -10,7 +10,8 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tiermem_client::api::export_part::Part;
 use tiermem_client::api::{
-    ExportGroupRequest, GetOverridesRequest, Overrides, PutTenantRequest, SetOverridesRequest,
+    ExportGroupRequest, GetOverridesRequest, ListGroupsRequest, Overrides, PutTenantRequest,
+    SetOverridesRequest,
 };
 use tiermem_client::{Bytes, Client, Group, Kind, Object, Put, RangeRead, Target, Tier};
 
@@ -436,4 +437,24 @@ async fn export_names_a_group_whose_import_is_incomplete() {
     fs::remove_dir_all(fixture.get_path()).unwrap();
     let summary = fixture.get_summary("export", &["--tenant=copy"]).await;
     assert_contains(&summary, &["warning: 'source/a' is incomplete"]);
+}
+
+#[tokio::test]
+async fn export_does_not_resume_from_a_manifest_of_an_earlier_build() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    client.group("n", "g").commit().put("state", generate_data(0, 1 << 20)).await.unwrap();
+    fixture.interrupt_export(&[]).await;
+    // An earlier build stores no overrides, and exactly the source ID that the node reports.
+    let request = ListGroupsRequest { namespace: "n".into(), ..Default::default() };
+    let path = fixture.get_path().join("manifest.json");
+    let mut manifest: serde_json::Value =
+        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["export"]["source_id"] =
+        client.list_groups_page(request).await.unwrap().source_id.into();
+    let fields = ["id", "tenant", "namespace", "overrides", "files", "source_id"]
+        .map(|key| format!("{key:?}:{}", manifest["export"][key]));
+    manifest["crc32"] = crc32fast::hash(format!("{{{}}}", fields.join(",")).as_bytes()).into();
+    fs::write(path, manifest.to_string()).unwrap();
+    expect_failure(fixture.run("export", &[]).await, &["an upgrade", "choose another directory"]);
 }
