@@ -14,7 +14,7 @@ A node changed items in place during the background put of the previous step, an
 
 The fingerprint of a new item is computed again directly before and after its serialization. If either differs, the cache gets a
 fingerprint that matches no item, so the next put stores the item again. Only a change and its reversal that both fall between those
-two checks of one item go unnoticed.
+two checks of one item go unnoticed (ADAPTER-117).
 
 ## Test
 

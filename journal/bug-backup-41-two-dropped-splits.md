@@ -7,4 +7,4 @@
   no longer prevents the adoption. Adopting only some splits was rejected, because shard IDs must be consecutive.
 - **Test:** `restore_adopts_a_dropped_split_beside_one_without_later_backups` failed without the fix. The undivided shard has no test.
 - **Cost:** The restored cluster has the further shard. The restore is still refused if the backup of a dropped child has a higher number than the
-  current one of its parent. From cluster version 5, the first backup of that parent after the loss ends this.
+  current one of its parent (BACKUP-51). From cluster version 5, the first backup of that parent after the loss ends this.

@@ -5,4 +5,4 @@
 - **Cause:** The retry delay of a backup grew to 60 s, and refusals that far apart restart the 90 s.
 - **Fix:** During the hold, the delay after `TIER_FULL` is at most 16 s.
 - **Test:** `refused_backups_end_the_hold` failed without the fix.
-- **Cost:** Up to four times as many retries until the hold ends. A backup that runs for 44 s before each refusal still does not end it.
+- **Cost:** Up to four times as many retries until the hold ends. A backup that runs for about a minute before each refusal still does not end it (BACKUP-52).

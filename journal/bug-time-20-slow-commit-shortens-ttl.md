@@ -9,7 +9,7 @@ the start before it answers.
 
 **Cost.** One more log entry for such a slow commit.
 
-**Not covered.** From reading: the duration of the last proposal still counts at cluster version 4, if the call ends without an
+**Not covered.** TIME-21: the duration of the last proposal still counts at cluster version 4, if the call ends without an
 answer, or if it exceeds the whole TTL.
 
 **Tests.** `replacement_of_copies_does_not_shorten_the_ttl` and `delay_after_the_proposal_does_not_shorten_the_ttl` were seen to fail

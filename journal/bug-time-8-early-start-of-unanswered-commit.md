@@ -11,7 +11,11 @@ remains for a TTL whose entry is not applied yet, and a task of the node runs it
 **Cost.** One more round trip, without an fsync, for each commit under a TTL, and two index lookups for every commit. Neither was
 benchmarked.
 
-**Not covered.** From reading: the entry that sets the TTL is itself in flight during the pause, and the leader then crashes.
+**Not covered.** TIME-22: the entry that sets the TTL is itself in flight during the pause, and the leader then crashes.
 
 **Test.** `commit_of_a_crashed_leader_does_not_expire_before_a_late_retry` crashes the leader at a failpoint. It was seen to fail
 without the fix.
+
+**Review of the changed test.** A second model checked `retry_cancelled_commit`. Its assertion is stricter, because it no longer accepts
+a lost proposal. But it now cancels after the apply, so no clock scenario cancelled a pending proposal. The case `before_apply` of
+`resumed_leader_raises_the_ttl_start_of_a_group_without_a_ttl` restores that, and was seen to fail without `needs_check = true`.

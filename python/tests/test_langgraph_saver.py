@@ -190,6 +190,26 @@ def test_temporary_change_during_a_put_is_not_in_the_next_checkpoint(
     assert get_values(saver, config) == {"items": items}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-117: the fingerprints match")
+def test_change_reverted_within_one_serialization_is_not_in_the_next_checkpoint(
+    client: Client, namespace: str
+) -> None:
+    item, is_racing = {"status": "idle"}, True
+
+    class MutatingSerializer(EncryptedSerializer):
+        def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
+            item["status"] = "busy" if is_racing else "idle"
+            serialized = super().dumps_typed(obj)
+            item["status"] = "idle"
+            return serialized
+
+    saver = TiermemSaver(client, namespace=namespace, serde=MutatingSerializer(RandomizedCipher()))
+    config = put_values(saver, create_config(), {"items": [item]})
+    is_racing = False
+    config = put_values(saver, config, {"items": [item]})
+    assert get_values(saver, config) == {"items": [{"status": "idle"}]}
+
+
 def test_repeated_reads_return_equal_and_independent_messages(saver: TiermemSaver) -> None:
     call = {"name": "tool", "args": {"values": [1.0, True, None, b"\0"]}, "id": "call"}
     messages = [

@@ -194,6 +194,16 @@ async fn copy_map_backup(source: &Cluster) -> Result<(PackId, PackBuilder)> {
 
 #[test]
 fn restore_adopts_a_dropped_split_beside_one_without_later_backups() -> Result<()> {
+    check_restore_of_two_dropped_splits(false)
+}
+
+#[test]
+#[should_panic(expected = "follows a split that the cluster map has dropped")]
+fn restore_adopts_a_dropped_split_beside_one_with_a_backup_of_its_child() {
+    check_restore_of_two_dropped_splits(true).unwrap();
+}
+
+fn check_restore_of_two_dropped_splits(backs_up_child: bool) -> Result<()> {
     run_script_with_options(create_options(900, 3600), async |scenario| {
         let source = &scenario.cluster;
         scenario.write_turns().await?;
@@ -202,7 +212,7 @@ fn restore_adopts_a_dropped_split_beside_one_without_later_backups() -> Result<(
         let (map_object, builder) = copy_map_backup(source).await?;
         let service = get_leader_service(source, 0)?;
         let first_range = service.get_map()?.shards[&ShardId(1)].range.clone();
-        // Shard 2 splits first, and then only the halves of shard 1 are backed up.
+        // Shard 2 splits first, and gets no further backup.
         let (namespace, group) = (scenario.workload.name_group(1).0, "~".into());
         let request = api::SplitShardRequest { namespace, group, ..Default::default() };
         service.split_shard(&request).await?;
@@ -210,8 +220,12 @@ fn restore_adopts_a_dropped_split_beside_one_without_later_backups() -> Result<(
         for group in [0, 1] {
             scenario.write_turn(group).await?;
         }
-        let mut cursor = bytes::Bytes::from(codec::encode(&vec![(first_range, u64::MAX)]));
-        wait_until("the halves of shard 1 are backed up", 60, async || {
+        let mut ranges = vec![(first_range, u64::MAX)];
+        if backs_up_child {
+            ranges.push((service.get_map()?.shards[&ShardId(3)].range.clone(), u64::MAX));
+        }
+        let mut cursor = bytes::Bytes::from(codec::encode(&ranges));
+        wait_until("the ranges of the cursor are backed up", 60, async || {
             let Ok(response) = service.create_backup(&cursor).await else { return false };
             cursor = response.cursor;
             response.pending_shard_count == 0

@@ -119,19 +119,42 @@ fn brief_refusals_without_uploads_between_them_keep_the_hold() -> Result<()> {
     })
 }
 
+async fn request_oversized_backup_during_hold(scenario: &Scenario) -> Result<()> {
+    start_hold_with_default_policy(scenario).await?;
+    let faults = ObjectFaults { max_upload_bytes: Some(100_000), ..Default::default() };
+    scenario.cluster.archive.set_object_faults(faults);
+    scenario.commit(2, scenario.build_puts(&[(0, 200_000)])).await?;
+    request_backup_of_first_shard(scenario).await
+}
+
 #[test]
 fn refused_backups_end_the_hold() -> Result<()> {
     run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
-        start_hold_with_default_policy(scenario).await?;
-        let faults = ObjectFaults { max_upload_bytes: Some(100_000), ..Default::default() };
-        scenario.cluster.archive.set_object_faults(faults);
-        scenario.commit(2, scenario.build_puts(&[(0, 200_000)])).await?;
-        request_backup_of_first_shard(scenario).await?;
+        request_oversized_backup_during_hold(scenario).await?;
         let is_released = async || is_hold_released(scenario).unwrap_or(false);
         wait_until("the refused backups have ended the hold", 150, is_released).await?;
         scenario.cluster.archive.set_object_faults(ObjectFaults::default());
         force_erasure(&scenario.cluster).await
     })
+}
+
+#[test]
+#[should_panic(expected = "slow backups have not ended the hold")]
+fn slow_refused_backups_end_the_hold() {
+    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
+        request_oversized_backup_during_hold(scenario).await?;
+        for _ in 0..6 {
+            let hit = scenario.breakpoints.set("Backup.after_snapshot").wait_for_hit().await?;
+            sleep_seconds(60).await;
+            drop(hit);
+            if is_hold_released(scenario)? {
+                scenario.cluster.archive.set_object_faults(ObjectFaults::default());
+                return force_erasure(&scenario.cluster).await;
+            }
+        }
+        anyhow::bail!("the refusals of 6 slow backups have not ended the hold")
+    })
+    .unwrap();
 }
 
 #[test]

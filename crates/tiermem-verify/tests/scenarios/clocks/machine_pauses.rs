@@ -1,5 +1,6 @@
 //! Machines whose monotonic clock stops or jumps, so that their confirmed time is wrong.
 
+use futures::FutureExt;
 use tiermem_proto::GroupKey;
 use tiermem_shard::query;
 
@@ -68,7 +69,7 @@ fn leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past() -> Resu
 }
 
 /// Sends `request` to `machine`, and cancels the call before the check of its TTL start.
-async fn cancel_applied_commit(
+pub(super) async fn cancel_applied_commit(
     scenario: &Scenario,
     machine: usize,
     request: &api::CommitRequest,
@@ -122,34 +123,75 @@ fn commit_of_a_crashed_leader_does_not_expire_before_a_late_retry() -> Result<()
 /// The start matters if an earlier entry, which the leader has not applied yet, sets a TTL.
 #[test]
 fn resumed_leader_raises_the_ttl_start_of_a_group_without_a_ttl() -> Result<()> {
-    for is_cancelled in [false, true] {
-        run_script_once(ClusterOptions::new(0), async |scenario| {
-            let machine = scenario.find_leader()?;
-            write_group(scenario, "b").await?;
-            power_off_followers(scenario, 2)?;
-            scenario.pause_virtual_machine(machine, 35).await;
-            let (leader, request) = (scenario.get_service(machine)?, build_put("a", "state", 100));
-            let min_time_us = scenario.cluster.get_unix_time_us() - SECOND_US as u64;
-            if is_cancelled {
-                cancel_applied_commit(scenario, machine, &request, false).await?;
-                sleep_seconds(3).await;
-            } else {
-                leader.commit(DEFAULT_TENANT, &request).await?;
-            }
-            let (node, group) = (leader.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a"));
-            let rows = node.replicas.find_key_leader(group.as_bytes())?.take_snapshot().rows;
-            let start =
-                query::get_group(&rows, &group)?.context("the group is absent")?.ttl_start_time;
-            let min_start = node.member.get_map().convert_to_ttl_time(min_time_us);
-            ensure!(
-                start >= min_start,
-                "is_cancelled={is_cancelled}: {start:?} precedes {min_start:?}"
-            );
-            scenario.cluster.heal();
-            Ok(())
-        })?;
+    check_ttl_start_after_pause(0, "none")?;
+    check_ttl_start_after_pause(0, "after_apply")?;
+    // With some seeds, the cancelled call does not create the group.
+    for seed in 0..8 {
+        match check_ttl_start_after_pause(seed, "before_apply") {
+            Err(error) if error.root_cause().to_string() == "the group is absent" => {}
+            result => return result,
+        }
     }
-    Ok(())
+    anyhow::bail!("no seed has applied the cancelled commit")
+}
+
+fn check_ttl_start_after_pause(seed: u64, cancellation: &str) -> Result<()> {
+    run_script_once(ClusterOptions::new(seed), async |scenario| {
+        let machine = scenario.find_leader()?;
+        write_group(scenario, "b").await?;
+        power_off_followers(scenario, 2)?;
+        scenario.pause_virtual_machine(machine, 35).await;
+        let (leader, request) = (scenario.get_service(machine)?, build_put("a", "state", 100));
+        let min_time_us = scenario.cluster.get_unix_time_us() - SECOND_US as u64;
+        if cancellation == "before_apply" {
+            ensure!(leader.commit(DEFAULT_TENANT, &request).now_or_never().is_none());
+            sleep_seconds(3).await;
+        } else if cancellation == "after_apply" {
+            cancel_applied_commit(scenario, machine, &request, false).await?;
+            sleep_seconds(3).await;
+        } else {
+            leader.commit(DEFAULT_TENANT, &request).await?;
+        }
+        let (node, group) = (leader.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a"));
+        let rows = node.replicas.find_key_leader(group.as_bytes())?.take_snapshot().rows;
+        let start = query::get_group(&rows, &group)?.context("the group is absent")?.ttl_start_time;
+        let min_start = node.member.get_map().convert_to_ttl_time(min_time_us);
+        ensure!(
+            start >= min_start,
+            "cancellation={cancellation}: {start:?} precedes {min_start:?}"
+        );
+        scenario.cluster.heal();
+        Ok(())
+    })
+}
+
+#[test]
+#[should_panic(expected = "has expired early")]
+fn commit_of_a_crashed_leader_after_an_unapplied_ttl_does_not_expire_early() {
+    // Only some seeds start the TTL in the past.
+    (0..8).try_for_each(commit_after_unapplied_ttl).unwrap();
+}
+
+fn commit_after_unapplied_ttl(seed: u64) -> Result<()> {
+    run_script_once(ClusterOptions::new(seed), async |scenario| {
+        let machine = scenario.find_leader()?;
+        write_group(scenario, "b").await?;
+        power_off_followers(scenario, 2)?;
+        let (namespace, ttl_us) = (NAMESPACE.into(), Some(30 * SECOND_US as u64));
+        let ttl_request = api::SetOverridesRequest { namespace, ttl_us, ..Default::default() };
+        let leader = scenario.get_service(machine)?;
+        let breakpoint = scenario.breakpoints.set_on_machine("Log.before_write", Some(machine));
+        tokio::select! {
+            biased;
+            result = leader.set_overrides(DEFAULT_TENANT, &ttl_request) => anyhow::bail!("set_overrides returned {result:?}"),
+            hit = breakpoint.wait_for_hit() => drop(hit?),
+        }
+        drop(leader);
+        scenario.pause_virtual_machine(machine, 35).await;
+        cancel_applied_commit(scenario, machine, &build_put("a", "state", 100), true).await?;
+        scenario.cluster.heal();
+        expect_expiry(scenario, "a", 30).await
+    })
 }
 
 #[test]
