@@ -505,3 +505,15 @@ def test_rerun_keeps_an_explicit_ttl_of_the_ledger(backend, store, client, names
     ledger = client.group(f"{namespace}-store", LEDGER_NAME)
     ledger.set_ttl(timedelta(days=1))
     assert (main(backend.arguments), ledger.get_overrides().ttl) == (0, timedelta(days=1))
+
+
+@only_sqlite
+def test_rerun_reports_absent_copies_without_a_namespace_ttl(backend, saver, store, capsys):
+    run_turn(create_chat(backend.saver), "a")
+    backend.store.put(("user",), "key", {"n": 1})
+    assert [main(backend.arguments) for _ in range(2)] == [0, 0]
+    assert "warning" not in capsys.readouterr().err
+    saver.delete_thread("thread")
+    store.delete(("user",), "key")
+    assert main(backend.arguments) == 0
+    assert capsys.readouterr().err.count("warning: 1 copies in namespace") == 2

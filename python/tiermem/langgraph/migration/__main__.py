@@ -134,6 +134,13 @@ def _run_migration(arguments: argparse.Namespace) -> int:
             copies = {name: functools.partial(import_one, source, ledger, name) for name in names}
             failure_count += _run_tasks(kind, "copied", copies, arguments.jobs)
             failure_count += _run_replacements(kind, ledger, arguments.jobs)
+            if ledger.absent_copy_names:
+                print(
+                    f"warning: {len(ledger.absent_copy_names)} copies in namespace {namespace!r} "
+                    "were deleted by the application or a TTL, and stay deleted; if they are "
+                    f"needed, {RECOPY_INSTRUCTIONS}",
+                    file=sys.stderr,
+                )
             if deletions := plan_deletions(source, ledger):
                 failure_count += _run_tasks(kind, "deleted", deletions, arguments.jobs)
             if is_failure := ledger.read_unrecorded_state() == "found":

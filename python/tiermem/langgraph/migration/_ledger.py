@@ -99,6 +99,7 @@ class Ledger:
         self._entry_versions: dict[str, int] = {}
         self._current_version = 0
         self._unrecorded_name, self._has_marked_unrecorded = _UNRECORDED_PREFIX + location, False
+        self.absent_copy_names: set[str] = set()
         self.deferred: dict[str, Callable[[], bool]] = {}
 
     def override_namespace_ttl(self) -> bool:

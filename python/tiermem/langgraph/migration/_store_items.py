@@ -198,8 +198,10 @@ def _import_page(
                 skipped.deleted.append(key)
             elif items.has_expired(float(old_entry.expires), now):
                 skipped.expired.append(key)
-            elif old_entry.expires != "inf":
-                deleted_copy_entries[entry_names[name]] = old_entry
+            else:
+                ledger.absent_copy_names.add(entry_names[name])
+                if old_entry.expires != "inf":
+                    deleted_copy_entries[entry_names[name]] = old_entry
             continue
         else:
             changes[name] = puts[name]

@@ -193,6 +193,7 @@ class ThreadImport:
                 )
             if old_entry.content not in (digest, key_digest):
                 raise ConflictError("it was deleted in tiermem, but has changed in the source")
+            self._ledger.absent_copy_names.add(name)
             return False
         if marker and not old_entry and self._list_stored_names() & self._format_record_names():
             self._ledger.mark_unrecorded()
