@@ -1,16 +1,18 @@
 """A repeated `copy_thread` after the source, the target or both have continued."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import pytest
-from chat_graphs import create_chat, read_questions, run_turn
+from chat_graphs import create_chat, create_state_type, read_questions, run_turn
 from langchain_core.messages import HumanMessage
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
+from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
 from test_langgraph_runs import create_saver
 from test_langgraph_saver import RandomizedCipher, create_config
 
 from tiermem import ConflictError
+from tiermem.langgraph._layout import FENCE
 
 __all__ = ["create_saver"]
 
@@ -64,4 +66,55 @@ def test_repeated_copy_hides_no_turn_of_the_target(
     with pytest.raises(ConflictError, match="other lacks"):
         saver.copy_thread("thread", "copy")
     assert client.group(namespace, "copy").stat().version == version
+    assert read_questions(graph, "copy") == "ab"
+
+
+@pytest.mark.parametrize("has_fence", [False, True])
+@pytest.mark.parametrize("pruned", [["thread"], ["thread", "copy"]], ids="+".join)
+@pytest.mark.parametrize("durability", ["sync", "exit"])
+def test_periodic_copy_of_a_pruned_source_updates_the_target(
+    create_saver, client, namespace, durability, pruned, has_fence
+):
+    graph, expected = create_chat(saver := create_saver()), ""
+    for questions in ("ab", "cd", "ef"):
+        for question in questions:
+            run_turn(graph, question, durability=durability)
+        saver.prune(pruned)
+        saver.copy_thread("thread", "copy")
+        saver.copy_thread("copy", "second")
+        if not has_fence:  # A copy of format 2 has none.
+            client.group(namespace, "copy").commit(deletes=[FENCE])
+        expected += questions
+        assert read_questions(graph, "copy") == read_questions(graph, "second") == expected
+
+
+def test_copy_of_a_pruned_source_hides_no_answer_of_the_target(create_saver):
+    def ask_questions(_):
+        return {"messages": [HumanMessage(interrupt(0) + interrupt(1))]}
+
+    # With one node, the interrupted checkpoint is the parent of the one that the prune keeps.
+    builder = StateGraph(create_state_type("plain")).add_node("ask", ask_questions)
+    run_turn(graph := builder.add_edge(START, "ask").compile(saver := create_saver()), "a")
+    saver.copy_thread("thread", "copy")
+    for thread_id, answer in [("copy", "b"), ("thread", "x"), ("thread", "y")]:
+        graph.invoke(Command(resume=answer), create_config(thread_id))
+    saver.prune(["thread"])
+    with pytest.raises(ConflictError, match="other lacks"):
+        saver.copy_thread("thread", "copy")
+    graph.invoke(Command(resume="c"), create_config("copy"))
+    assert read_questions(graph, "copy") == "abc"
+
+
+@pytest.mark.xfail(reason="ADAPTER-121", raises=AssertionError, strict=True)
+def test_copy_of_a_pruned_source_hides_no_turn_of_a_target_without_copy_state(
+    create_saver, client, namespace
+):
+    run_turn(graph := create_chat(saver := create_saver()), "a")
+    saver.copy_thread("thread", "copy")
+    run_turn(graph, "b", thread_id="copy")
+    client.group(namespace, "copy").commit(deletes=[FENCE])  # A thread of format 2 has none.
+    run_turn(graph, "c")
+    saver.prune(["thread"])
+    with suppress(ConflictError):
+        saver.copy_thread("thread", "copy")
     assert read_questions(graph, "copy") == "ab"

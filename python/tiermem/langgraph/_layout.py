@@ -8,7 +8,7 @@
     t/SCOPE/TRANSCRIPT/SEQ              a part of a transcript; see `_transcripts`
     h/SCOPE/                            the pointer to the latest checkpoint; see `_order`
     h/subgraph                          a copy of the pointer that a subgraph has moved last
-    h/fence                             the incarnation of the thread; see `_fence`
+    h/fence                             the incarnation and the copy state; see `_fence`
     h/skew                              in format 2: an ID precedes that of its parent
     d/NAME                              NAME is deleted, and kept only for the objects that need it
 

@@ -27,7 +27,7 @@ from . import _pending_writes as pending_writes
 from . import _retention as retention
 from . import _tags as tags
 from . import _transcripts as transcripts
-from ._fence import Fence
+from ._fence import COPY_CONTINUED, COPY_UNCHANGED, Fence
 from ._layout import Channel, Record, Slice
 from ._lineage import Value, resolve_value
 from ._lists import append_slice
@@ -102,14 +102,16 @@ def copy_thread(
         target = yield from _read_thread(target_group, is_source=False)
         if reason := _find_divergence(source, target, serde):
             raise ConflictError(f"{source_group!r} and {target_group!r} have {reason}")
-        outdated_names = _find_outdated_writes(source, target, serde)
+        has_new_data, outdated_names = _compare_threads(source, target, serde)
         if outdated_names is None:
             raise ConflictError(
                 f"{source_group!r} and {target_group!r} each have checkpoints or pending writes "
                 "that the other lacks; copy to a new thread, or delete the target first"
             )
         version = target.fence.group_version
-        changes: list[_Change] = list(target.fence.create_successor().encode().items())
+        copy_state = COPY_UNCHANGED if has_new_data else target.fence.copy_state
+        fence = target.fence.create_successor(copy_state=copy_state)
+        changes: list[_Change] = list(fence.encode().items())
         changes += (yield from tags.plan_thread_tags(target_group, version)).items()
         changes += _plan_copy(source, target, outdated_names)
         with suppress(ConflictError):
@@ -175,21 +177,44 @@ def _resolve_writes(thread: _Thread, selected: Collection[tuple[str, str]]) -> d
     }
 
 
-def _find_outdated_writes(
+def _compare_threads(
     source: _Thread, target: _Thread, serde: SerializerProtocol
-) -> set[str] | None:
-    """Name the records whose writes `source` supersedes. `None` means that both have continued."""
+) -> tuple[bool, set[str] | None]:
+    """Return whether `source` has continued, and the names of records whose writes it supersedes.
+
+    The names are `None` if both threads have continued.
+    """
     shared_names = {r.name for r in source.records} & {r.name for r in target.records}
     source_writes, target_writes = (_index_writes(t, shared_names) for t in (source, target))
     if not (
         divergence.has_new_heads(source.list_visible_records(), target.records)
         or divergence.has_new_writes(serde, source_writes, target_writes)
     ):
-        return set()
-    target_heads = divergence.find_unknown_heads(target.list_visible_records(), source.records)
-    if target_heads or divergence.has_new_writes(serde, target_writes, source_writes):
-        return None
-    return {key.record_name for key, value in target_writes.items() if value != source_writes[key]}
+        return False, set()
+    if _has_own_heads(target, source) or divergence.has_new_writes(
+        serde, target_writes, source_writes
+    ):
+        return True, None
+    return True, {k.record_name for k, value in target_writes.items() if value != source_writes[k]}
+
+
+def _has_own_heads(target: _Thread, source: _Thread) -> bool:
+    """Return whether `target` has written to a latest record that `source` lacks."""
+    if target.fence.copy_state == COPY_UNCHANGED:
+        return False
+    records = target.list_visible_records()
+    heads = divergence.find_unknown_heads(records, source.records)
+    if target.fence.copy_state == COPY_CONTINUED:
+        # The writes of a record that `source` has pruned cannot be compared.
+        names = {r.name for r in order.select_latest(records)} - {r.name for r in source.records}
+        return bool(heads) or any(batch.get_record_name() in names for batch in target.batches)
+    if not target.fence.object_version:
+        # A run stores a record and its parent in different commits.
+        versions = {record.name: record.object_version for record in records}
+        heads = [h for h in heads if versions.get(h.get_parent_name() or "") != h.object_version]
+    elif any(head.object_version > target.fence.object_version for head in heads):
+        return True
+    return divergence.has_new_heads(heads, source.records)
 
 
 def _index_writes(
@@ -318,7 +343,8 @@ def _delete_checkpoints(
         visible = [r for r in retained.records if r.name not in retained.hidden_names]
         changes += (pointers | order.encode_pointers(visible)).items()
         changes += dict.fromkeys(obsolete_tags).items()
-        changes[:0] = thread.fence.create_successor().encode().items()
+        fence = thread.fence.create_successor(copy_state=thread.fence.copy_state)
+        changes[:0] = fence.encode().items()
         # Without a tag or a fence, `delete_runs` would not resume after an interruption.
         is_resumable = run_digests is None or thread.run_tags or thread.fence.object_version
         commit = _commit_deletion if is_resumable or len(changes) < MAX_COUNT else _commit_changes

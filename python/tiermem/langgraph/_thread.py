@@ -224,7 +224,14 @@ class ThreadAccess:
             if layout.FENCE in puts:
                 writer.has_committed = True
                 versions = {"object_version": result.version, "group_version": result.version}
-                writer.update_fence(Fence(successor.incarnation, is_import=is_import, **versions))
+                writer.update_fence(
+                    Fence(
+                        successor.incarnation,
+                        is_import=is_import,
+                        copy_state=successor.copy_state,
+                        **versions,
+                    )
+                )
             return result.version
         return None
 
