@@ -190,7 +190,7 @@ impl Client {
         Ok(Call::new(async move { client.create_request_id().await.map(format_request_id) }))
     }
 
-    /// Returns the time, its bounds, and whether it is confirmed. `for_deletion` accepts only the clocks of nodes.
+    /// Returns the time, its bounds, and whether it is confirmed. `for_deletion` selects `deletion_time`.
     fn get_cluster_time(
         &self,
         py: Python<'_>,
@@ -202,8 +202,10 @@ impl Client {
         Ok(Call::new(async move {
             let read_group = read_group.as_deref().map(|name| (&*namespace, name));
             let now = client.refresh_cluster_time(read_group).await?;
-            let is_confirmed =
-                if for_deletion { now.is_confirmed_by_nodes } else { now.is_confirmed };
+            if for_deletion && let Some(time) = now.deletion_time.map(export_time) {
+                return Ok((time, time, time, true));
+            }
+            let is_confirmed = now.is_confirmed && !for_deletion;
             let [time, min_time, max_time] =
                 [now.time, now.min_time, now.max_time].map(export_time);
             Ok((time, min_time, max_time, is_confirmed))

@@ -62,7 +62,8 @@ class Namespace:
         Args:
             read_group: The group in which a TTL starts. The caller must just have read it, so that
                 its leader, which reports the time, has noticed any pause of its machine.
-            for_deletion: The local clock does not count for the quorum.
+            for_deletion: Return the earliest time of the sampled nodes. The local clock does not
+                count for the quorum.
         """
         may_use_cache = read_group is None and not for_deletion
         if may_use_cache and (now := self._client._native.get_cached_cluster_time()) is not None:

@@ -31,6 +31,9 @@ pub struct ClusterTime {
     pub min_time: SystemTime,
     /// With `is_confirmed`, the latest time that may be correct. A TTL starts at this time.
     pub max_time: SystemTime,
+    /// The time by which expired data may be deleted: the earliest one in the clock samples of the answering
+    /// node. It is `None` for a cached time, and without `is_confirmed_by_nodes`.
+    pub deletion_time: Option<SystemTime>,
 }
 
 /// A time that a node has reported, with both local clocks at its receipt.
@@ -89,6 +92,7 @@ impl Client {
                 is_confirmed_by_nodes: true,
                 min_time: time,
                 max_time: time,
+                deletion_time: None,
             }),
             None => self.refresh_cluster_time(None).await,
         }
@@ -127,9 +131,20 @@ impl Client {
         *self.time_sample.lock() = is_confirmed_by_nodes.then_some(sample);
         let time =
             sample.get_current_time().filter(|_| is_confirmed).unwrap_or(sample.cluster_time);
-        let min_time = time - Duration::from_micros(routing.max_time_lead_us);
+        let min_peer_time =
+            (time - Duration::from_micros(routing.max_time_lead_us)).max(SystemTime::UNIX_EPOCH);
+        let min_time = if is_confirmed_by_nodes { time } else { min_peer_time };
+        // Two wrong clocks confirm their time if they reach only one other node.
+        let deletion_time = is_confirmed_by_nodes.then_some(min_peer_time);
         let max_time = time + Duration::from_micros(routing.max_time_lag_us);
-        Ok(ClusterTime { time, is_confirmed, is_confirmed_by_nodes, min_time, max_time })
+        Ok(ClusterTime {
+            time,
+            is_confirmed,
+            is_confirmed_by_nodes,
+            min_time,
+            max_time,
+            deletion_time,
+        })
     }
 
     /// Fetches the routing of a node with a confirmed time, or of another node if there is none.

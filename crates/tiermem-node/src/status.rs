@@ -62,13 +62,9 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     let verifiable_time_us =
         verified_time_us.or_else(|| node.member.clock.get_verifiable_time_us());
     let unix_time_us = verifiable_time_us.unwrap_or_else(|| node.member.get_unix_time_us());
-    let (min_time_us, max_time_us) = match verified_time_us {
-        Some(time_us) => (time_us, time_us),
-        None => (
-            node.member.clock.get_deletion_time_us().unwrap_or(0),
-            node.member.clock.get_upper_bound_us().unwrap_or(unix_time_us),
-        ),
-    };
+    let min_time_us = node.member.clock.get_deletion_time_us().unwrap_or(0);
+    let max_time_us = verified_time_us
+        .unwrap_or_else(|| node.member.clock.get_upper_bound_us().unwrap_or(unix_time_us));
     api::Routing {
         map_version: map.version,
         deduplication_window_us: if can_replace_ids {

@@ -359,6 +359,23 @@ fn bounds_of_a_disputed_time_include_the_correct_time() -> Result<()> {
 }
 
 #[test]
+fn two_jumped_machines_of_three_report_the_correct_time_as_lower_bound() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        (3..5).for_each(|machine| scenario.cluster.power_off(machine));
+        (0..2).for_each(|machine| shift_both_clocks(scenario, machine, 3600));
+        sleep_seconds(15).await;
+        for machine in 0..3 {
+            let routing = scenario.get_service(machine)?.get_routing()?;
+            let min_time_us = routing.unix_time_us - routing.max_time_lead_us;
+            let error_us = min_time_us.abs_diff(scenario.cluster.get_unix_time_us()) as i64;
+            ensure!(error_us < SECOND_US, "machine={machine}: error_us={error_us}");
+        }
+        scenario.cluster.heal();
+        Ok(())
+    })
+}
+
+#[test]
 fn resumed_leader_reports_no_past_time_after_a_read() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
         let leader = pause_leader_without_election(scenario).await?;
