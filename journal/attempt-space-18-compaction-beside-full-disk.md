@@ -17,3 +17,5 @@
   That is probably why the script of SPACE-16 fails in about one of three runs, with and without this fix.
 
 Both need a new field in a peer message.
+
+The script of SPACE-16 still fails in about one of three runs, with and without this change. The cause is probably this bug; it was not traced.

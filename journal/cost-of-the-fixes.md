@@ -24,3 +24,20 @@ The host was busy in the last three runs, so the throughput shows no order. In t
 | Evicted month-old files | 236; 489; 613 | 0; 0; 0 |
 | Month-old p99, ms | 146; 162; 170 | 9.8; 6.9; 9.9 |
 | Recall p99, ms | 6.0; 7.1; 5.3 | 6.2; 6.2; 5.5 |
+
+## `turn` on 1e165c78
+
+The method is the same, but the peers ran after each command of 1e165c78. The vCPUs waited 147 s for the host in its third run, and under 1 s in the others.
+
+| Load | Figure | 86a5a7f | 1e165c78 |
+|---|---|---|---|
+| Saturation | Turns/s | 8,717; 10,321; 8,832 | 11,899; 8,730; 9,886 |
+| | Server CPU a turn, us | 575; 521; 574 | 587; 629; 552 |
+| 2,000 turns/s | Recall p50, ms | 0.82; 0.77; 0.78 | 1.02; 1.05; 4.74 |
+| | Commit p50, ms | 3.96; 3.80; 3.96 | 3.99; 4.22; 23.7 |
+| | Server CPU a turn, us | 2,463; 2,425; 2,352 | 2,550; 2,595; 2,282 |
+| 300 turns/s | Recall p50, ms | 0.78; 0.71; 0.82 | 0.91; 1.02; 1.60 |
+| | Commit p50, ms | 1.89; 1.80; 2.00 | 1.76; 1.84; 3.70 |
+
+The throughput shows no order. In the two undisturbed pairs, a recall takes 0.13 to 0.30 ms longer, and a turn at 2,000 a second 4% to 7% more CPU time.
+`turn` sets no TTL, so it does not measure the heartbeat round of TIME-8.
