@@ -1,0 +1,37 @@
+"""frameworks.md: `copy_thread` raises `ConflictError` "if both threads have continued".
+
+Trigger: a thread is copied to a draft. Only the draft has a turn. It is pruned and copied back.
+
+Expected: the original thread has the state of the draft. `--control` omits the prune.
+"""
+
+from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _graphs import (
+    PlainState,
+    build_chat_graph,
+    create_config,
+    create_input,
+    create_saver,
+    list_texts,
+)
+
+import tiermem
+
+
+def check_copy(cluster: Cluster) -> bool:
+    saver = create_saver(cluster.endpoints)
+    graph = build_chat_graph(PlainState, saver)
+    graph.invoke(create_input("first"), create_config("original"))
+    saver.copy_thread("original", "draft")
+    expected = list_texts(graph.invoke(create_input("second"), create_config("draft")))
+    if not IS_CONTROL:
+        saver.prune(["draft"])
+    try:
+        saver.copy_thread("draft", "original")
+    except tiermem.ConflictError as error:
+        print(f"ConflictError: {error}")
+    actual = list_texts(graph.get_state(create_config("original")).values)
+    return compare_results("messages of the original thread", expected, actual)
+
+
+run_scenario(check_copy)
