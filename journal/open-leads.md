@@ -28,3 +28,5 @@ Model testers and the authors of the fixes reported these from reading the code,
 | PLACEMENT | Continuous reads may delay the placement of a group. After a split, a commit replaces stale copies on the holders of the parent. |
 | EXPORT | A resumed export does not name the incomplete groups of earlier runs again. |
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |
+| SPACE | In one run, a slow download beside repeated trace reads kept a tier full, as SPACE-19 did. |
+| ERASE | A slow deletion under a TTL proposes `RaiseTtlStart`, which writes the name of the deleted group to the log again. |

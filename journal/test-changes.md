@@ -315,3 +315,4 @@ A model tester who wrote none of these changes read them, and ran none.
 It expects no empty object in the bucket after a minute of refused PUTs, and now exits with 1. A run that printed the keys had one empty
 object, the marker `sequence/WRITER/00000000000000000001-0`, and no empty pack. Markers are empty so that a full archive accepts them, so
 the check must leave them out. `refused_upload_needs_no_tombstone_and_names_its_cause` tests the original bug.
+A model tester confirmed this: without the keys below `sequence/`, the case passes, and still fails with status 500, which needs tombstones.
