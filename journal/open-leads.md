@@ -30,3 +30,4 @@ Model testers and the authors of the fixes reported these from reading the code,
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |
 | SPACE | In one run, a slow download beside repeated trace reads kept a tier full, as SPACE-19 did. |
 | ERASE | A slow deletion under a TTL proposes `RaiseTtlStart`, which writes the name of the deleted group to the log again. |
+| ERASE | Round 11 of `chaos --seed 41` failed on a busy machine: an erasure that "reads their directories" was overdue 120 s after the last fault. The same seed passed 12 rounds on an idle one. By reading, `check_removed_packs` sends a HEAD for every pack removed in 17 hours within each `ReadInventory` call, so thousands of removals could make every such call time out. |
