@@ -316,3 +316,8 @@ It expects no empty object in the bucket after a minute of refused PUTs, and now
 object, the marker `sequence/WRITER/00000000000000000001-0`, and no empty pack. Markers are empty so that a full archive accepts them, so
 the check must leave them out. `refused_upload_needs_no_tombstone_and_names_its_cause` tests the original bug.
 A model tester confirmed this: without the keys below `sequence/`, the case passes, and still fails with status 500, which needs tombstones.
+
+## `Service::stop` in the tests of the archive service
+
+One restart failed with `DirectoryLocked`. The probable cause is the child process of another test, which shares the lock between its `fork` and `exec`;
+that was not reproduced. `stop` now waits until the lock is released, and fails if it never is. Nobody else has reviewed this change.

@@ -71,6 +71,10 @@ impl Service {
     pub async fn stop(self) -> TempDir {
         drop(self.shutdown);
         self.task.await.unwrap();
+        // A child process of another test shares the lock of the service until its `exec`.
+        let file = std::fs::File::open(self.directory.path().join("data/ARCHIVE_LOCK")).unwrap();
+        wait_until("ARCHIVE_LOCK is released", async || file.try_lock().is_ok()).await;
+        file.unlock().unwrap();
         self.directory
     }
 
