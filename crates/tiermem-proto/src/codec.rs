@@ -4,6 +4,7 @@
 //! or a new field of an [`Extension`], makes its stored values unreadable.
 
 mod extension;
+mod feature;
 pub mod version;
 
 pub use extension::{Extension, is_default};

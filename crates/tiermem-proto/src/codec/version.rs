@@ -7,12 +7,14 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use super::feature::Feature;
+
 /// In a build with debug assertions, this environment variable makes a node also support the version
 /// after its newest one, which differs in nothing else. It is for tests of rolling upgrades.
 pub const NEXT_VERSION_VARIABLE: &str = "TIERMEM_DEBUG_NEXT_VERSION";
 
 /// The versions that this build implements.
-const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 5);
+const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 6);
 
 /// A cluster version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,6 +23,13 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// Version 5. Its rows and commands may be stored or proposed only where it is active.
     pub const V5: Self = Self(5);
+    /// Version 6.
+    pub const V6: Self = Self(6);
+
+    /// Whether the rows, commands and messages of `feature` may be written at this version.
+    pub fn supports(self, feature: Feature) -> bool {
+        self >= feature.get_first_version()
+    }
 }
 
 /// State that names no version is at version 4, also if format 3 wrote it: nodes of format 3 and of

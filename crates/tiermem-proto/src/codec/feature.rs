@@ -1,0 +1,20 @@
+//! The features that need a cluster version, because an older build cannot read what they write.
+//!
+//! A feature of a shard is checked against the version in its `Shard` row. A feature of the control
+//! group or of a node is checked against the version of the cluster map.
+
+use super::version::ClusterVersion;
+
+/// A set of rows, log commands and peer messages. See [`ClusterVersion::supports`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Feature(ClusterVersion);
+
+impl Feature {
+    /// The cluster version that introduced this feature.
+    pub const fn get_first_version(self) -> ClusterVersion {
+        self.0
+    }
+
+    /// Shard: a TTL starts with a log entry that follows its commit.
+    pub const TTL_STAMPS: Self = Self(ClusterVersion::V6);
+}
