@@ -20,12 +20,12 @@ use crate::{Error, ErrorKind, Result, limits};
 
 /// A connection that delivers nothing for this long during a probe, plus four times the lowest
 /// round-trip time, is replaced.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+const INACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// On a slow link, a probe waits behind the upload of a call, and no frame arrives meanwhile. Each
-/// replacement therefore doubles `SILENCE_TIMEOUT`, up to this many times.
-const MAX_SILENCE_DOUBLINGS: u32 = 4;
+/// replacement therefore doubles `INACTIVITY_TIMEOUT`, up to this many times.
+const MAX_INACTIVITY_DOUBLINGS: u32 = 4;
 /// The doublings end this long after the last replacement, or by [`InterruptedCall::finish`].
-const SILENCE_BACKOFF_PERIOD: Duration = Duration::from_secs(300);
+const INACTIVITY_BACKOFF_PERIOD: Duration = Duration::from_secs(300);
 /// The limit for connecting and answering the first probe.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const FRAME_BYTES: u32 = 64 << 10;
@@ -71,8 +71,8 @@ struct PeerState {
     unreachable_since: Option<Instant>,
     probe_start: Option<Instant>,
     is_probing: bool,
-    /// How often silence has ended a connection, and when it last did.
-    silences: Option<(u32, Instant)>,
+    /// How often inactivity has ended a connection, and when it last did.
+    timeouts: Option<(u32, Instant)>,
     round_trip_time: Option<Duration>,
     last_error: Option<String>,
     /// The identity of the cluster in the answer to the latest probe, or 0 if that routing had none.
@@ -88,9 +88,9 @@ struct PeerState {
 }
 
 impl PeerState {
-    fn count_recent_silences(&self) -> u32 {
-        let recent = self.silences.filter(|(_, time)| time.elapsed() < SILENCE_BACKOFF_PERIOD);
-        recent.map_or(0, |(count, _)| count.min(MAX_SILENCE_DOUBLINGS))
+    fn count_recent_timeouts(&self) -> u32 {
+        let recent = self.timeouts.filter(|(_, time)| time.elapsed() < INACTIVITY_BACKOFF_PERIOD);
+        recent.map_or(0, |(count, _)| count.min(MAX_INACTIVITY_DOUBLINGS))
     }
 }
 
@@ -121,9 +121,10 @@ impl InterruptedCall {
         drop(self.registration);
         let is_last = Arc::strong_count(&self.peer.interrupted_calls) == 1;
         let mut state = self.peer.state.lock();
-        if is_last && attempt_duration < SILENCE_TIMEOUT + state.round_trip_time.unwrap_or_default()
+        if is_last
+            && attempt_duration < INACTIVITY_TIMEOUT + state.round_trip_time.unwrap_or_default()
         {
-            state.silences = None;
+            state.timeouts = None;
         }
     }
 }
@@ -210,8 +211,8 @@ impl Peer {
     /// Why the peer cannot serve calls.
     pub fn describe_problem(&self) -> Option<String> {
         let state = self.state.lock();
-        let silence = state.unreachable_since.map(|_| "no reply");
-        let reason = state.last_error.as_deref().or(silence)?;
+        let inactivity = state.unreachable_since.map(|_| "no reply");
+        let reason = state.last_error.as_deref().or(inactivity)?;
         Some(format!("{}: {reason}", self.address))
     }
 
@@ -253,7 +254,7 @@ impl Peer {
         Some(Probe(self.clone()))
     }
 
-    async fn wait_for_silence(&self, start: Instant, timeout: Duration) {
+    async fn wait_for_inactivity(&self, start: Instant, timeout: Duration) {
         loop {
             let last_activity = *self.activity_time.lock();
             let deadline = last_activity.map_or(start, |time| time.max(start)) + timeout;
@@ -270,10 +271,10 @@ impl Probe {
     pub async fn fetch_routing(&self, known_map_version: u64) -> Option<Routing> {
         let peer = &self.0;
         let start = Instant::now();
-        let silence_count = peer.state.lock().count_recent_silences();
+        let timeout_count = peer.state.lock().count_recent_timeouts();
         let (channel, timeout) = match &mut *peer.state.lock() {
             PeerState { channel: Some(channel), round_trip_time: Some(time), .. } => {
-                (channel.clone(), SILENCE_TIMEOUT * (1 << silence_count) + 4 * *time)
+                (channel.clone(), INACTIVITY_TIMEOUT * (1 << timeout_count) + 4 * *time)
             }
             PeerState { unconfirmed_channel, .. } => {
                 let connect =
@@ -286,10 +287,10 @@ impl Probe {
         let result = tokio::select! {
             biased;
             result = stub.get_routing(GetRoutingRequest { known_map_version, verify_time: false }) => result,
-            () = peer.wait_for_silence(start, timeout) => {
+            () = peer.wait_for_inactivity(start, timeout) => {
                 let mut state = peer.state.lock();
                 // A peer that does not answer on a new connection either is down, and not slow.
-                state.silences = state.channel.is_some().then(|| (silence_count + 1, Instant::now()));
+                state.timeouts = state.channel.is_some().then(|| (timeout_count + 1, Instant::now()));
                 Err(Status::unavailable("no reply"))
             }
         };

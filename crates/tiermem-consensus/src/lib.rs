@@ -1,9 +1,10 @@
 //! One Raft replica with the restart rule, as a synchronous state machine on raft-rs.
 //!
 //! A node cannot tell whether its disk was rolled back, so every replica starts as
-//! [`Standing::Recovering`]. It becomes active once it has fsynced and applied its own committed
-//! `Rejoin` entry. A quorum is three active voters, or else all voters that are not declared lost
-//! (see [`quorum`]). raft-rs counts every voter, so [`Replica`] decides what raft-rs gets to see:
+//! [`RecoveryState::Recovering`]. It becomes active once it has fsynced and applied its own
+//! committed `Rejoin` entry. A quorum is three active voters, or else all voters that are not
+//! declared lost (see [`quorum`]). raft-rs counts every voter, so [`Replica`] decides what raft-rs
+//! gets to see:
 //!
 //! - Votes are withheld until they form a quorum, and a vote must raise the voter's term.
 //! - An acknowledgement that needs the second form of quorum is clamped to the quorum's index.
@@ -24,7 +25,7 @@ mod replica;
 mod scripts;
 mod state;
 
-pub use message::{Envelope, Standing};
+pub use message::{Envelope, RecoveryState};
 pub use replica::{
     CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS, Output, ReadId, Replica,
     ReplicaOptions, TICK_INTERVAL,

@@ -9,7 +9,7 @@ use crate::Tombstone;
 
 /// How far a replica can be trusted since its node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Standing {
+pub enum RecoveryState {
     /// It has no state at all.
     Empty,
     /// It has state, which may be older than what it once acknowledged.
@@ -24,7 +24,7 @@ pub struct Envelope {
     pub(crate) from_instance: u64,
     /// The instance of the recipient that the sender last heard from; 0 if none.
     pub(crate) to_instance: u64,
-    pub(crate) standing: Standing,
+    pub(crate) recovery_state: RecoveryState,
     pub(crate) configuration_index: u64,
     pub(crate) is_idle: bool,
     /// From a leader, the index that all members have acknowledged; otherwise 0.
@@ -40,7 +40,7 @@ impl Envelope {
 
     /// Whether the sender has rejoined its shard since its last start.
     pub fn is_from_active_replica(&self) -> bool {
-        self.standing == Standing::Active
+        self.recovery_state == RecoveryState::Active
     }
 
     /// Whether the message is an append. Appends may be large, and one that overtakes another is
@@ -226,7 +226,7 @@ mod fuzzing {
             codec::encode(&Envelope {
                 from_instance: 1,
                 to_instance: 2,
-                standing: Standing::Active,
+                recovery_state: RecoveryState::Active,
                 configuration_index: 3,
                 is_idle: false,
                 replicated_index: 4,

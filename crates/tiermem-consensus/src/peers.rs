@@ -1,21 +1,21 @@
 //! What a replica knows about the current instance of another replica.
 
-use crate::Standing;
+use crate::RecoveryState;
 
-/// The highest value that a peer reported, with its standing at that moment.
+/// The highest value that a peer reported, with its recovery state at that moment.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Report(Option<(Standing, u64)>);
+pub(crate) struct Report(Option<(RecoveryState, u64)>);
 
 impl Report {
-    pub fn raise(&mut self, standing: Standing, value: u64) {
+    pub fn raise(&mut self, recovery_state: RecoveryState, value: u64) {
         if self.0.is_none_or(|(_, known)| {
-            value > known || value == known && standing == Standing::Active
+            value > known || value == known && recovery_state == RecoveryState::Active
         }) {
-            self.0 = Some((standing, value));
+            self.0 = Some((recovery_state, value));
         }
     }
 
-    pub fn get(self) -> Option<(Standing, u64)> {
+    pub fn get(self) -> Option<(RecoveryState, u64)> {
         self.0
     }
 }
@@ -23,7 +23,7 @@ impl Report {
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub instance: u64,
-    pub standing: Standing,
+    pub recovery_state: RecoveryState,
     pub first_contact_tick: u64,
     pub last_contact_tick: u64,
     /// The tick of its latest heartbeat response in this term.
@@ -40,7 +40,7 @@ impl Peer {
     pub fn new(instance: u64, tick: u64) -> Self {
         Self {
             instance,
-            standing: Standing::Empty,
+            recovery_state: RecoveryState::Empty,
             first_contact_tick: tick,
             last_contact_tick: tick,
             heartbeat_tick: Report::default(),

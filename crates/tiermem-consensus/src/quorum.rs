@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::{Membership, NodeId};
 
-use crate::Standing;
+use crate::RecoveryState;
 
 /// The most voters of a group that may be empty or lost without a loss of acknowledged entries.
 pub const MAX_MISSING_VOTERS: usize = 2;
@@ -13,14 +13,15 @@ pub const MAX_MISSING_VOTERS: usize = 2;
 pub type LostNodes = BTreeMap<NodeId, bool>;
 
 /// Computes the highest value that a quorum has reached, or 0. The value is a log index, a read
-/// round, or 1 for a vote. `get_report` returns what a voter has reported, and in which standing.
+/// round, or 1 for a vote. `get_report` returns what a voter has reported, and in which recovery
+/// state.
 ///
 /// A quorum is a majority of active voters in each half of the configuration, or else all voters
-/// of both halves, in any standing, less the lost ones.
+/// of both halves, in any recovery state, less the lost ones.
 pub fn compute_quorum_value(
     membership: &Membership,
     lost: &LostNodes,
-    get_report: impl Fn(NodeId) -> Option<(Standing, u64)>,
+    get_report: impl Fn(NodeId) -> Option<(RecoveryState, u64)>,
 ) -> u64 {
     compute_resuming_quorum_value(membership, lost, false, get_report)
 }
@@ -30,13 +31,15 @@ pub(crate) fn compute_resuming_quorum_value(
     membership: &Membership,
     lost: &LostNodes,
     is_resuming: bool,
-    get_report: impl Fn(NodeId) -> Option<(Standing, u64)>,
+    get_report: impl Fn(NodeId) -> Option<(RecoveryState, u64)>,
 ) -> u64 {
     let compute_active_value = |half: &BTreeSet<NodeId>| {
         let mut values: Vec<u64> = (half.iter())
             .filter(|node| !lost.contains_key(node))
             .filter_map(|node| get_report(*node))
-            .filter_map(|(standing, value)| (standing == Standing::Active).then_some(value))
+            .filter_map(|(recovery_state, value)| {
+                (recovery_state == RecoveryState::Active).then_some(value)
+            })
             .collect();
         values.sort_unstable_by(|left, right| right.cmp(left));
         values.get(half.len() / 2).copied().unwrap_or(0)
@@ -49,8 +52,8 @@ pub(crate) fn compute_resuming_quorum_value(
                 is_loss_accepted |= accepted;
                 continue;
             }
-            let Some((standing, reported)) = get_report(*node) else { return 0 };
-            missing_count += usize::from(standing == Standing::Empty);
+            let Some((recovery_state, reported)) = get_report(*node) else { return 0 };
+            missing_count += usize::from(recovery_state == RecoveryState::Empty);
             value = Some(reported.min(value.unwrap_or(u64::MAX)));
         }
         value.filter(|_| missing_count <= MAX_MISSING_VOTERS || is_loss_accepted).unwrap_or(0)
@@ -76,9 +79,9 @@ mod tests {
         let lost = (1..).zip(nodes.chars()).filter(|(_, state)| "LX".contains(*state));
         let lost = lost.map(|(id, state)| (NodeId(id), state == 'X')).collect();
         let get_report = |node: NodeId| match nodes.as_bytes()[node.0 as usize - 1] {
-            b'A' => Some((Standing::Active, 1)),
-            b'R' => Some((Standing::Recovering, 1)),
-            b'E' => Some((Standing::Empty, 1)),
+            b'A' => Some((RecoveryState::Active, 1)),
+            b'R' => Some((RecoveryState::Recovering, 1)),
+            b'E' => Some((RecoveryState::Empty, 1)),
             _ => None,
         };
         compute_quorum_value(&membership, &lost, get_report) == 1

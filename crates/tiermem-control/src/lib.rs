@@ -14,6 +14,7 @@ mod delta;
 mod format_3;
 mod history;
 mod identity;
+mod leader_transfer;
 mod loss_hold;
 mod losses;
 mod map;
@@ -25,7 +26,6 @@ mod row_repair;
 mod slowness;
 mod splits;
 mod starts;
-mod succession;
 mod tenant_deletion;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
@@ -37,6 +37,7 @@ pub use clocks::ClockOffsets;
 pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
 pub use history::{HistoryPosition, Lineage, NodeHistory};
+pub use leader_transfer::{BASE_SHARD_LOAD, TransferableShard, plan_transfers};
 pub use loss_hold::LossHold;
 pub use losses::{Declaration, RESUME_STEP, ReplicaReports, ReplicaSummary};
 pub use map::{
@@ -52,5 +53,4 @@ pub use slowness::{
 };
 pub use splits::SplitRequest;
 pub use starts::{StartHistory, StartPosition, StartReport, StartVerdict, StartVerifier};
-pub use succession::{BASE_SHARD_LOAD, TransferableShard, plan_transfers};
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

@@ -161,8 +161,9 @@ impl Declaration<'_> {
             };
             is_affected = true;
             missing_count = self.map.nodes.keys().filter(is_missing).count();
-            let is_silent = |node: &NodeId| !self.is_lost(node) && !self.reports.contains_key(node);
-            unreachable = self.map.nodes.keys().copied().filter(is_silent).collect();
+            let is_unresponsive =
+                |node: &NodeId| !self.is_lost(node) && !self.reports.contains_key(node);
+            unreachable = self.map.nodes.keys().copied().filter(is_unresponsive).collect();
         }
         let is_current = current.is_some();
         Assessment { committed, newest, is_current, is_affected, missing_count, unreachable }
@@ -264,10 +265,10 @@ impl Declaration<'_> {
     /// The group `id` may have moved to nodes behind a partition, and would then get two quorums.
     /// The map may be outdated, so nodes that are `Down` count too if they could be a quorum.
     fn require_answers(&self, id: ShardId, unreachable: &BTreeSet<NodeId>) -> Result<(), Error> {
-        let silent = (self.map.nodes.iter())
+        let unresponsive = (self.map.nodes.iter())
             .filter(|(node, _)| !self.is_lost(node) && !self.reports.contains_key(node));
-        let may_be_quorum = silent.clone().count() > MAX_MISSING_COUNT;
-        let required = silent.filter(|(node, record)| {
+        let may_be_quorum = unresponsive.clone().count() > MAX_MISSING_COUNT;
+        let required = unresponsive.filter(|(node, record)| {
             may_be_quorum || record.state == NodeState::Up || unreachable.contains(node)
         });
         let names = Vec::from_iter(required.map(|(_, record)| &record.info.name));

@@ -11,19 +11,19 @@ use tiermem_placement::compaction::{Candidate, HolderSpace, select_segments};
 use tiermem_proto::{FileId, GroupKey, SegmentId, ShardId};
 use tiermem_storage::DirectoryEntry;
 use tiermem_storage::scheduler::Priority;
-use tiermem_storage::segment::{EvacuationSize, SegmentSummary};
+use tiermem_storage::segment::{CompactionSize, SegmentSummary};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
 use crate::pins::HOLD_PERIOD;
-use crate::reclaim::{References, is_settled};
+use crate::reclaim::{References, is_quiescent};
 use crate::store::PayloadStore;
 
 /// An upper estimate of what a segment stores for each payload, beside its bytes and group key.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 const MAX_RUNNING_COUNT: usize = 16;
-/// No compaction starts while the running ones need this long at the rate of the scheduler. A leader
-/// serves its requests together, so dense segments would delay the sparse ones that follow.
+/// No compaction starts while the running ones need this long at the rate of the scheduler. A
+/// leader serves its requests together, so dense segments would delay the sparse ones that follow.
 const MAX_BACKLOG_SECONDS: u64 = 4;
 /// What the scheduler charges for moving one payload, beside reading and writing its bytes.
 const PAYLOAD_CHARGE_BYTES: u64 = 24 << 10;
@@ -36,14 +36,14 @@ const HELD_COPY_DIVISOR: u64 = 32;
 /// Asks the leader of `shard` to move the live payloads of `groups` out of `file`.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Evacuate {
+pub struct Compact {
     pub shard: ShardId,
     pub file: FileId,
     pub groups: Vec<GroupKey>,
 }
 
-impl PeerCall for Evacuate {
-    const NAME: &str = "Evacuate";
+impl PeerCall for Compact {
+    const NAME: &str = "Compact";
     type Reply = ();
 
     fn select_lane(&self) -> Lane {
@@ -61,7 +61,8 @@ pub(crate) struct Compactor {
     layouts: BTreeMap<SegmentId, Layout>,
     /// The live bytes of each sealed segment after their latest notable decrease, and its time.
     stable_levels: BTreeMap<SegmentId, (u64, Instant)>,
-    /// The compactions that began under a hold, until they have been abandoned or have freed their segment.
+    /// The compactions that began under a hold, until they have been abandoned or have freed their
+    /// segment.
     held_copies: BTreeMap<SegmentId, HeldCopies>,
 }
 
@@ -123,7 +124,7 @@ impl Compactor {
         self.stable_levels.retain(|id, _| references.contains_key(id));
         self.remove_ended_requests(store, references);
         self.held_copies.retain(|id, _| match references.contains_key(id) {
-            true => store.segments.is_evacuating(*id),
+            true => store.segments.is_compacting(*id),
             false => segments.iter().any(|segment| segment.id == *id),
         });
         // Repeated reads hold a segment for as long as it has their payloads.
@@ -134,7 +135,7 @@ impl Compactor {
             .values()
             .filter_map(|segment| self.assess_segment(segment, references))
             .collect();
-        store.segments.update_evacuations(|id| {
+        store.segments.update_compactions(|id| {
             let Some(shards) = references.get(&id) else { return Some(0) };
             Some((shards.values().sum::<u64>() as f64 * self.layouts.get(&id)?.expansion) as u64)
         });
@@ -165,20 +166,20 @@ impl Compactor {
                 && !candidate.has_low_metadata_cost()
                 && references[&candidate.id].keys().any(|shard| has_full_member(store, *shard))
         };
-        // An admitted evacuation keeps others from starting, so its request is repeated first.
+        // An admitted compaction keeps others from starting, so its request is repeated first.
         let (mut selected, mut candidates): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|candidate| {
-                store.segments.is_evacuating(candidate.id) && candidate.is_worth_compacting(space)
+                store.segments.is_compacting(candidate.id) && candidate.is_worth_compacting(space)
             });
         // The copies of a compaction that cannot finish would take the space of one that can.
         let can_finish = |candidate: &Candidate| {
             candidate.physical_bytes - candidate.garbage_bytes
-                <= store.segments.get_max_evacuation_bytes(candidate.live_payload_count)
+                <= store.segments.get_max_compaction_bytes(candidate.live_payload_count)
         };
         let can_start = |candidate: &Candidate| can_finish(candidate) && !is_deferred(candidate);
         candidates.retain(can_start);
         let has_copy_budget = |compactor: &Self, candidate: &Candidate| {
-            is_settled(sealed[&candidate.id])
+            is_quiescent(sealed[&candidate.id])
                 || compactor.can_copy_held_segment(candidate, references, space)
         };
         candidates.retain(|candidate| has_copy_budget(self, candidate));
@@ -199,17 +200,17 @@ impl Compactor {
             };
             // The payload count is unknown until the directory has been read.
             let is_eligible = can_start(&candidate) && has_copy_budget(self, &candidate);
-            if !is_eligible && !store.segments.is_evacuating(id) {
+            if !is_eligible && !store.segments.is_compacting(id) {
                 continue;
             }
-            let size = EvacuationSize {
+            let size = CompactionSize {
                 rewritten_bytes: candidate.physical_bytes - candidate.garbage_bytes,
                 payload_count: candidate.live_payload_count,
             };
-            if !store.segments.admit_evacuation(id, Some(size)) {
+            if !store.segments.admit_compaction(id, Some(size)) {
                 break;
             }
-            if !is_settled(sealed[&id]) {
+            if !is_quiescent(sealed[&id]) {
                 let max_bytes = self.estimate_max_copy_bytes(&candidate);
                 let copies = HeldCopies { rewritten_bytes: size.rewritten_bytes, max_bytes };
                 self.held_copies.entry(id).or_insert(copies);
@@ -224,7 +225,7 @@ impl Compactor {
                 let groups = groups.iter().filter(|group| shard.owns(group.as_bytes()));
                 let (shard, file, groups) =
                     (shard.id, FileId::Segment(id), groups.cloned().collect());
-                requests.push(store.replicas.call_leader(shard, Evacuate { shard, file, groups }));
+                requests.push(store.replicas.call_leader(shard, Compact { shard, file, groups }));
             }
         }
         join_all(requests).await;

@@ -37,7 +37,7 @@ struct CopyBatch {
 
 impl PayloadStore {
     /// Writes the durable copies of the payloads of one commit. On a full tier, it waits some
-    /// seconds for relief to free space, unless the archive cannot take the data.
+    /// seconds for eviction to free space, unless the archive cannot take the data.
     pub async fn write_copies(
         self: &Arc<Self>,
         shard: &Arc<Shard>,

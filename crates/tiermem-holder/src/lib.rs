@@ -21,11 +21,11 @@ mod timeouts;
 
 use std::sync::Arc;
 
-pub use compaction::Evacuate;
+pub use compaction::Compact;
 pub use dropped::DroppedPayloads;
 pub use erasure::{
     ErasureState, LiveBytes, RewriteTrimmedPayloads, load_hashes, measure_age, poll_erasure,
-    request_evacuation, rewrite_trimmed_payloads, wait_for_snapshot_expiry,
+    request_compaction, rewrite_trimmed_payloads, wait_for_snapshot_expiry,
 };
 pub use inline::{InlineReservation, request_write_back, run_write_backs};
 pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive, select_lifetime};

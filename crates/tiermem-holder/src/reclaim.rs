@@ -30,7 +30,7 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 /// The live bytes of each shard in each referenced segment.
 pub(crate) type References = BTreeMap<SegmentId, BTreeMap<ShardId, u64>>;
 
-pub(crate) fn is_settled(segment: &SegmentSummary) -> bool {
+pub(crate) fn is_quiescent(segment: &SegmentSummary) -> bool {
     !segment.is_open && segment.idle_time >= HOLD_PERIOD
 }
 
@@ -51,7 +51,7 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
             continue;
         };
         let unreferenced: BTreeSet<SegmentId> = (segments.iter())
-            .filter(|segment| is_settled(segment) && !references.contains_key(&segment.id))
+            .filter(|segment| is_quiescent(segment) && !references.contains_key(&segment.id))
             .map(|segment| segment.id)
             .collect();
         candidates.retain(|id, _| unreferenced.contains(id));
@@ -71,8 +71,8 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
         candidates.extend(selected);
         compactor.run_round(&store, &segments, &references).await;
         let interval = MIN_ROUND_INTERVAL * (1 + segments.len() / SEGMENTS_PER_INTERVAL) as u32;
-        // Only an entry changes the references, but a segment settles with time.
-        match candidates.is_empty() && segments.iter().all(is_settled) {
+        // Only an entry changes the references, but a segment quiesces with time.
+        match candidates.is_empty() && segments.iter().all(is_quiescent) {
             true => store.member.activity.sleep_until_change(interval).await,
             false => store.member.activity.sleep_until_tick(interval).await,
         }
@@ -117,7 +117,7 @@ async fn release_and_delete(
     let fence = SegmentFence {
         boot: store.member.boot,
         below_sequence: own_segments().map(|segment| segment.id.sequence + 1).max().unwrap_or(0),
-        exceptions: own_segments().filter(|s| !is_settled(s)).map(|s| s.id.sequence).collect(),
+        exceptions: own_segments().filter(|s| !is_quiescent(s)).map(|s| s.id.sequence).collect(),
     };
     let map = store.member.get_map();
     let releases = map.data_shards().filter_map(|(id, shard)| {
@@ -137,7 +137,7 @@ async fn release_and_delete(
     // A read may have pinned a segment in the meantime.
     for segment in store.segments.list_segments() {
         if released.contains(&segment.id)
-            && is_settled(&segment)
+            && is_quiescent(&segment)
             && let Err(error) = store.segments.delete(segment.id).await
         {
             tracing::warn!(segment = ?segment.id, %error, "cannot delete a released segment");

@@ -220,7 +220,7 @@ impl PayloadStore {
         let bytes = measure_writes(writes);
         let mut holders = self.list_commit_holders(shard);
         holders.retain(|holder| !excluded.contains(holder));
-        // The copies of a commit that is then refused would take the space that relief frees.
+        // The copies of a commit that is then refused would take the space that eviction frees.
         self.check_space(shard, &holders, bytes, copy_count)?;
         let holders = self.sort_holders(holders, bytes);
         let first_holders = &holders[..copy_count.min(holders.len())];
@@ -278,7 +278,8 @@ impl PayloadStore {
         Ok(locations)
     }
 
-    /// A write that replaces one to an unresponsive holder needs no budget, because it adds no copy.
+    /// A write that replaces one to an unresponsive holder needs no budget, because it adds no
+    /// copy.
     fn may_hedge_write(&self, pending_holders: &[NodeId], missing_count: usize) -> bool {
         let is_responsive = |holder: &&NodeId| self.member.get_peer_health(**holder).is_responsive;
         pending_holders.iter().filter(is_responsive).count() < missing_count

@@ -1,4 +1,4 @@
-//! Lets a commit that finds the NVMe tier full wait for the space that relief is freeing.
+//! Lets a commit that finds the NVMe tier full wait for the space that eviction is freeing.
 //!
 //! Space returns seconds after an upload, because the holders must first compact or release their
 //! segments. A writer that outruns them is thus slowed down instead of refused.
@@ -17,7 +17,7 @@ use crate::pins::HOLD_PERIOD;
 const MAX_WAIT: Duration = HOLD_PERIOD.saturating_mul(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Holders report their free space with each heartbeat. If they refuse writes for this long although
-/// they report ample space, their devices have a limit that relief does not see.
+/// they report ample space, their devices have a limit that eviction does not see.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(300);
 /// A waiting commit has returned its admission slots, so this limit bounds the memory of all of them.
 const MAX_WAITER_COUNT: usize = 256;
@@ -50,9 +50,9 @@ fn is_full<T>(result: &Result<T>) -> bool {
 }
 
 impl SpaceWaiters {
-    /// Runs `write`. While that fails with `TierFull` and relief `can_free_space`, it runs again as
-    /// soon as `get_space` permits. A blind retry would fill the freed space with orphaned copies.
-    /// The argument of `write` says whether the call is a retry.
+    /// Runs `write`. While that fails with `TierFull` and eviction `can_free_space`, it runs again
+    /// as soon as `get_space` permits. A blind retry would fill the freed space with orphaned
+    /// copies. The argument of `write` says whether the call is a retry.
     ///
     /// The wait fails with `NotLeader` at `leadership_end`. A client abandons an attempt once it knows
     /// the next leader, and without an answer it must assume that the commit may be applied.

@@ -13,7 +13,7 @@ use tiermem_transport::Sender;
 use tokio::time::Instant;
 
 /// Above the longest interval between two heartbeats.
-pub const MAX_LEADER_SILENCE: Duration = Duration::from_secs(3);
+pub const MAX_LEADER_INACTIVITY: Duration = Duration::from_secs(3);
 /// The addresses that nodes have recently announced.
 #[derive(Default)]
 pub struct AddressBook {
@@ -68,7 +68,7 @@ impl AddressBook {
     /// The control leader, if it has lately answered a heartbeat.
     pub fn get_responsive_leader(&self) -> Option<NodeId> {
         let (leader, time) = (*self.leader_contact.lock())?;
-        (time.elapsed() <= MAX_LEADER_SILENCE).then_some(leader)
+        (time.elapsed() <= MAX_LEADER_INACTIVITY).then_some(leader)
     }
 
     /// The peer address of `id`, if `map` has that node.

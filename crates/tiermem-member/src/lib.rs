@@ -25,7 +25,7 @@ mod view;
 mod warnings;
 
 pub use activity::{Activity, Ticker};
-pub use addresses::{AddressBook, MAX_LEADER_SILENCE};
+pub use addresses::{AddressBook, MAX_LEADER_INACTIVITY};
 pub use cluster_time::{
     ClusterClock, MAX_STORED_TIME_LEAD, create_unconfirmed_error, start_clock_sampling,
 };

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use crate::member::Member;
 
 const HOLDER_ROTATION_PERIOD: Duration = Duration::from_millis(250);
-/// A peer that has been silent for longer is the last choice for reads and writes.
-const SILENCE_LIMIT: Duration = Duration::from_millis(300);
+/// A peer that has been unresponsive for longer is the last choice for reads and writes.
+const INACTIVITY_LIMIT: Duration = Duration::from_millis(300);
 
 /// What the latest Raft batch of a peer has shown.
 #[derive(Clone, Copy, Debug)]
@@ -62,11 +62,12 @@ impl Member {
         Sender::new(self.id, &self.info.peer_address, history)
     }
 
-    /// Records a Raft batch of `peer`. A peer whose replicas are idle may be silent for longer.
+    /// Records a Raft batch of `peer`. A peer whose replicas are idle may be unresponsive for
+    /// longer.
     pub fn record_contact(&self, batch: &RaftBatch) {
         let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
         let divisor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
-        let deadline = Instant::now() + SILENCE_LIMIT * divisor;
+        let deadline = Instant::now() + INACTIVITY_LIMIT * divisor;
         let mut contacts = self.peer_contacts.lock();
         let contact = contacts.entry(batch.route.from.id).or_insert((deadline, batch.sender_state));
         contact.0 = deadline;

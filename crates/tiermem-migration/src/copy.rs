@@ -30,12 +30,12 @@ use crate::upload::PendingUpload;
 /// The payload bytes of one peer call, which shares its connection with foreground calls.
 const TRANSFER_BYTES: u64 = 1 << 20;
 const TRANSFER_CONCURRENCY: usize = 3;
-/// A call to a holder that has been silent for this long is given up.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A call to a holder that has been unresponsive for this long is given up.
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
 
 fn get_source_tier(topology: &Topology, payload: &PayloadRecord) -> Tier {
-    let is_holder_silent = topology.needs_rebuild(payload);
-    if is_only_in_archive(payload) || is_holder_silent { Tier::Archive } else { Tier::Nvme }
+    let is_holder_unresponsive = topology.needs_rebuild(payload);
+    if is_only_in_archive(payload) || is_holder_unresponsive { Tier::Archive } else { Tier::Nvme }
 }
 
 impl Engine {
@@ -161,8 +161,8 @@ impl<'a> Copier<'a> {
             Purpose::Repair if !tasks.iter().any(has_lost_copy) => Priority::Rebalance,
             Purpose::Repair => Priority::Repair,
             Purpose::Move | Purpose::Promotion => Priority::Promotion,
-            Purpose::SpaceRelief => Priority::SpaceRelief,
-            Purpose::SegmentCompaction if !topology.full.is_empty() => Priority::SpaceRelief,
+            Purpose::Eviction => Priority::Eviction,
+            Purpose::SegmentCompaction if !topology.full.is_empty() => Priority::Eviction,
             Purpose::Demotion => Priority::Demotion,
             Purpose::SegmentCompaction | Purpose::PackCompaction => Priority::Compaction,
         }
@@ -389,9 +389,9 @@ impl<'a> Copier<'a> {
                 None => migrator.store.copy_payloads(holder, payloads, priority).await,
             }
         };
-        let wait_for_silence = async {
+        let wait_for_inactivity = async {
             let mut contact_time = Instant::now();
-            while contact_time.elapsed() < SILENCE_TIMEOUT {
+            while contact_time.elapsed() < INACTIVITY_TIMEOUT {
                 tokio::time::sleep(TICK).await;
                 if migrator.member.get_peer_health(holder).is_responsive {
                     contact_time = Instant::now();
@@ -401,8 +401,8 @@ impl<'a> Copier<'a> {
         tokio::select! {
             biased;
             result = call => result,
-            () = wait_for_silence => {
-                Err(Error::unavailable(format!("node {holder} was silent for {SILENCE_TIMEOUT:?}")))
+            () = wait_for_inactivity => {
+                Err(Error::unavailable(format!("node {holder} was unresponsive for {INACTIVITY_TIMEOUT:?}")))
             }
         }
     }

@@ -232,6 +232,6 @@ impl Engine {
         for (_, group) in &due {
             running.remove(group);
         }
-        Ok((due.len() + running.len() + self.evacuations.count_groups()) as u64)
+        Ok((due.len() + running.len() + self.compactions.count_groups()) as u64)
     }
 }

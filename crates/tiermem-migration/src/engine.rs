@@ -21,7 +21,7 @@ use crate::attempt::Claims;
 use crate::dram_targets::LoadedVersions;
 use crate::migrator::Migrator;
 use crate::queue::GroupQueue;
-use crate::rebuild::SilenceTimes;
+use crate::rebuild::InactivityTimes;
 use crate::reconciler::{TaskStates, TaskTrigger};
 use crate::touches::Touches;
 use crate::view::View;
@@ -81,7 +81,7 @@ pub(crate) struct Engine {
     /// Touched groups that are not in DRAM, with the time of the touch.
     pub dram_promotions: GroupQueue<AgingTime>,
     /// The sparse segments that each group must leave.
-    pub evacuations: GroupQueue<BTreeSet<FileId>>,
+    pub compactions: GroupQueue<BTreeSet<FileId>>,
     /// Groups whose warm copy a repair may have dropped.
     pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
     /// Locked while reservations of DRAM are checked or changed.
@@ -92,7 +92,7 @@ pub(crate) struct Engine {
     pub last_inherited_epoch: u64,
     pub trigger: Arc<TaskTrigger>,
     pub task_states: TaskStates,
-    pub silence_times: SilenceTimes,
+    pub inactivity_times: InactivityTimes,
     /// The latest repair has found a file that is damaged or on a failed node.
     pub is_restoring_redundancy: AtomicBool,
     /// The damaged files with live payloads, as of the last view.
@@ -125,14 +125,14 @@ impl Engine {
             nvme_promotions: GroupQueue::new(&trigger, Task::NvmePromotion),
             restorations: GroupQueue::new(&trigger, Task::Restoration),
             dram_promotions: GroupQueue::new(&trigger, Task::DramPromotion),
-            evacuations: GroupQueue::new(&trigger, Task::SegmentCompaction),
+            compactions: GroupQueue::new(&trigger, Task::SegmentCompaction),
             repaired_groups: Mutex::default(),
             dram_targets: tokio::sync::Mutex::default(),
             has_packs: AtomicBool::new(false),
             last_inherited_epoch,
             trigger,
             task_states: TaskStates::default(),
-            silence_times: SilenceTimes::default(),
+            inactivity_times: InactivityTimes::default(),
             is_restoring_redundancy: AtomicBool::new(true),
             damaged_files: Mutex::default(),
         }

@@ -81,9 +81,9 @@ impl Leadership {
 
     /// A holder asks to move the live payloads of `groups` out of its sparse segment `file`, into
     /// a new segment on the same node. It repeats the request while references remain.
-    pub fn evacuate(&self, file: FileId, groups: Vec<GroupKey>) {
+    pub fn compact(&self, file: FileId, groups: Vec<GroupKey>) {
         for group in groups {
-            self.engine.evacuations.update(group, |files| files.extend([file]));
+            self.engine.compactions.update(group, |files| files.extend([file]));
         }
     }
 

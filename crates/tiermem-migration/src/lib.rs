@@ -18,10 +18,10 @@
 //! | `dram_targets` | The index of DRAM targets | Keeps those groups in DRAM |
 //! | `expiry` | The expiry index | Deletes groups whose TTL has ended |
 //! | `override_copies` | Changes, expiry and a timer | Copies overrides from the first shard of a namespace |
-//! | `evacuation` | Holders | Empties sparse files, and those with erased groups |
-//! | `relief` | Nearly full holders | Uploads and demotes early |
+//! | `compaction` | Holders | Empties sparse files, and those with erased groups |
+//! | `eviction` | Nearly full holders | Uploads and demotes early |
 //! | `repair` | The file table | Repair and drain |
-//! | `rebuild` | A silent holder | Rebuilds its warm copies from the archive |
+//! | `rebuild` | An unresponsive holder | Rebuilds its warm copies from the archive |
 //! | `relocation` | A moved leadership | Moves the warm copies to the leader |
 //! | `upload` | An abandoned upload | Fences its PUT with a tombstone |
 //! | `packs` | Garbage in packs | Compacts and deletes packs |
@@ -35,13 +35,14 @@
 //! - A group is in at most one unfenced attempt, and an attempt fences only less urgent ones.
 
 mod attempt;
+mod compaction;
 mod copy;
 mod description;
 mod dram_promotion;
 mod dram_targets;
 mod due;
 mod engine;
-mod evacuation;
+mod eviction;
 mod expiry;
 mod explain;
 mod housekeeping;
@@ -67,7 +68,6 @@ mod promotion;
 mod queue;
 mod rebuild;
 mod reconciler;
-mod relief;
 mod relocation;
 mod repair;
 mod resources;

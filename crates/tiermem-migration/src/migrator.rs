@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tiermem_backup::ArchiveAuthority;
-use tiermem_holder::{Evacuate, PayloadStore};
+use tiermem_holder::{Compact, PayloadStore};
 use tiermem_member::Member;
 use tiermem_placement::Policy;
 use tiermem_proto::{AgingTime, Error, Result, ShardId};
 use tiermem_replica::{ReplicaHost, Shard};
 
+use crate::eviction::NodeSpace;
 use crate::latency_probes::run_latency_probes;
 use crate::leadership::Leadership;
 use crate::ownership::{ClaimManager, MarkMissingPacks, SweepForeignPacks};
 use crate::reconciler::{Reconciler, run_observer};
-use crate::relief::NodeSpace;
 use crate::resources::Counters;
 use crate::salvage::UnreadablePayloads;
 
@@ -61,10 +61,10 @@ impl Migrator {
         crate::lineage::register_calls(self);
         crate::override_copies::register_calls(self);
         crate::trimmed_payloads::register_calls(self);
-        self.member.calls.register(self, |migrator, Evacuate { shard, file, groups }| async move {
+        self.member.calls.register(self, |migrator, Compact { shard, file, groups }| async move {
             migrator
                 .get_leadership(&*migrator.replicas.get_led_shard(shard)?)?
-                .evacuate(file, groups);
+                .compact(file, groups);
             Ok(())
         });
         self.member.calls.register(self, |migrator, SweepForeignPacks(shard)| async move {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tiermem_backup::{erase_backups, supersede_dropped_backups, unpin_packs};
 use tiermem_holder::{
-    LiveBytes, load_hashes, measure_age, request_evacuation, rewrite_trimmed_payloads,
+    LiveBytes, load_hashes, measure_age, request_compaction, rewrite_trimmed_payloads,
 };
 use tiermem_placement::PACK_BYTES;
 use tiermem_placement::reconciler::TaskReport;
@@ -159,7 +159,7 @@ impl Engine {
         } else if hashes.contains(&UnrestoredData::Unreferenced.compute_hash()) {
             packs.extend(self.find_unrestored_packs(&root_range, query, None).await?);
         }
-        self.evacuate_packs(&root_range, packs).await?;
+        self.rewrite_packs(&root_range, packs).await?;
         let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
         self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
     }
@@ -311,7 +311,7 @@ impl Engine {
     /// The packs of one request become empty together, and the free space of the archive is unknown. So
     /// their live payloads must fit one new pack, whose upload empties all of them or none. After a
     /// refusal for space, a request has one pack, and each success doubles its size.
-    async fn evacuate_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
+    async fn rewrite_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
         let (mut emptied, mut is_archive_full) = (Vec::new(), false);
         // When each request is repeated, and the pause after that.
         let first_request = (Instant::now(), MIN_REQUEST_INTERVAL);
@@ -348,7 +348,7 @@ impl Engine {
                         (Instant::now() + *interval, (2 * *interval).min(MAX_REQUEST_INTERVAL));
                 }
             }
-            let requests = stream::iter(due_packs.clone()).map(|pack| self.evacuate_pack(pack));
+            let requests = stream::iter(due_packs.clone()).map(|pack| self.compact_pack(pack));
             let results: Vec<_> = requests.buffered(REQUEST_CONCURRENCY).try_collect().await?;
             let is_present = BTreeMap::from_iter(due_packs.into_iter().zip(results));
             sleep((progress_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
@@ -373,10 +373,10 @@ impl Engine {
     }
 
     /// Starts to empty `pack`, and returns whether the archive has it.
-    async fn evacuate_pack(&self, pack: PackId) -> Result<bool> {
+    async fn compact_pack(&self, pack: PackId) -> Result<bool> {
         let file = FileId::Pack(pack);
         match self.store.packs.read_directory(pack).await {
-            Ok(entries) => request_evacuation(&self.store, file, entries).await,
+            Ok(entries) => request_compaction(&self.store, file, entries).await,
             Err(StorageError::NotFound(_)) => return Ok(false),
             // Repair finds the groups in a file without its directory.
             Err(StorageError::Corrupt(_)) => {

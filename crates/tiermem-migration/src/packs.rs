@@ -42,7 +42,7 @@ const PAGE_DELAY: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct PackState {
     /// The garbage bytes at the last scan that left nothing to do.
-    settled_garbage_bytes: u64,
+    converged_garbage_bytes: u64,
     /// The backups at the last scan, if they pinned a pack.
     pinning_backups: Option<Vec<u64>>,
     /// The bytes of all payloads of a pack, dead or live. The rest of it is its directory.
@@ -84,12 +84,12 @@ impl Engine {
         let numbers = backups.list_numbers();
         let has_new_pins = state.pinning_backups.take_if(|previous| *previous != numbers).is_some();
         if state.shared.expire_figures(&initial) || has_new_pins {
-            state.settled_garbage_bytes = 0;
+            state.converged_garbage_bytes = 0;
         }
-        if garbage_bytes == state.settled_garbage_bytes {
+        if garbage_bytes == state.converged_garbage_bytes {
             return Ok(true);
         }
-        let (mut released, mut sparse, mut is_settled) = (Vec::new(), Vec::new(), true);
+        let (mut released, mut sparse, mut is_converged) = (Vec::new(), Vec::new(), true);
         // A pack gets its row before its references, so that of an open attempt is no garbage yet.
         let (mut after, mut pending_bytes) = (None, 0);
         loop {
@@ -107,7 +107,7 @@ impl Engine {
                 {
                     released.push(pack);
                 } else if record.live_bytes == 0 || shard.open_attempts.contains(&pack.epoch) {
-                    is_settled = false;
+                    is_converged = false;
                     pending_bytes += record.length.saturating_sub(record.live_bytes);
                 } else if !record.is_damaged && state.is_sparse(pack, record, prices) {
                     sparse.push((pack, *record));
@@ -140,11 +140,11 @@ impl Engine {
         if excess_bytes > 0 && !sparse.is_empty() {
             return self.compact_packs(sparse, excess_bytes, state).await;
         }
-        if is_settled {
+        if is_converged {
             // After a deletion, new garbage of the same size must not pass for the old.
-            state.settled_garbage_bytes = if released.is_empty() { garbage_bytes } else { 0 };
+            state.converged_garbage_bytes = if released.is_empty() { garbage_bytes } else { 0 };
         }
-        Ok(is_settled)
+        Ok(is_converged)
     }
 
     /// `packs` must be released. Those that another shard still needs are left to that shard.
@@ -213,6 +213,6 @@ impl Engine {
                 }
             }
         }
-        Ok(self.evacuate_files(&requests, Purpose::PackCompaction).await?.is_empty())
+        Ok(self.compact_files(&requests, Purpose::PackCompaction).await?.is_empty())
     }
 }

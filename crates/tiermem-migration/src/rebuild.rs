@@ -1,4 +1,5 @@
-//! Rebuilds the warm copies of a silent node from the archive, long before the node counts as down.
+//! Rebuilds the warm copies of an unresponsive node from the archive, long before the node counts
+//! as down.
 //!
 //! Such a copy exists only for latency, and reads miss their target until it is replaced. A node
 //! that was only restarting costs some GETs and loses no redundancy: the old copy is dropped after
@@ -21,21 +22,21 @@ use crate::engine::{Engine, RETRY_DELAY};
 use crate::job_limits::{JobLimits, LOSS_CONCURRENCY};
 use crate::view::View;
 
-/// `cluster.failure_timeout` over the silence after which the rebuild starts.
+/// `cluster.failure_timeout` over the inactivity after which the rebuild starts.
 const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
 
 type PlanJob =
     fn(&dyn IndexRead, &GroupKey, &GroupRecord, &Topology) -> tiermem_storage::Result<Option<Job>>;
 
-/// The silent nodes whose warm copies have been rebuilt.
+/// The unresponsive nodes whose warm copies have been rebuilt.
 pub(crate) type RebuiltNodes = BTreeSet<NodeId>;
 
 /// The time at which each unresponsive holder was first found so.
 #[derive(Default)]
-pub(crate) struct SilenceTimes(Mutex<BTreeMap<NodeId, Instant>>);
+pub(crate) struct InactivityTimes(Mutex<BTreeMap<NodeId, Instant>>);
 
-impl SilenceTimes {
-    /// Records which nodes are `unresponsive` now, and returns those that count as silent.
+impl InactivityTimes {
+    /// Records which nodes are `unresponsive` now, and returns those that count as unresponsive.
     pub fn update_nodes(
         &self,
         unresponsive: BTreeSet<NodeId>,
@@ -43,9 +44,9 @@ impl SilenceTimes {
     ) -> BTreeSet<NodeId> {
         let (mut times, delay) = (self.0.lock(), failure_timeout / FAILURE_TIMEOUT_DIVISOR);
         times.retain(|node, _| unresponsive.contains(node));
-        let is_silent =
+        let is_unresponsive =
             |node: &NodeId| times.entry(*node).or_insert_with(Instant::now).elapsed() >= delay;
-        unresponsive.into_iter().filter(is_silent).collect()
+        unresponsive.into_iter().filter(is_unresponsive).collect()
     }
 }
 
@@ -55,24 +56,24 @@ impl Engine {
         blocked_fingerprint: Option<u64>,
     ) -> Result<TaskReport> {
         let mut rebuilt_nodes = self.task_states.rebuild.lock().await;
-        let (mut report, silent) = self
+        let (mut report, unresponsive) = self
             .take_view()
-            .map(|view| (self.report_remaining_work(&view, ()), view.topology.silent))?;
-        rebuilt_nodes.retain(|node| silent.contains(node));
-        let may_continue = |view: &View| !view.topology.silent.is_empty();
+            .map(|view| (self.report_remaining_work(&view, ()), view.topology.unresponsive))?;
+        rebuilt_nodes.retain(|node| unresponsive.contains(node));
+        let may_continue = |view: &View| !view.topology.unresponsive.is_empty();
         let is_blocked = blocked_fingerprint.map(TaskReport::blocked) == Some(report);
-        if silent == *rebuilt_nodes
+        if unresponsive == *rebuilt_nodes
             || !is_blocked && self.rebuild_from_archive(may_continue).await?
         {
-            (*rebuilt_nodes, report) = (silent.clone(), TaskReport::DONE);
+            (*rebuilt_nodes, report) = (unresponsive.clone(), TaskReport::DONE);
         }
-        // An unresponsive holder becomes silent without a further event.
-        let has_new_silence = self.silence_times.0.lock().len() > silent.len();
-        Ok(report.run_after(has_new_silence.then_some(RETRY_DELAY / 2)))
+        // An unresponsive holder becomes unresponsive without a further event.
+        let has_new_timeout = self.inactivity_times.0.lock().len() > unresponsive.len();
+        Ok(report.run_after(has_new_timeout.then_some(RETRY_DELAY / 2)))
     }
 
-    /// Rebuilds the warm copies of silent and lost nodes while `may_continue` and space allows.
-    /// Returns whether all jobs have completed.
+    /// Rebuilds the warm copies of unresponsive and lost nodes while `may_continue` and space
+    /// allows. Returns whether all jobs have completed.
     pub(crate) async fn rebuild_from_archive(
         &self,
         may_continue: impl Fn(&View) -> bool,
@@ -84,8 +85,8 @@ impl Engine {
             may_continue(view) && view.get_pressure() < limit
         };
         // A node that is only slow still serves its copies, so their rebuild is less urgent.
-        let Topology { silent, eligible, .. } = self.take_view()?.topology;
-        let is_only_slow = !silent.is_empty() && silent.is_subset(&eligible);
+        let Topology { unresponsive, eligible, .. } = self.take_view()?.topology;
+        let is_only_slow = !unresponsive.is_empty() && unresponsive.is_subset(&eligible);
         let concurrency = if is_only_slow { 1 } else { LOSS_CONCURRENCY };
         self.replace_warm_copies(may_continue, Job::plan_rebuild, concurrency).await
     }

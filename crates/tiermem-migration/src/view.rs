@@ -89,7 +89,7 @@ impl Engine {
         nodes.classify_holders(&mut topology, &holders, moves);
         let is_unresponsive = |id: &_| !migrator.member.get_peer_health(*id).is_fast();
         let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
-        topology.silent = self.silence_times.update_nodes(
+        topology.unresponsive = self.inactivity_times.update_nodes(
             unresponsive,
             migrator.member.policy.get_config().cluster.failure_timeout,
         );
@@ -111,8 +111,10 @@ impl Engine {
         if self.store.packs.get_health().has_failure() {
             return TaskReport::FAILED;
         }
-        let Topology { eligible, retained, silent, draining, full, damaged, .. } = &view.topology;
-        let holders = ([eligible, retained, silent, draining, full], view.get_pressure() as u8);
+        let Topology { eligible, retained, unresponsive, draining, full, damaged, .. } =
+            &view.topology;
+        let holders =
+            ([eligible, retained, unresponsive, draining, full], view.get_pressure() as u8);
         TaskReport::blocked(compute_fingerprint((work, holders, damaged)))
     }
 

@@ -17,7 +17,7 @@ impl NodeService {
     /// Serves a call of another node.
     pub async fn handle_peer_request(&self, request: PeerRequest) -> Result<PeerResponse> {
         let Some(Route { cluster_id, from, to }) = request.route else {
-            return self.admission_calls.serve_request(request).await;
+            return self.join_calls.serve_request(request).await;
         };
         if self.node.get().is_none()
             && let Some(Heartbeat { info, .. }) = request.decode_call()

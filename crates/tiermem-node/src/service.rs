@@ -26,8 +26,8 @@ pub struct NodeService {
     pub(crate) node: OnceLock<Arc<Node>>,
     pub(crate) genesis: OnceLock<Genesis>,
     /// Serializes the ways to become a member.
-    pub(crate) admission: tokio::sync::Mutex<()>,
-    pub(crate) admission_calls: CallRouter,
+    pub(crate) join_lock: tokio::sync::Mutex<()>,
+    pub(crate) join_calls: CallRouter,
     pub(crate) restore_state: crate::restore::RestoreState,
     /// The peer address of a member whose heartbeat arrived before this node had a cluster.
     pub(crate) heartbeat_sender: parking_lot::Mutex<Option<String>>,
@@ -45,11 +45,11 @@ impl NodeService {
             node: OnceLock::new(),
             genesis: OnceLock::new(),
             restore_state: Default::default(),
-            admission: tokio::sync::Mutex::default(),
-            admission_calls: CallRouter::default(),
+            join_lock: tokio::sync::Mutex::default(),
+            join_calls: CallRouter::default(),
             heartbeat_sender: parking_lot::Mutex::default(),
         });
-        service.register_admission_calls();
+        service.register_join_calls();
         service.register_restore_calls();
         service.register_stored_file_calls();
         service.resume_or_join().await?;

@@ -1,6 +1,6 @@
 //! Describes a node to clients and operators.
 
-use tiermem_consensus::Standing;
+use tiermem_consensus::RecoveryState;
 use tiermem_control::NodeState;
 use tiermem_holder::get_scrub_status;
 use tiermem_member::Warning;
@@ -171,7 +171,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         shard_id: shard.id.0,
         leader_id: view.leader.unwrap_or_default().0,
         term: view.term,
-        active: view.standing == Standing::Active,
+        active: view.recovery_state == RecoveryState::Active,
         is_halted: shard.get_halt_cause().is_some(),
         applied_index: view.applied.index,
         first_log_index: view.first_log_index,

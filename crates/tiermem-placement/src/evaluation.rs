@@ -60,16 +60,16 @@ pub(crate) struct TierPlan {
 
 /// The payloads of a group that still need an upload or have another number of warm copies.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Unsettled {
+pub(crate) struct Unconverged {
     first_version: Option<u64>,
     oldest_write_time: Option<AgingTime>,
-    /// That of the first observed payload, settled or not.
+    /// That of the first observed payload, converged or not.
     first_write_time: Option<AgingTime>,
     /// An uploaded payload has too few or too many local copies.
     has_wrong_copy_count: bool,
 }
 
-impl Unsettled {
+impl Unconverged {
     /// Accounts for one payload. Calls are in version order.
     pub fn observe_payload(&mut self, slot: Slot, payload: &PayloadRecord, topology: &Topology) {
         self.first_write_time.get_or_insert(payload.write_time);
@@ -108,7 +108,7 @@ impl Unsettled {
         record: &GroupRecord,
         topology: &Topology,
     ) {
-        history.settled_version = self.first_version.unwrap_or(record.version + 1);
+        history.converged_version = self.first_version.unwrap_or(record.version + 1);
         if *job.versions.start() <= record.created_version {
             history.details.first_write_time = self.first_write_time.unwrap_or_default();
             history.details.extra_warm_copy_count = topology.extra_warm_copy_count;
@@ -140,7 +140,7 @@ pub fn evaluate_group(
 ) -> Result<Decision> {
     let mut history = History::decode(&record.placement.history)?.clamp_times(context.now);
     let (usage, now) = (record.usage, context.now);
-    let mut unsettled = Unsettled::default();
+    let mut unconverged = Unconverged::default();
     let plan = plan_tier(record, &history, context);
     let is_move_due = plan.move_time <= now;
     let parts = PartPlanner::new(index, group, record, &history, context);
@@ -155,9 +155,9 @@ pub fn evaluate_group(
         if job.purpose == Purpose::Demotion
             && now.0 / MINUTE_US % 2 == 1
             && let Some(upload) =
-                plan_due_upload(index, group, record, &mut history, &mut unsettled, context)?
-            && (unsettled.has_wrong_copy_count
-                || Some(unsettled.get_upload_time(context.policy)) <= get_upload_cutoff(context)
+                plan_due_upload(index, group, record, &mut history, &mut unconverged, context)?
+            && (unconverged.has_wrong_copy_count
+                || Some(unconverged.get_upload_time(context.policy)) <= get_upload_cutoff(context)
                     && (!job.needs_upload() || upload.estimated_bytes != job.estimated_bytes))
         {
             return Ok(Decision::Migrate(upload));
@@ -186,24 +186,24 @@ pub fn evaluate_group(
         }),
         DurableTier::Archive => None,
         DurableTier::Nvme => {
-            plan_due_upload(index, group, record, &mut history, &mut unsettled, context)?
+            plan_due_upload(index, group, record, &mut history, &mut unconverged, context)?
         }
     };
     Ok(match job {
         Some(job) => Decision::Migrate(job),
         None => {
-            Decision::Wait(build_schedule(index, group, record, &history, &unsettled, context)?)
+            Decision::Wait(build_schedule(index, group, record, &history, &unconverged, context)?)
         }
     })
 }
 
-/// Observes the unsettled payloads of a group on NVMe, and returns their upload if it is due.
+/// Observes the unconverged payloads of a group on NVMe, and returns their upload if it is due.
 fn plan_due_upload(
     index: &dyn IndexRead,
     group: &GroupKey,
     record: &GroupRecord,
     history: &mut History,
-    unsettled: &mut Unsettled,
+    unconverged: &mut Unconverged,
     context: &Context<'_>,
 ) -> Result<Option<Job>> {
     let Some(cutoff) = get_upload_cutoff(context) else { return Ok(None) };
@@ -211,27 +211,27 @@ fn plan_due_upload(
     if has_outdated_copy_count(history, context) {
         job.versions = record.created_version..=u64::MAX;
     }
-    let mut rows = unsettled.observe_sample(index, &job, context.topology)?;
-    // The replacement of a trimmed payload is fresh, but has the version of a settled one.
+    let mut rows = unconverged.observe_sample(index, &job, context.topology)?;
+    // The replacement of a trimmed payload is fresh, but has the version of a converged one.
     let fresh_bytes: u64 = rows.iter().map(|(_, payload)| payload.usage().fresh_bytes).sum();
     if rows.len() < SAMPLE_ROW_COUNT
         && fresh_bytes < record.usage.fresh_bytes
         && *job.versions.start() > record.created_version
     {
-        (job.versions, *unsettled) = (record.created_version..=u64::MAX, Unsettled::default());
-        rows = unsettled.observe_sample(index, &job, context.topology)?;
+        (job.versions, *unconverged) = (record.created_version..=u64::MAX, Unconverged::default());
+        rows = unconverged.observe_sample(index, &job, context.topology)?;
     }
-    unsettled.update_history(history, &job, record, context.topology);
+    unconverged.update_history(history, &job, record, context.topology);
     let is_conclusive = rows.len() < SAMPLE_ROW_COUNT;
     if is_conclusive {
         let old = rows.iter().filter(|(_, payload)| payload.write_time <= cutoff);
         let old_bytes = old.map(|(_, payload)| payload.usage().fresh_bytes).sum();
         job.estimated_bytes = job.estimated_bytes.min(old_bytes);
     }
-    Ok((!is_conclusive || unsettled.get_due_time(context) <= context.now).then_some(job))
+    Ok((!is_conclusive || unconverged.get_due_time(context) <= context.now).then_some(job))
 }
 
-/// Whether the warm payloads were settled under another `policy.warm_copy_count`.
+/// Whether the warm payloads were converged under another `policy.warm_copy_count`.
 fn has_outdated_copy_count(history: &History, context: &Context<'_>) -> bool {
     history.details.extra_warm_copy_count != context.topology.extra_warm_copy_count
         && context.policy.get_upload_delay().is_some()
@@ -316,18 +316,18 @@ fn plan_promotion_time(record: &GroupRecord, history: &History, context: &Contex
     let check_time =
         if context.pressure == Pressure::Low { now } else { now + SPACE_CHECK_INTERVAL };
     let is_touched = demotion.access_time != access_time;
-    if !is_touched && demotion.cause == DemotionCause::SpaceRelief {
-        return build_plan(Reason::SpaceRelief, check_time.max(demotion.time + MIN_RESIDENCY));
+    if !is_touched && demotion.cause == DemotionCause::Eviction {
+        return build_plan(Reason::Eviction, check_time.max(demotion.time + MIN_RESIDENCY));
     }
-    // Relief has overridden its move budget, and could do so again after each return.
+    // Eviction has overridden its move budget, and could do so again after each return.
     let budget_time = history.get_budget_time();
-    if demotion.cause == DemotionCause::SpaceRelief
+    if demotion.cause == DemotionCause::Eviction
         && policy.damping().nvme_residency
         && now < budget_time
     {
         return build_plan(Reason::NvmeFull, budget_time);
     }
-    // One touch may be a scan, which must not make space relief demote other groups.
+    // One touch may be a scan, which must not make eviction demote other groups.
     let touch_interval = access_time.duration_since(demotion.access_time);
     let is_reused = has_deferred_touch(&demotion)
         && (policy.get_touch_granularity()..policy.recall_window()).contains(&touch_interval);
@@ -366,28 +366,28 @@ fn defer_promotion(record: &GroupRecord, history: &mut History, context: &Contex
 
 /// Whether the NVMe tier has space for the promotion of a group.
 pub fn is_promotion_admitted(record: &GroupRecord, context: &Context<'_>) -> bool {
-    // `plan_tier` has decided whether a change of tier is worth space that relief must free.
+    // `plan_tier` has decided whether a change of tier is worth space that eviction must free.
     let is_planned =
         record.placement.tier == DurableTier::Archive && context.policy.damping().nvme_admission;
     is_planned || record.usage.cold_bytes == 0 || context.pressure < Pressure::High
 }
 
-/// Computes the next evaluation of a group whose placement and `unsettled` payloads are as given.
+/// Computes the next evaluation of a group whose placement and `unconverged` payloads are as given.
 pub(crate) fn build_schedule(
     index: &dyn IndexRead,
     group: &GroupKey,
     record: &GroupRecord,
     history: &History,
-    unsettled: &Unsettled,
+    unconverged: &Unconverged,
     context: &Context<'_>,
 ) -> Result<Schedule> {
     let Context { policy, now, .. } = *context;
     let access_time = record.placement.last_access_time;
     let is_on_nvme = record.placement.tier == DurableTier::Nvme;
-    let upload_time = match unsettled.first_version {
+    let upload_time = match unconverged.first_version {
         Some(_) if !is_on_nvme => now,
         _ if is_on_nvme && has_outdated_copy_count(history, context) => now,
-        _ => unsettled.get_due_time(context),
+        _ => unconverged.get_due_time(context),
     };
     let part_time = PartPlanner::new(index, group, record, history, context).find_due_time()?;
     let due_time = plan_tier(record, history, context).move_time.min(upload_time).min(part_time);

@@ -5,7 +5,7 @@ use tiermem_proto::{AgingTime, GroupKey, Tier};
 use tiermem_shard::{DurableTier, GroupRecord, Target};
 use tiermem_storage::{Result, index::IndexRead};
 
-use crate::evaluation::{Unsettled, plan_tier};
+use crate::evaluation::{Unconverged, plan_tier};
 use crate::parts::{Part, PartPlanner, explain_parts};
 use crate::space::Pressure;
 use crate::{Context, Decision, History, Job, Purpose, evaluate_group, is_promotion_admitted};
@@ -23,7 +23,7 @@ pub enum Reason {
     Idle,
     Touched,
     NvmeFull,
-    SpaceRelief,
+    Eviction,
     ExplicitMove,
     Pinned,
     LatencyTarget,
@@ -73,7 +73,7 @@ impl Reason {
                 "nvme_full",
                 "its promotion waits for space on the NVMe tier, or for a second touch",
             ),
-            Self::SpaceRelief => (
+            Self::Eviction => (
                 "space_relief",
                 "it was demoted because the NVMe tier was full; it returns after a touch, or \
                  when utilization is under 50%",
@@ -144,7 +144,7 @@ pub fn explain_group(
     };
     // These groups move when space returns, which has no known time.
     let awaits_space = [reason, plan.reason].contains(&Reason::NvmeFull)
-        || (plan.reason == Reason::SpaceRelief && context.pressure != Pressure::Low);
+        || (plan.reason == Reason::Eviction && context.pressure != Pressure::Low);
     let keeps_tier = plan.reason == Reason::ArchiveNotDurable && !is_promotion;
     let move_time = if awaits_space || keeps_tier { AgingTime::NEVER } else { plan.move_time };
     let eviction = eviction_time.filter(|time| *time < move_time).map(|time| (Tier::Nvme, time));
@@ -174,11 +174,11 @@ fn find_upload_time(
     if record.usage.fresh_bytes == 0 || context.policy.get_upload_delay().is_none() {
         return Ok(AgingTime::NEVER);
     }
-    let mut unsettled = Unsettled::default();
+    let mut unconverged = Unconverged::default();
     let job = Job::plan_upload(group, record, Purpose::Demotion, context.now)?;
-    unsettled.observe_sample(index, &job, context.topology)?;
+    unconverged.observe_sample(index, &job, context.topology)?;
     // The fresh payloads may be beyond the sample, and the loop finds them at the due time.
-    let time = match unsettled.get_upload_time(context.policy) {
+    let time = match unconverged.get_upload_time(context.policy) {
         AgingTime::NEVER => record.placement.due_time,
         time => time,
     };

@@ -28,7 +28,7 @@ pub enum DemotionCause {
     /// Its latency target allowed it.
     Aging,
     /// The NVMe tier was full. Aging does not undo this; a touch or ample space does.
-    SpaceRelief,
+    Eviction,
     /// A client moved it. The return is not a reversal.
     Explicit,
 }
@@ -49,7 +49,7 @@ pub(crate) struct Details {
     pub untracked_until: AgingTime,
     /// A lower bound of the write time of the first payload in the version log.
     pub first_write_time: AgingTime,
-    /// The local copies beyond the first that the warm payloads below `settled_version` have.
+    /// The local copies beyond the first that the warm payloads below `converged_version` have.
     pub extra_warm_copy_count: u8,
     /// The group is on probation while its last access is before this time.
     pub probation_end: AgingTime,
@@ -59,7 +59,7 @@ pub(crate) struct Details {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// Payloads with lower versions have an archive copy and no surplus local copies.
-    pub(crate) settled_version: u64,
+    pub(crate) converged_version: u64,
     /// Payloads up to this version have been repacked, and never are again.
     pub(crate) repacked_version: u64,
     /// Present while the group is in the archive.
@@ -126,8 +126,9 @@ impl History {
         self.details.probation_end = AgingTime::default();
     }
 
-    /// Marks a group that a single touch is about to promote, so that relief evicts it first unless it
-    /// is touched again. A group gets no mark if that eviction could be its third move of a day.
+    /// Marks a group that a single touch is about to promote, so that eviction evicts it first
+    /// unless it is touched again. A group gets no mark if that eviction could be its third move of
+    /// a day.
     pub(crate) fn start_probation(
         &mut self,
         placement: &Placement,
@@ -188,11 +189,11 @@ mod tests {
 
     #[test]
     fn residency_doubles_on_reversal_and_resets_after_long_stay() {
-        use DemotionCause::{Aging, Explicit, SpaceRelief};
+        use DemotionCause::{Aging, Eviction, Explicit};
         let cases = [
             ("explicit move", Explicit, 0, 0),
             ("first reversal", Aging, 0, 1),
-            ("second reversal", SpaceRelief, 1, 2),
+            ("second reversal", Eviction, 1, 2),
             ("third reversal", Aging, 0, 4),
             ("fourth reversal", Aging, 0, 8),
             ("fifth reversal", Aging, 0, 16),
@@ -228,7 +229,7 @@ mod tests {
     fn version_1_counts_earlier_reads_for_every_payload() {
         let history = History::decode(&[1, 7, 5, 0, 9, 2]).unwrap().clamp_times(AgingTime(100));
         let expected = History {
-            settled_version: 7,
+            converged_version: 7,
             repacked_version: 5,
             demotion: None,
             residency_end: AgingTime(9),

@@ -10,9 +10,9 @@ use tiermem_shard::{
 };
 use tiermem_storage::{Result, index::IndexRead};
 
+use crate::eviction::EvictionRank;
 use crate::parts::{PartRules, Rule, Step};
 use crate::planner::{Goal, Topology};
-use crate::relief::EvictionRank;
 use crate::{History, PACK_BYTES, Policy};
 
 /// The rows that a decision reads. If they are inconclusive, the attempt reads the rest.
@@ -36,7 +36,7 @@ pub enum Purpose {
     /// Empties sparse segments.
     SegmentCompaction,
     /// Uploads and drops copies early, because the holders are nearly full.
-    SpaceRelief,
+    Eviction,
     /// Uploads and drops copies to save cost.
     Demotion,
     /// Empties sparse packs.
@@ -63,7 +63,7 @@ impl Purpose {
 /// The payloads that a repair or a compaction concerns.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Scope {
-    /// The files to evacuate. A repair takes them from the [`Topology`] instead.
+    /// The files to compact. A repair takes them from the [`Topology`] instead.
     pub files: BTreeSet<FileId>,
     /// The bounds of the versions of their payloads.
     pub versions: RangeInclusive<u64>,
@@ -119,7 +119,7 @@ pub struct Job {
     pub(crate) upload_until: Option<AgingTime>,
     /// Archive copies of payloads above this version are written again.
     pub(crate) repack_above: Option<u64>,
-    pub(crate) evacuated: BTreeSet<FileId>,
+    pub(crate) compacted: BTreeSet<FileId>,
     /// Warm copies move to the warm holder.
     pub(crate) relocates: bool,
     /// An automatic demotion is cancelled if the `last_access_time` of the group differs.
@@ -141,7 +141,7 @@ pub struct Job {
     pub(crate) records_load: bool,
     /// It includes a payload that is pinned to the archive.
     pub(crate) has_archive_pin: bool,
-    /// Space relief runs it, but it is due without a lack of space too.
+    /// Eviction runs it, but it is due without a lack of space too.
     pub(crate) is_expedited: bool,
 }
 
@@ -160,7 +160,7 @@ impl Job {
             versions: record.created_version..=u64::MAX,
             upload_until: None,
             repack_above: None,
-            evacuated: BTreeSet::new(),
+            compacted: BTreeSet::new(),
             relocates: false,
             access_time: record.placement.last_access_time,
             requirement: record.placement.requirement,
@@ -197,10 +197,10 @@ impl Job {
         purpose: Purpose,
         until: AgingTime,
     ) -> Result<Self> {
-        let settled_version = History::decode(&record.placement.history)?.settled_version;
+        let converged_version = History::decode(&record.placement.history)?.converged_version;
         Ok(Self {
             estimated_bytes: record.usage.fresh_bytes,
-            versions: settled_version.max(record.created_version)..=u64::MAX,
+            versions: converged_version.max(record.created_version)..=u64::MAX,
             upload_until: Some(until),
             ..Self::new(group, record, purpose)
         })
@@ -216,7 +216,7 @@ impl Job {
         let usage = record.usage;
         let repacked_version = History::decode(&record.placement.history)?.repacked_version;
         let archived_bytes = usage.warm_bytes + usage.cold_bytes;
-        let repack = purpose != Purpose::SpaceRelief
+        let repack = purpose != Purpose::Eviction
             && record.placement.tier == DurableTier::Nvme
             && archived_bytes > 0
             && is_scattered(index, group, record, repacked_version)?;
@@ -256,19 +256,19 @@ impl Job {
         group: &GroupKey,
         record: &GroupRecord,
         purpose: Purpose,
-        Scope { files: evacuated, versions }: Scope,
+        Scope { files: compacted, versions }: Scope,
         topology: &Topology,
     ) -> Result<Option<Self>> {
         let versions = record.created_version.max(*versions.start())..=*versions.end();
         if *versions.start() > record.version.min(*versions.end()) {
             return Ok(None);
         }
-        let job = Self { versions, evacuated, ..Self::new(group, record, purpose) };
+        let job = Self { versions, compacted, ..Self::new(group, record, purpose) };
         job.estimate_bytes(index, |job, payload| job.covers(payload, topology))
     }
 
-    /// Gives a new local copy to the warm payloads whose holder is silent. The old copy is dropped
-    /// only once the new one exists. `None` if the group has no such payload.
+    /// Gives a new local copy to the warm payloads whose holder is unresponsive. The old copy is
+    /// dropped only once the new one exists. `None` if the group has no such payload.
     pub fn plan_rebuild(
         index: &dyn IndexRead,
         group: &GroupKey,
@@ -322,7 +322,7 @@ impl Job {
     pub(crate) fn covers(&self, payload: &PayloadRecord, topology: &Topology) -> bool {
         let is_affected = |file| match self.purpose {
             Purpose::Repair => topology.needs_repair(file),
-            _ => self.evacuated.contains(&file),
+            _ => self.compacted.contains(&file),
         };
         !self.purpose.is_maintenance()
             || payload.locations.iter().any(|c| is_affected(c.file))
@@ -372,7 +372,7 @@ impl Job {
             restore: self.purpose.restores() && (step == Step::Promote || !payload.is_cold()),
             relocate: self.relocates,
             is_archive_durable: policy.is_archive_durable(),
-            evacuated: &self.evacuated,
+            compacted: &self.compacted,
         }
     }
 }

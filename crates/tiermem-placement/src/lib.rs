@@ -20,6 +20,7 @@ pub mod cost;
 pub mod dram;
 mod durability;
 mod evaluation;
+pub mod eviction;
 mod explanation;
 #[cfg(test)]
 mod fuzzing;
@@ -31,7 +32,6 @@ pub mod parts;
 pub mod planner;
 mod policy;
 pub mod reconciler;
-pub mod relief;
 pub mod space;
 
 pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};

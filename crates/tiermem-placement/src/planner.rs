@@ -17,8 +17,9 @@ pub struct Topology {
     pub eligible: BTreeSet<NodeId>,
     /// Nodes whose copies stay, even if they are restarting. It includes `eligible`.
     pub retained: BTreeSet<NodeId>,
-    /// Retained nodes that have been slow or unresponsive for so long that their warm copies are rebuilt.
-    pub silent: BTreeSet<NodeId>,
+    /// Retained nodes that have been slow or unresponsive for so long that their warm copies are
+    /// rebuilt.
+    pub unresponsive: BTreeSet<NodeId>,
     /// Nodes whose copies are readable and must move. Copies on all other nodes are lost.
     pub draining: BTreeSet<NodeId>,
     /// The node that replaces each node that has left the shard. It takes over its copies, or else
@@ -93,12 +94,12 @@ impl Topology {
             && self.is_backed(payload)
     }
 
-    /// Whether reads of `payload` go to the archive, because its only local copies are on silent
-    /// or lost nodes.
+    /// Whether reads of `payload` go to the archive, because its only local copies are on
+    /// unresponsive or lost nodes.
     pub fn needs_rebuild(&self, payload: &PayloadRecord) -> bool {
         let mut holders = payload.locations.iter().filter_map(Location::holder).peekable();
         holders.peek().is_some()
-            && holders.all(|node| self.silent.contains(&node) || self.is_lost(node))
+            && holders.all(|node| self.unresponsive.contains(&node) || self.is_lost(node))
             && self.is_backed(payload)
     }
 }
@@ -119,7 +120,7 @@ pub struct Goal<'a> {
     /// An archive copy may replace local copies. Otherwise it is dropped once there are three.
     pub is_archive_durable: bool,
     /// Files that must lose their references.
-    pub evacuated: &'a BTreeSet<FileId>,
+    pub compacted: &'a BTreeSet<FileId>,
 }
 
 impl Goal<'_> {
@@ -179,7 +180,7 @@ fn list_local_copies(
         let is_retained = topology.retained.contains(&node);
         let condition = match () {
             () if topology.damaged.contains(&copy.file) => Condition::Lost,
-            () if is_retained && !is_replaced && !goal.evacuated.contains(&copy.file) => {
+            () if is_retained && !is_replaced && !goal.compacted.contains(&copy.file) => {
                 Condition::Intact
             }
             () if is_retained || topology.draining.contains(&node) => Condition::Leaving,
@@ -218,8 +219,8 @@ pub fn plan_additions(
 ) -> Additions {
     let is_backed = topology.is_backed(payload);
     let upload = if is_backed {
-        let is_evacuated = |copy: &Location| goal.evacuated.contains(&copy.file);
-        goal.repack || payload.locations.iter().any(|c| c.pack().is_some() && is_evacuated(c))
+        let is_compacted = |copy: &Location| goal.compacted.contains(&copy.file);
+        goal.repack || payload.locations.iter().any(|c| c.pack().is_some() && is_compacted(c))
     } else {
         goal.is_archive_durable && goal.upload_until.is_some_and(|time| payload.write_time <= time)
     };
@@ -255,10 +256,11 @@ pub fn plan_additions(
         // All members share the rebuild of a lost node's warm copies. They move to the warm holder later.
         let is_spread = needs_restore && copies.iter().any(|copy| topology.is_lost(copy.1));
         let warm_holder = topology.warm_holder.filter(|_| !is_spread);
-        // Compaction rewrites a copy on its own node, which keeps the distribution and the network idle.
+        // Compaction rewrites a copy on its own node, which keeps the distribution and the network
+        // idle.
         let best = candidates.min_by_key(|node| {
-            let is_compacted =
-                get_condition(*node) == Some(Condition::Leaving) && !topology.silent.contains(node);
+            let is_compacted = get_condition(*node) == Some(Condition::Leaving)
+                && !topology.unresponsive.contains(node);
             let is_successor =
                 copies.iter().any(|copy| topology.successors.get(&copy.1) == Some(node));
             (

@@ -1,6 +1,6 @@
-//! The utilization of the NVMe tier, by which promotions are admitted and relief runs.
+//! The utilization of the NVMe tier, by which promotions are admitted and eviction runs.
 //!
-//! Relief evicts from 80% down to 70%. Above 70%, a promotion needs a second touch, and
+//! Eviction evicts from 80% down to 70%. Above 70%, a promotion needs a second touch, and
 //! untouched groups return only below 50%, so the space rule and the age rule do not undo each other.
 
 use tiermem_shard::{LOCAL_COPY_COUNT, Usage};
@@ -10,16 +10,16 @@ pub(crate) const TARGET_UTILIZATION: f64 = 0.7;
 /// How full the NVMe tier is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
-    /// Groups that relief demoted may return.
+    /// Groups that eviction demoted may return.
     #[default]
     Low,
     /// Nothing moves because of space.
     Moderate,
     /// Only groups that are touched repeatedly are promoted.
     Elevated,
-    /// Relief runs.
+    /// Eviction runs.
     High,
-    /// Commits are about to be refused, so promotions wait, and relief may ignore move budgets
+    /// Commits are about to be refused, so promotions wait, and eviction may ignore move budgets
     /// and holds.
     Critical,
 }
@@ -36,8 +36,9 @@ impl Pressure {
         }
     }
 
-    /// Classifies the utilization that a promotion would cause. Promotions end where relief starts,
-    /// so the groups that have returned fit below the level at which relief overrides move budgets.
+    /// Classifies the utilization that a promotion would cause. Promotions end where eviction
+    /// starts, so the groups that have returned fit below the level at which eviction overrides
+    /// move budgets.
     pub fn classify_promotion(utilization: f64) -> Self {
         match Self::classify(utilization) {
             Self::High => Self::Critical,

@@ -78,7 +78,7 @@ fn planner_reaches_expected_copies() {
         restore: false,
         relocate: false,
         is_archive_durable: true,
-        evacuated: &no_files,
+        compacted: &no_files,
     };
     let upload = Goal { upload_until: Some(AgingTime(100)), ..keep };
     let too_young = Goal { upload_until: Some(AgingTime(99)), ..keep };
@@ -87,8 +87,8 @@ fn planner_reaches_expected_copies() {
     let (repack, restore) = (Goal { repack: true, ..cold }, Goal { restore: true, ..keep });
     let (segment, pack) =
         ([build_location(2, 0).file].into(), [build_location(PACK, 0).file].into());
-    let compact_segment = Goal { evacuated: &segment, ..keep };
-    let compact_pack = Goal { evacuated: &pack, ..keep };
+    let compact_segment = Goal { compacted: &segment, ..keep };
+    let compact_pack = Goal { compacted: &pack, ..keep };
 
     let all = build_topology(&[1, 2, 3, 4, 5]);
     let (two_lost, three_lost) = (build_topology(&[2, 3, 4]), build_topology(&[2, 3]));
@@ -96,7 +96,7 @@ fn planner_reaches_expected_copies() {
     let restarting = Topology { eligible: [NodeId(3)].into(), ..all.clone() };
     let mostly_full = Topology { full: [1, 2, 4, 5].map(NodeId).into(), ..all.clone() };
     let mostly_avoided = Topology { avoided: mostly_full.full.clone(), ..all.clone() };
-    let slow = Topology { silent: [NodeId(2)].into(), ..mostly_avoided.clone() };
+    let slow = Topology { unresponsive: [NodeId(2)].into(), ..mostly_avoided.clone() };
     let damaged_segment = Topology { damaged: segment.clone(), ..build_topology(&[1, 2, 3]) };
     let damaged_pack = Topology { damaged: pack.clone(), ..two_lost.clone() };
 
@@ -151,7 +151,7 @@ fn warm_copies_spread_evenly_over_the_nodes() {
         restore: false,
         relocate: false,
         is_archive_durable: true,
-        evacuated: &no_files,
+        compacted: &no_files,
     };
     let all = build_topology(&[1, 2, 3, 4, 5]);
     let mut copy_counts = [0; 5];
@@ -172,7 +172,7 @@ fn warm_holder_gets_the_last_copy_unless_it_is_full_or_ineligible() {
         restore: true,
         relocate: false,
         is_archive_durable: true,
-        evacuated: &BTreeSet::new(),
+        compacted: &BTreeSet::new(),
     };
     let preferred = Topology { warm_holder: Some(NodeId(2)), ..build_topology(&[1, 2, 3, 4, 5]) };
     let full = Topology { full: [NodeId(2)].into(), ..preferred.clone() };
@@ -249,10 +249,10 @@ fn archive_that_is_not_durable_replaces_no_local_copy() {
         restore: false,
         relocate: false,
         is_archive_durable: false,
-        evacuated: &no_files,
+        compacted: &no_files,
     };
     let (restore, compact) =
-        (Goal { restore: true, ..demote }, Goal { evacuated: &segment, ..demote });
+        (Goal { restore: true, ..demote }, Goal { compacted: &segment, ..demote });
     let cases = [
         ("fresh", vec![1, 2, 3], demote, [vec![1, 2, 3], vec![]]),
         ("partly restored", vec![PACK, 1, 2], demote, [vec![PACK, 1, 2], vec![]]),
@@ -275,7 +275,7 @@ fn two_warm_copies_are_in_distinct_zones() {
         restore: true,
         relocate: false,
         is_archive_durable: true,
-        evacuated: &BTreeSet::new(),
+        compacted: &BTreeSet::new(),
     };
     let build_zones = |zones: [&str; 5]| Topology {
         extra_warm_copy_count: 1,

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_consensus::Standing;
+use tiermem_consensus::RecoveryState;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -28,7 +28,9 @@ pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
     host.member.calls.register(host, |host, ListActiveReplicas| async move {
         let is_discarding = host.is_discarding.load(Ordering::SeqCst);
         let mut shards = host.list_shards();
-        shards.retain(|shard| !is_discarding && shard.get_view().standing == Standing::Active);
+        shards.retain(|shard| {
+            !is_discarding && shard.get_view().recovery_state == RecoveryState::Active
+        });
         Ok(shards.iter().map(|shard| shard.id).collect())
     });
 }

@@ -17,8 +17,8 @@ use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::hosted::HostedReplica;
 use crate::input::Input;
 use crate::layout::{self, KeyspaceId, ReplicaRow};
+use crate::leader_transfer::LeaderTransfer;
 use crate::log_writer::{LogBatch, run_index_flusher, run_log_writer};
-use crate::succession::Succession;
 use crate::successors::PendingSnapshot;
 use crate::{snapshot, split};
 
@@ -43,7 +43,7 @@ pub(crate) struct EventLoop {
     /// When the requests of each replica that waits for a quorum are late.
     hedge_times: BTreeMap<ShardId, Instant>,
     pub outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
-    succession: Succession,
+    leader_transfer: LeaderTransfer,
     log_batch: LogBatch,
     log_writer: UnboundedSender<LogBatch>,
 }
@@ -72,7 +72,7 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
         changed: BTreeSet::new(),
         hedge_times: BTreeMap::new(),
         outgoing: BTreeMap::new(),
-        succession: Succession::default(),
+        leader_transfer: LeaderTransfer::default(),
         log_batch: LogBatch::default(),
         log_writer,
     };
@@ -191,7 +191,7 @@ impl EventLoop {
         if is_new_map {
             self.map_change = (map.version, self.tick_count);
         }
-        self.succession.run_round(&self.host.member, &map, &mut self.replicas);
+        self.leader_transfer.run_round(&self.host.member, &map, &mut self.replicas);
         let ticks_all = is_slow_tick || is_new_map || self.host.member.activity.has_demand();
         if ticks_all && map.extension.resume_term > 0 {
             let dropped = self.replicas.iter().filter(|(_, hosted)| hosted.is_dropped(&map));

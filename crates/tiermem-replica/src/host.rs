@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
-use tiermem_consensus::Standing;
+use tiermem_consensus::RecoveryState;
 use tiermem_member::Member;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, ShardId};
 use tiermem_shard::Outcome;
@@ -140,7 +140,9 @@ impl ReplicaHost {
     /// The replicas of data shards that have state.
     pub fn list_data_shards(&self) -> Vec<Arc<Shard>> {
         let mut shards = self.list_shards();
-        shards.retain(|s| s.id != ShardId::CONTROL && s.get_view().standing != Standing::Empty);
+        shards.retain(|s| {
+            s.id != ShardId::CONTROL && s.get_view().recovery_state != RecoveryState::Empty
+        });
         shards
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tiermem_consensus::{
-    AppliedState, CommittedCommand, Envelope, ReadId, Replica, ReplicaOptions, Standing,
+    AppliedState, CommittedCommand, Envelope, ReadId, RecoveryState, Replica, ReplicaOptions,
     TICK_INTERVAL,
 };
 use tiermem_control::ClusterMap;
@@ -22,9 +22,9 @@ use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::latency_samples::LatencySamples;
 use crate::layers::Layers;
 use crate::layout::{MAP_KEY, ReplicaRow};
+use crate::leader_transfer::order_desired_voters;
 use crate::shard::{Shard, ShardSnapshot, ShardView};
 use crate::split::CommittedSplit;
-use crate::succession::order_desired_voters;
 use crate::waiters::{Reply, Waiters};
 
 /// Well above the time after which an empty child downloads its state.
@@ -316,7 +316,8 @@ impl HostedReplica {
         self.replies.clear();
         self.stop_leading(host);
         let mut view = self.shard.view.write();
-        (view.leader, view.standing, view.active_voter_count) = (None, Standing::Recovering, 0);
+        (view.leader, view.recovery_state, view.active_voter_count) =
+            (None, RecoveryState::Recovering, 0);
     }
 
     /// Stores `changes`, which apply the commands of the halted replica through `index`, and lets it
@@ -491,7 +492,7 @@ fn create_view(replica: &Replica, row: &ReplicaRow, is_leading: bool) -> ShardVi
         applied: row.applied.clone(),
         leader: replica.leader(),
         term: replica.term(),
-        standing: replica.standing(),
+        recovery_state: replica.recovery_state(),
         active_voter_count: if replica.is_leader() { replica.count_active_voters() } else { 0 },
         first_log_index: replica.first_index(),
         is_leading,

@@ -19,6 +19,7 @@ mod latency_samples;
 mod layers;
 mod layout;
 mod leader_calls;
+mod leader_transfer;
 mod load;
 mod log_writer;
 mod owner_calls;
@@ -26,7 +27,6 @@ mod row_repair;
 mod shard;
 mod snapshot;
 mod split;
-mod succession;
 mod successors;
 mod waiters;
 

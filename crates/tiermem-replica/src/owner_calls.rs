@@ -36,7 +36,7 @@ struct OwnerCall<C> {
 #[serde(default)]
 struct Relay {
     /// The replicas that the caller does not hear from. The leader must be one of them.
-    silent_nodes: Vec<NodeId>,
+    unresponsive_nodes: Vec<NodeId>,
     timeout: Duration,
 }
 
@@ -75,7 +75,7 @@ impl ReplicaHost {
             let host = host.upgrade();
             async move {
                 let host = host.ok_or_else(|| Error::not_leader(None))?;
-                if !relay.silent_nodes.is_empty() {
+                if !relay.unresponsive_nodes.is_empty() {
                     return host.relay_call(OwnerCall { key, call, relay }).await;
                 }
                 let shard = host.find_key_leader(&key)?;
@@ -138,7 +138,7 @@ impl ReplicaHost {
         }
     }
 
-    /// Returns `None` if no responsive replica has obtained a reply from a silent leader.
+    /// Returns `None` if no responsive replica has obtained a reply from an unresponsive leader.
     async fn call_relays<C: PeerCall>(
         &self,
         request: &OwnerCall<C>,
@@ -146,13 +146,13 @@ impl ReplicaHost {
     ) -> Option<Result<OwnerReply<C::Reply>>> {
         let map = self.member.get_map();
         let replicas = map.shards.get(&map.find_shard(&request.key))?.replicas.iter();
-        let (relays, silent_nodes): (Vec<NodeId>, _) =
+        let (relays, unresponsive_nodes): (Vec<NodeId>, _) =
             replicas.partition(|node| self.member.get_peer_health(**node).is_responsive);
-        if silent_nodes.is_empty() {
+        if unresponsive_nodes.is_empty() {
             return None;
         }
         let request =
-            OwnerCall { relay: Relay { silent_nodes, timeout }.into(), ..request.clone() };
+            OwnerCall { relay: Relay { unresponsive_nodes, timeout }.into(), ..request.clone() };
         for node in relays {
             match self.member.call(node, request.clone(), timeout).await {
                 Err(error)
@@ -167,10 +167,11 @@ impl ReplicaHost {
         &self,
         mut request: OwnerCall<C>,
     ) -> Result<OwnerReply<C::Reply>> {
-        let Relay { silent_nodes, timeout } = std::mem::take(&mut request.relay.0);
+        let Relay { unresponsive_nodes, timeout } = std::mem::take(&mut request.relay.0);
         let shard = self.get_shard(self.member.get_map().find_shard(&request.key));
         let leader = shard.and_then(|shard| shard.get_leader()).filter(|leader| {
-            silent_nodes.contains(leader) && self.member.get_peer_health(*leader).is_responsive
+            unresponsive_nodes.contains(leader)
+                && self.member.get_peer_health(*leader).is_responsive
         });
         self.member.call(leader.ok_or_else(|| Error::not_leader(None))?, request, timeout).await
     }

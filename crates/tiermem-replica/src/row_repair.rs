@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tiermem_consensus::{CommittedCommand, Standing};
+use tiermem_consensus::{CommittedCommand, RecoveryState};
 use tiermem_control::RowRepair;
 use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Membership, NodeId, ShardId, VOTER_COUNT, codec};
@@ -77,7 +77,7 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
             failed.map_or_else(|| shard.get_membership(), |command| command.membership);
         let Membership { voters, outgoing_voters, .. } = Membership::clone(&membership);
         let is_running = shard.get_halt_cause().is_none();
-        let is_active = shard.get_view().standing == Standing::Active;
+        let is_active = shard.get_view().recovery_state == RecoveryState::Active;
         let extension = HaltExtension { voters, outgoing_voters, is_running, is_active }.into();
         let attempts = shard.halt.lock().attempts.clone();
         Ok(HaltReport {
@@ -145,15 +145,16 @@ impl ReplicaHost {
             // A lost or empty voter prevents a quorum like a halted one.
             let halted_ids = &missing_ids | &halted().map(|(id, _)| *id).collect();
             let has_majority = has_halted_majority(&halves, &halted_ids);
-            let mut silent_ids = &halves[0] | &halves[1];
-            silent_ids.retain(|id| !reports.contains_key(id) && !missing_ids.contains(id));
-            let silent_count = silent_ids.len();
-            // Silent voters may also have applied the entry, so the halted ones must outnumber them.
-            if (!has_majority || silent_count >= halted_count.max(1))
-                && has_halted_majority(&halves, &(&halted_ids | &silent_ids))
+            let mut unresponsive_ids = &halves[0] | &halves[1];
+            unresponsive_ids.retain(|id| !reports.contains_key(id) && !missing_ids.contains(id));
+            let unresponsive_count = unresponsive_ids.len();
+            // Unresponsive voters may also have applied the entry, so the halted ones must
+            // outnumber them.
+            if (!has_majority || unresponsive_count >= halted_count.max(1))
+                && has_halted_majority(&halves, &(&halted_ids | &unresponsive_ids))
             {
                 return Err(Error::unavailable(format!(
-                    "{silent_count} voters of shard {shard} have not reported whether they have halted"
+                    "{unresponsive_count} voters of shard {shard} have not reported whether they have halted"
                 )));
             }
             let are_running = reports.values().all(|report| report.extension.is_running);

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
-use tiermem_consensus::{AppliedState, Standing};
+use tiermem_consensus::{AppliedState, RecoveryState};
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
@@ -37,7 +37,7 @@ pub struct ShardView {
     /// The current Raft term.
     pub term: u64,
     /// Whether the replica counts in a quorum.
-    pub standing: Standing,
+    pub recovery_state: RecoveryState,
     /// The active voters that a leader knows of; 0 on a follower.
     pub active_voter_count: usize,
     /// The index of the oldest entry in the log.

@@ -43,7 +43,7 @@ pub struct PayloadExtension {
     /// A touch has found it only in the archive, and has requested its promotion.
     #[serde(rename = "r", skip_serializing_if = "is_default")]
     pub is_requested: bool,
-    /// A single read after a long time has promoted it, as in a scan, so relief evicts it first.
+    /// A single read after a long time has promoted it, as in a scan, so eviction evicts it first.
     #[serde(rename = "p", skip_serializing_if = "is_default")]
     pub is_on_probation: bool,
     /// The [`PartState::load_time`] before its import, which is therefore no access to it.

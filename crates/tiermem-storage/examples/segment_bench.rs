@@ -121,7 +121,7 @@ async fn measure_writes(
     let writes = vec![create_write(1 << 20, Lifetime::Long); 270];
     spawn_collectors(stores, tasks);
     for store in stores {
-        store.write(writes.clone(), Priority::SpaceRelief).await?;
+        store.write(writes.clone(), Priority::Eviction).await?;
     }
     tokio::time::sleep(Duration::from_millis(300)).await;
 

@@ -51,7 +51,7 @@ pub enum Priority {
     /// Brings a touched group to a faster tier.
     Promotion,
     /// Frees space on a full tier.
-    SpaceRelief,
+    Eviction,
     /// Moves intact copies for a join or a drain.
     Rebalance,
     /// Saves cost.
@@ -64,7 +64,7 @@ pub enum Priority {
 
 impl Priority {
     /// The wait after which a chunk ranks with new foreground work. `Rebalance` ranks with
-    /// `SpaceRelief`, so that it does not lengthen the wait of the lower priorities.
+    /// `Eviction`, so that it does not lengthen the wait of the lower priorities.
     fn get_queueing_penalty(self) -> Duration {
         AGING_INTERVAL * (self as u32 - u32::from(self >= Self::Rebalance))
     }

@@ -27,7 +27,7 @@ async fn calls_follow_the_leader() {
 async fn commit_with_a_lost_reply_applies_once() {
     let cases: [(&str, Action); 6] = [
         ("connection closed", |cluster| cluster.proxies[0].cut_connections()),
-        ("connection silent", |cluster| cluster.proxies[0].freeze_connections()),
+        ("connection unresponsive", |cluster| cluster.proxies[0].freeze_connections()),
         ("leader unreachable only from the client", |cluster| cluster.proxies[0].pause()),
         ("leader isolated from its peers", |cluster| cluster.elect(2)),
         ("leader killed", |cluster| {

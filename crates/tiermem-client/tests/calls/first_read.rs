@@ -44,7 +44,7 @@ async fn second_read_goes_to_the_leader() {
 }
 
 #[tokio::test]
-async fn first_read_bypasses_dead_and_silent_seeds() {
+async fn first_read_bypasses_dead_and_unresponsive_seeds() {
     let cluster = start_cluster([]).await;
     cluster.elect(3);
     cluster.proxies[0].kill();
@@ -65,7 +65,7 @@ async fn first_read_bypasses_a_seed_that_answers_only_probes() {
 }
 
 #[tokio::test]
-async fn first_read_from_a_silent_cluster_names_the_seed_and_the_timeout() {
+async fn first_read_from_a_unresponsive_cluster_names_the_seed_and_the_timeout() {
     let cluster = start_cluster([]).await;
     cluster.proxies[0].pause();
     let client = cluster.connect().with_timeout(Duration::from_millis(300));

@@ -1,4 +1,4 @@
-//! A TCP proxy in front of a mock node, which makes the node look dead, silent or slow.
+//! A TCP proxy in front of a mock node, which makes the node look dead, unresponsive or slow.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

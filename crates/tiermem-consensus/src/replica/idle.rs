@@ -9,7 +9,7 @@
 use tiermem_proto::NodeId;
 
 use super::Replica;
-use crate::Standing;
+use crate::RecoveryState;
 use crate::message::MessageKind;
 
 /// An idle replica performs one tick in this many.
@@ -90,7 +90,7 @@ impl Replica {
         if !idle && !kind.is_some_and(MessageKind::is_response) {
             self.wake_replica();
         } else if idle && kind == Some(MessageKind::Heartbeat) && self.leader() == Some(from) {
-            let is_idle = self.standing() == Standing::Active;
+            let is_idle = self.recovery_state() == RecoveryState::Active;
             self.idleness = Idleness { is_idle, tick_count: 0 };
         }
     }

@@ -30,7 +30,7 @@ use crate::memory_log::MemoryLog;
 use crate::message::Body;
 use crate::peers::Peer;
 use crate::quorum::LostNodes;
-use crate::{AppliedState, Envelope, Standing, Tombstone};
+use crate::{AppliedState, Envelope, RecoveryState, Tombstone};
 
 /// The interval at which the driver calls [`Replica::tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -181,31 +181,31 @@ impl Replica {
     }
 
     /// How far this replica can be trusted.
-    pub fn standing(&self) -> Standing {
-        match self.compute_standing() {
-            Standing::Recovering if is_planted(Bug::VoteAfterRestart) => Standing::Active,
-            standing => standing,
+    pub fn recovery_state(&self) -> RecoveryState {
+        match self.compute_recovery_state() {
+            RecoveryState::Recovering if is_planted(Bug::VoteAfterRestart) => RecoveryState::Active,
+            recovery_state => recovery_state,
         }
     }
 
-    fn compute_standing(&self) -> Standing {
+    fn compute_recovery_state(&self) -> RecoveryState {
         let is_installing = self.raw.snap().is_some()
             || self.pending_updates.iter().any(|update| update.has_snapshot);
         if self.applied.index == 0 {
-            Standing::Empty
+            RecoveryState::Empty
         } else if self.applied.membership.has_rejoined(self.options.node, self.options.boot)
             && !is_installing
         {
-            Standing::Active
+            RecoveryState::Active
         } else {
-            Standing::Recovering
+            RecoveryState::Recovering
         }
     }
 
     /// Counts the voters that are active and answer this leader, itself included.
     pub fn count_active_voters(&self) -> usize {
         let is_active = |node: &&NodeId| match **node == self.options.node {
-            true => self.standing() == Standing::Active,
+            true => self.recovery_state() == RecoveryState::Active,
             false => self.is_peer_active(**node),
         };
         self.applied.membership.voters.iter().filter(is_active).count()
@@ -213,7 +213,7 @@ impl Replica {
 
     fn is_peer_active(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| {
-            peer.standing == Standing::Active
+            peer.recovery_state == RecoveryState::Active
                 && self.tick_count - peer.last_contact_tick <= ELECTION_TICKS.start as u64
         })
     }
@@ -282,7 +282,7 @@ impl Replica {
             self.campaign();
         }
         if self.raw.raft.election_elapsed > ELECTION_TICKS.end {
-            // A learner never campaigns, so raft-rs would keep a silent leader for ever.
+            // A learner never campaigns, so raft-rs would keep an unresponsive leader for ever.
             self.raw.raft.leader_id = raft::INVALID_ID;
         }
         self.observe_role();
@@ -389,7 +389,7 @@ impl Replica {
         let Some(leader) = self.leader() else { return };
         // Requests before the first applied entry of this term would only lengthen a stalled log.
         if is_due
-            && self.compute_standing() == Standing::Recovering
+            && self.compute_recovery_state() == RecoveryState::Recovering
             && self.applied.term == self.term()
         {
             let observed_index = self.applied.index;

@@ -214,7 +214,7 @@ impl Replica {
         let envelope = Envelope {
             from_instance: self.instance,
             to_instance: self.peers.get(&to).map_or(0, |peer| peer.instance),
-            standing: self.standing(),
+            recovery_state: self.recovery_state(),
             configuration_index: self.applied.membership.configuration_index,
             is_idle: self.idleness.is_idle,
             replicated_index: if self.is_leader() { self.compute_replicated_index() } else { 0 },

@@ -11,7 +11,7 @@ use raft::eraftpb::{Message, MessageType};
 use tiermem_proto::{NodeId, VOTER_COUNT};
 
 use super::Replica;
-use crate::Standing;
+use crate::RecoveryState;
 
 const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
 /// An append that has grown to this size is sent without waiting for the tick.
@@ -35,7 +35,7 @@ impl Replica {
     /// them form a quorum with this leader, so the list is empty while that does not hold.
     fn list_ready_voters(&self) -> Vec<NodeId> {
         let is_steady = self.is_leader()
-            && self.standing() == Standing::Active
+            && self.recovery_state() == RecoveryState::Active
             && self.applied.membership.outgoing_voters.is_empty()
             && self.raw.raft.lead_transferee.is_none();
         if !is_steady {

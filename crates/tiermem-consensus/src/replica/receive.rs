@@ -9,7 +9,7 @@ use crate::message::{Body, MessageKind, RaftMessage};
 use crate::peers::{Peer, Report};
 use crate::quorum::{MAX_MISSING_VOTERS, compute_resuming_quorum_value};
 use crate::state::Rejoin;
-use crate::{Envelope, Standing, Tombstone};
+use crate::{Envelope, RecoveryState, Tombstone};
 
 impl Replica {
     /// Handles a message of the replica on `from`.
@@ -26,9 +26,10 @@ impl Replica {
     }
 
     fn handle_envelope(&mut self, from: NodeId, envelope: Envelope) {
-        let Envelope { from_instance, to_instance, standing, configuration_index, body, .. } =
-            envelope;
-        self.observe_peer(from, from_instance, standing);
+        let Envelope {
+            from_instance, to_instance, recovery_state, configuration_index, body, ..
+        } = envelope;
+        self.observe_peer(from, from_instance, recovery_state);
         let own_configuration = Tombstone::from_membership(&self.applied.membership);
         let is_member = self.applied.membership.members.contains_key(&from);
         let is_for_this_instance = to_instance == self.instance;
@@ -64,7 +65,7 @@ impl Replica {
                     let limit = if is_for_this_instance { last_index } else { 0 };
                     message.commit = message.commit.min(limit);
                 }
-                self.receive_raft_message(from, standing, message);
+                self.receive_raft_message(from, recovery_state, message);
             }
         }
     }
@@ -80,13 +81,13 @@ impl Replica {
 
     /// Starts from nothing when `from` turns out to be another instance, since its log may be
     /// shorter than before.
-    fn observe_peer(&mut self, from: NodeId, instance: u64, standing: Standing) {
+    fn observe_peer(&mut self, from: NodeId, instance: u64, recovery_state: RecoveryState) {
         let peer = self.peers.entry(from).or_insert_with(|| Peer::new(instance, self.tick_count));
         let is_replaced = peer.instance != instance;
         if is_replaced {
             *peer = Peer::new(instance, self.tick_count);
         }
-        (peer.standing, peer.last_contact_tick) = (standing, self.tick_count);
+        (peer.recovery_state, peer.last_contact_tick) = (recovery_state, self.tick_count);
         if is_replaced {
             self.preferred_quorum.deferred_appends.remove(&from);
             let raft = &mut self.raw.raft;
@@ -100,7 +101,12 @@ impl Replica {
         }
     }
 
-    fn receive_raft_message(&mut self, from: NodeId, standing: Standing, mut wire: RaftMessage) {
+    fn receive_raft_message(
+        &mut self,
+        from: NodeId,
+        recovery_state: RecoveryState,
+        mut wire: RaftMessage,
+    ) {
         let kind = wire.kind;
         if kind == MessageKind::SnapshotOffer {
             if wire.term >= self.term() && self.raw.raft.raft_log.committed < wire.index {
@@ -115,11 +121,11 @@ impl Replica {
             // A rolled-back candidate could otherwise win the same term twice.
             MessageKind::Vote if message.term == self.term() => {}
             MessageKind::VoteResponse | MessageKind::PreVoteResponse if !message.reject => {
-                self.count_vote(from, standing, message);
+                self.count_vote(from, recovery_state, message);
             }
             MessageKind::AppendResponse if is_for_this_leader && !message.reject => {
                 if message.index <= self.raw.raft.raft_log.last_index() {
-                    self.get_peer(from).acknowledged.raise(standing, message.index);
+                    self.get_peer(from).acknowledged.raise(recovery_state, message.index);
                     self.mark_recently_active(from);
                     self.forward_acknowledgements();
                     self.resume_replication(from, message.index);
@@ -128,9 +134,9 @@ impl Replica {
             MessageKind::HeartbeatResponse if is_for_this_leader => {
                 let tick = self.tick_count;
                 let previous = self.get_peer(from).heartbeat_tick.get();
-                self.get_peer(from).heartbeat_tick.raise(standing, tick);
+                self.get_peer(from).heartbeat_tick.raise(recovery_state, tick);
                 if let Ok(round) = message.take_context()[..].try_into() {
-                    self.get_peer(from).read_round.raise(standing, u64::from_le_bytes(round));
+                    self.get_peer(from).read_round.raise(recovery_state, u64::from_le_bytes(round));
                 }
                 self.mark_recently_active(from);
                 // Reads cause many heartbeats. One check for lost appends in each tick suffices.
@@ -171,7 +177,7 @@ impl Replica {
         if self.get_last_position() < self.floor.position || self.has_diverged() {
             return 0;
         }
-        let own_report = (self.standing(), own_value);
+        let own_report = (self.recovery_state(), own_value);
         compute_resuming_quorum_value(
             &self.applied.membership,
             &self.lost,
@@ -188,7 +194,7 @@ impl Replica {
     /// a quorum for its old state, without an operator having accepted the loss.
     pub(super) fn may_offer_snapshot(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| {
-            peer.standing != Standing::Empty
+            peer.recovery_state != RecoveryState::Empty
                 || self.compute_quorum(self.tick_count, |peer| peer.heartbeat_tick)
                     > peer.first_contact_tick
         })
@@ -213,9 +219,9 @@ impl Replica {
         }
     }
 
-    fn count_vote(&mut self, from: NodeId, standing: Standing, message: Message) {
+    fn count_vote(&mut self, from: NodeId, recovery_state: RecoveryState, message: Message) {
         if self.get_expected_vote() == Some((message.get_msg_type(), message.term)) {
-            self.get_peer(from).vote.raise(standing, 1);
+            self.get_peer(from).vote.raise(recovery_state, 1);
             self.conclude_election();
         }
     }
@@ -246,11 +252,11 @@ impl Replica {
         let log = &self.raw.raft.raft_log;
         let quorum_index =
             self.compute_quorum(log.persisted, |peer| peer.acknowledged).max(log.committed);
-        let is_active = self.standing() == Standing::Active;
+        let is_active = self.recovery_state() == RecoveryState::Active;
         let mut indexes: Vec<(NodeId, u64, u64)> = (self.peers.iter())
             .filter_map(|(node, peer)| {
-                let (standing, index) = peer.acknowledged.get()?;
-                let is_trusted = is_active && standing == Standing::Active;
+                let (recovery_state, index) = peer.acknowledged.get()?;
+                let is_trusted = is_active && recovery_state == RecoveryState::Active;
                 Some((*node, index, if is_trusted { index } else { index.min(quorum_index) }))
             })
             .collect();

@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use tiermem_proto::NodeId;
 
 use super::{ELECTION_TICKS, Replica, TRANSFER_INTERVAL_TICKS};
-use crate::Standing;
+use crate::RecoveryState;
 
 impl Replica {
     /// The voters that are active, responsive and caught up. The list is empty unless this replica
@@ -34,7 +34,10 @@ impl Replica {
     pub fn force_transfer(&mut self, candidates: impl Iterator<Item = NodeId>) {
         let is_eligible = |node: &NodeId| {
             self.applied.membership.voters.contains(node)
-                && self.peers.get(node).is_some_and(|peer| peer.standing == Standing::Active)
+                && self
+                    .peers
+                    .get(node)
+                    .is_some_and(|peer| peer.recovery_state == RecoveryState::Active)
                 && self.get_acknowledged_index(*node) >= self.raw.raft.raft_log.committed
         };
         let target =

@@ -90,11 +90,12 @@ impl Group {
 
     pub fn print_status(&mut self, node: NodeId) {
         let replica = &self.members[&node].replica;
-        let (term, applied, standing) =
-            (replica.term(), replica.applied().index, replica.standing());
+        let (term, applied, recovery_state) =
+            (replica.term(), replica.applied().index, replica.recovery_state());
         let leader = replica.leader().map_or("none".into(), |leader| format!("n{leader}"));
-        self.lines
-            .push(format!("n{node} {standing:?} term={term} leader={leader} applied={applied}"));
+        self.lines.push(format!(
+            "n{node} {recovery_state:?} term={term} leader={leader} applied={applied}"
+        ));
     }
 
     pub fn deliver_messages(&mut self) {

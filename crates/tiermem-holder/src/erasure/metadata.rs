@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tiermem_consensus::Standing;
+use tiermem_consensus::RecoveryState;
 use tiermem_proto::durable_fs::{refuse_links, remove_directory};
 use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::has_surplus_keyspaces;
@@ -98,7 +98,9 @@ impl PayloadStore {
         let map = self.member.get_map();
         let assigned = map.shards.iter().filter(|(_, s)| s.replicas.contains(&self.member.id));
         assigned.map(|(id, _)| *id).find(|id| {
-            self.replicas.get_shard(*id).is_none_or(|s| s.get_view().standing != Standing::Active)
+            self.replicas
+                .get_shard(*id)
+                .is_none_or(|s| s.get_view().recovery_state != RecoveryState::Active)
         })
     }
 }

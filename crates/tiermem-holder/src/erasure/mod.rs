@@ -36,7 +36,7 @@ use crate::store::PayloadStore;
 pub use live_bytes::LiveBytes;
 pub use metadata::wait_for_snapshot_expiry;
 pub use replicas::load_hashes;
-pub use segments::request_evacuation;
+pub use segments::request_compaction;
 pub use trims::{RewriteTrimmedPayloads, rewrite_trimmed_payloads};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::replicas::Deletions;
 use super::{LiveBytes, POLL_INTERVAL};
-use crate::compaction::Evacuate;
+use crate::compaction::Compact;
 use crate::pins::limit_holds;
 use crate::store::PayloadStore;
 
@@ -29,7 +29,7 @@ fn list_groups(entries: &[DirectoryEntry]) -> Vec<GroupKey> {
 
 /// Asks the shard leaders to move the live payloads of `entries` out of `file`. The caller repeats
 /// the request until the file has gone.
-pub async fn request_evacuation(
+pub async fn request_compaction(
     store: &Arc<PayloadStore>,
     file: FileId,
     entries: Vec<DirectoryEntry>,
@@ -40,7 +40,7 @@ pub async fn request_evacuation(
     }
     let requests = shards
         .into_iter()
-        .map(|(shard, groups)| store.replicas.call_leader(shard, Evacuate { shard, file, groups }));
+        .map(|(shard, groups)| store.replicas.call_leader(shard, Compact { shard, file, groups }));
     join_all(requests).await;
 }
 
@@ -66,9 +66,9 @@ pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deleti
         ));
         for (segment, request_time) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
             if request_time.is_none_or(|time| time.elapsed() >= RETRY_INTERVAL)
-                && store.segments.admit_evacuation(*segment, None)
+                && store.segments.admit_compaction(*segment, None)
             {
-                evacuate_segment(store, *segment).await?;
+                compact_segment(store, *segment).await?;
                 *request_time = Some(Instant::now());
             }
         }
@@ -103,10 +103,10 @@ async fn needs_erasure(
     Ok(false)
 }
 
-async fn evacuate_segment(store: &Arc<PayloadStore>, segment: SegmentId) -> Result<()> {
+async fn compact_segment(store: &Arc<PayloadStore>, segment: SegmentId) -> Result<()> {
     let file = FileId::Segment(segment);
     match store.segments.read_directory(segment, PRIORITY).await {
-        Ok(entries) => request_evacuation(store, file, entries).await,
+        Ok(entries) => request_compaction(store, file, entries).await,
         Err(StorageError::NotFound(_)) => {}
         // Repair finds the groups in a file without its directory.
         Err(StorageError::Corrupt(_)) => {

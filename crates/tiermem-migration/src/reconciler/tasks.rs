@@ -10,12 +10,12 @@ use tiermem_proto::{AgingTime, Result};
 use tokio::sync::Mutex;
 
 use crate::engine::{Engine, TICK};
+use crate::eviction::EvictionState;
 use crate::housekeeping::HousekeepingState;
 use crate::override_copies::OverrideCopies;
 use crate::pack_erasure::DirectoryContents;
 use crate::packs::{FIRST_LISTING_DELAY, PackState};
 use crate::rebuild::RebuiltNodes;
-use crate::relief::ReliefState;
 use crate::repair::RepairState;
 
 /// A shard that has applied an entry within this time counts as busy.
@@ -27,7 +27,7 @@ pub(crate) struct TaskStates {
     pub housekeeping: Mutex<Option<HousekeepingState>>,
     pub repair: Mutex<RepairState>,
     pub rebuild: Mutex<RebuiltNodes>,
-    pub relief: Mutex<Option<ReliefState>>,
+    pub eviction: Mutex<Option<EvictionState>>,
     pub upload_batcher: Mutex<UploadBatcher>,
     pub packs: Mutex<PackState>,
     pub pack_erasure: Mutex<DirectoryContents>,
@@ -54,7 +54,7 @@ impl Engine {
             Task::Repair,
             Task::Housekeeping,
             Task::WarmRebuild,
-            Task::SpaceRelief,
+            Task::Eviction,
             Task::DramTargets,
             Task::OverrideCopies,
             Task::Expiry,
@@ -82,7 +82,7 @@ impl Engine {
     ) -> TaskReport {
         self.member.clock.wait_for_estimate().await;
         // These tasks move or discard data by policy, so they wait until the cluster has one.
-        if matches!(task, Task::Housekeeping | Task::DueGroups | Task::SpaceRelief) {
+        if matches!(task, Task::Housekeeping | Task::DueGroups | Task::Eviction) {
             self.member.policy.wait_until_decided().await;
             self.policy.lock().set_config(&self.member.policy.get_config());
         }
@@ -96,7 +96,7 @@ impl Engine {
             Task::Housekeeping => self.update_shard().boxed(),
             Task::WarmRebuild => self.rebuild_warm_copies(blocked_fingerprint).boxed(),
             Task::Restoration => self.restore_groups().boxed(),
-            Task::SpaceRelief => self.reconcile_space().boxed(),
+            Task::Eviction => self.reconcile_space().boxed(),
             Task::SegmentCompaction => self.compact_segments().boxed(),
             Task::DramTargets => self.reconcile_dram_targets().boxed(),
             Task::OverrideCopies => self.refresh_override_copies().boxed(),

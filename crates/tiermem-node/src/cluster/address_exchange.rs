@@ -23,14 +23,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::NodeInfo;
-use tiermem_member::MAX_LEADER_SILENCE;
+use tiermem_member::MAX_LEADER_INACTIVITY;
 use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender, SenderExtension};
 use tokio::time::Instant;
 
-use super::admission::Describe;
 use super::heartbeat::send_heartbeat;
+use super::join::Describe;
 use crate::node::Node;
 
 /// An exchange starts at most this often, and has this timeout.
@@ -307,7 +307,7 @@ pub(super) async fn run_address_exchanges(
         &SeedVotes(BTreeMap::from_iter(other_seeds.map(|seed| (seed.clone(), false))).into());
     let addresses = [seeds, stored_addresses].concat();
     if !book.has_new_address() {
-        tokio::time::sleep(MAX_LEADER_SILENCE).await;
+        tokio::time::sleep(MAX_LEADER_INACTIVITY).await;
     }
     loop {
         node.member.activity.sleep_until_tick(EXCHANGE_INTERVAL).await;

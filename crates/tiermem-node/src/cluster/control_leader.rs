@@ -50,8 +50,8 @@ impl FailureDetector {
 }
 
 /// It counts the rounds in which this node leads instead of reading a clock, so a leader that was
-/// paused does not mark other nodes as down. Silence adds up over its terms, or frequent elections in
-/// an overloaded cluster would keep a dead node from ever being replaced.
+/// paused does not mark other nodes as down. Inactivity adds up over its terms, or frequent
+/// elections in an overloaded cluster would keep a dead node from ever being replaced.
 struct ControlLeader {
     node: Arc<Node>,
     balancer: Balancer,
@@ -111,7 +111,7 @@ impl ControlLeader {
         Self { node, balancer, now, election_time: now, contact_times: BTreeMap::new() }
     }
 
-    fn compute_max_silence(&self) -> Duration {
+    fn compute_max_inactivity(&self) -> Duration {
         MAX_MISSED_HEARTBEATS * compute_idle_heartbeat_interval(&self.node)
     }
 
@@ -126,9 +126,9 @@ impl ControlLeader {
             let splits = self.node.member.get_map().plan_growth_splits(SHARDS_PER_NODE.into());
             propose_commands(control, splits).await?;
         }
-        let max_silence = self.compute_max_silence();
+        let max_inactivity = self.compute_max_inactivity();
         let contacts =
-            self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_silence);
+            self.contact_times.iter().filter(|(_, time)| self.now - **time <= max_inactivity);
         let mut responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
         for (id, report) in &*self.node.failure_detector.node_reports.lock() {
             self.balancer.record_capacity(*id, report.capacity_bytes);
@@ -147,7 +147,7 @@ impl ControlLeader {
         let node = &self.node;
         let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
         // The nodes need some heartbeats to find a new leader.
-        let is_established = self.now - self.election_time > 2 * self.compute_max_silence();
+        let is_established = self.now - self.election_time > 2 * self.compute_max_inactivity();
         let mut commands = Vec::new();
         // No map may have a lost node without the floors of its declaration.
         let floors = node.member.cluster.list_unrecorded_floors();

@@ -7,7 +7,7 @@ use tiermem_control::{ClusterMap, NodeState};
 use tiermem_proto::Result;
 use tiermem_transport::CALL_TIMEOUT;
 
-use super::admission::Describe;
+use super::join::Describe;
 use crate::node::Node;
 use crate::service::NodeService;
 

@@ -15,7 +15,7 @@ use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::admission::{Describe, Description};
+use super::join::{Describe, Description};
 use crate::node::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -265,7 +265,7 @@ fn list_next_nodes(map: &ClusterMap, id: NodeId) -> BTreeSet<NodeId> {
 }
 
 /// Sends a heartbeat to each of the next nodes in turn, and to each member of a led shard that is
-/// silent, so that a node with an empty directory learns of a member.
+/// unresponsive, so that a node with an empty directory learns of a member.
 async fn run_rotating_heartbeats(node: Arc<Node>) {
     for round in 0.. {
         node.member.activity.sleep_for_period(ROTATION_INTERVAL, IDLE_ROTATION_INTERVAL).await;

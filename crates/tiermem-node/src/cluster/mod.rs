@@ -2,13 +2,13 @@
 
 mod address_exchange;
 mod admin;
-mod admission;
 mod changes;
 mod control_leader;
 mod declarations;
 mod endpoints;
 mod foreign_directory;
 mod heartbeat;
+mod join;
 mod policy;
 mod prepared_losses;
 mod refresh;
@@ -27,15 +27,13 @@ use crate::node::Node;
 
 pub(crate) use address_exchange::create_sender_error;
 pub(crate) use admin::{drain, set_time_scale};
-pub(crate) use admission::{
-    ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders,
-};
 pub use changes::convert_to_unknown_outcome;
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use declarations::{RunningDeclarations, collect_replica_reports, declare_lost};
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
 pub(crate) use heartbeat::PeerContact;
+pub(crate) use join::{ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders};
 pub(crate) use policy::PolicyVotes;
 pub use refresh::refresh_map;
 pub use stored_files::can_catch_up;

@@ -16,7 +16,7 @@ use tiermem_member::get_ownership;
 use tiermem_proto::{Error, ErrorKind, Result};
 use tiermem_storage::StorageError;
 
-use super::admission::Description;
+use super::join::Description;
 use crate::service::NodeService;
 
 const JOIN_INTERVAL: Duration = Duration::from_millis(200);

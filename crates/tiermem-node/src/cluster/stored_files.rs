@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_consensus::{Standing, VOTER_COUNT};
+use tiermem_consensus::{RecoveryState, VOTER_COUNT};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, Network, PeerCall};
 
-use super::admission::{Describe, Description};
+use super::join::{Describe, Description};
 use crate::service::NodeService;
 
 /// Asks a node without a cluster why it may not found one.
@@ -35,14 +35,14 @@ impl PeerCall for ListStoredShards {
 
 impl NodeService {
     pub(crate) fn register_stored_file_calls(self: &Arc<Self>) {
-        let calls = &self.admission_calls;
+        let calls = &self.join_calls;
         calls.register(self, |service, DescribeEarlierFiles| async move {
             Ok(service.describe_earlier_files())
         });
         calls.register(self, |service, ListStoredShards| async move {
             let node = service.get_node()?;
             let mut shards = node.replicas.list_shards();
-            shards.retain(|shard| shard.get_view().standing != Standing::Empty);
+            shards.retain(|shard| shard.get_view().recovery_state != RecoveryState::Empty);
             Ok((node.member.id, shards.iter().map(|shard| shard.id).collect()))
         });
     }

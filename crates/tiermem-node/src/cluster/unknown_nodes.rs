@@ -18,8 +18,8 @@ use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::admission::Describe;
 use super::heartbeat::stop_lost_node;
+use super::join::Describe;
 use super::refresh::read_committed_map;
 use crate::node::Node;
 

@@ -134,7 +134,7 @@ pub(super) fn count_replicas(map: &ClusterMap) -> u32 {
 
 impl NodeService {
     pub(crate) fn register_restore_calls(self: &Arc<Self>) {
-        let calls = &self.admission_calls;
+        let calls = &self.join_calls;
         calls.register(self, |service, PollRestore| async move { service.poll_load().await });
         calls.register(self, |service, PollFirstBackups| async move {
             service.get_node()?.backups.poll_first_backups().await
@@ -171,7 +171,7 @@ impl NodeService {
 
     /// Fails if a restore has left rows, which the replicas of a new cluster would take for their own.
     pub(crate) async fn check_no_restore(&self) -> Result<()> {
-        let _admission = self.admission.lock().await;
+        let _guard = self.join_lock.lock().await;
         let has_rows = self.node.get().is_none()
             && (self.read_restore_row()?.is_some()
                 || has_surplus_keyspaces(&*self.environment.index.snapshot())?);
@@ -195,7 +195,7 @@ impl NodeService {
 
     async fn store_plan(&self, plan: Option<RestorePlan>) -> Result<()> {
         let mut load = self.restore_state.load.lock().await;
-        let _admission = self.admission.lock().await;
+        let _guard = self.join_lock.lock().await;
         if self.node.get().is_some() || self.read_restore_row()?.map(|row| row.plan) == plan {
             return Ok(());
         }

@@ -13,7 +13,8 @@ pub(super) fn is_resuming(node: &Node, shard: ShardId) -> bool {
     node.member.cluster.get_quorum_inputs(shard).1.is_resuming
 }
 
-/// Whether any node has a replica of `child`. It is `None` if only a silent node may have one.
+/// Whether any node has a replica of `child`. It is `None` if only an unresponsive node may have
+/// one.
 async fn find_child_state(node: &Node, child: ShardId) -> Option<bool> {
     let reports = collect_replica_reports(node).await;
     let mut replicas = reports.values().filter_map(|replicas| replicas.get(&child));

@@ -11,7 +11,7 @@ use tiermem_shard::{
 use tiermem_storage::{Result, index::IndexRead};
 
 use super::{CopyTask, GROUP_CHANGE_COUNT, JobOutcome, PACK_BYTES};
-use crate::evaluation::{Unsettled, build_schedule, get_upload_cutoff};
+use crate::evaluation::{Unconverged, build_schedule, get_upload_cutoff};
 use crate::job::Restoration;
 use crate::parts::{OUTDATED_FINGERPRINT, PartRules, Step};
 use crate::planner::{plan_additions, plan_removals};
@@ -92,7 +92,7 @@ pub(super) struct Progress {
     pub entry_name: &'static str,
     /// The proposed entry ends the job.
     is_last_entry: bool,
-    unsettled: Unsettled,
+    unconverged: Unconverged,
     /// The selected payloads whose archive copy this attempt has written or read back.
     demoted_slots: BTreeSet<Slot>,
     /// The payloads that may lose their last local copy, because the archive has returned them.
@@ -117,7 +117,7 @@ impl Progress {
             is_cut_over: false,
             entry_name: "",
             is_last_entry: false,
-            unsettled: Unsettled::default(),
+            unconverged: Unconverged::default(),
             demoted_slots: BTreeSet::new(),
             verified_slots: BTreeSet::new(),
             has_returned_part: false,
@@ -334,7 +334,7 @@ impl Progress {
             if updates_parts && self.job.selection.is_some() {
                 self.schedule_payload(slot, &payload, was_cold, &rules);
             }
-            self.unsettled.observe_payload(slot, &payload, context.topology);
+            self.unconverged.observe_payload(slot, &payload, context.topology);
         }
         self.copies.clear();
         let sets_schedule = !self.job.purpose.is_maintenance() && !self.has_failed_copy;
@@ -342,9 +342,9 @@ impl Progress {
             let restores = self.job.restoration != Restoration::Nothing;
             needs_evaluation |=
                 tier == DurableTier::Nvme && record.lacks_local_copies() && !restores;
-            let is_settled = sets_schedule && is_last && !needs_evaluation;
-            let settled_version = is_settled.then_some(scan.end_version);
-            Some(self.build_cutover(index, record, history, settled_version, context)?)
+            let is_converged = sets_schedule && is_last && !needs_evaluation;
+            let converged_version = is_converged.then_some(scan.end_version);
+            Some(self.build_cutover(index, record, history, converged_version, context)?)
         } else {
             None
         };
@@ -462,7 +462,7 @@ impl Progress {
                 let cause = match job.purpose {
                     Purpose::Move => DemotionCause::Explicit,
                     _ if job.requirement.is_pinned_to_archive() => DemotionCause::Explicit,
-                    Purpose::SpaceRelief if !job.is_expedited => DemotionCause::SpaceRelief,
+                    Purpose::Eviction if !job.is_expedited => DemotionCause::Eviction,
                     _ => DemotionCause::Aging,
                 };
                 history.record_demotion(cause, now, placement.last_access_time);
@@ -482,16 +482,18 @@ impl Progress {
             history.residency_end = now + history.get_residency();
         }
         match end_version {
-            None => history.settled_version = history.settled_version.min(*job.versions.start()),
+            None => {
+                history.converged_version = history.converged_version.min(*job.versions.start())
+            }
             Some(_) if job.selection.is_some() => {}
             Some(version) => {
                 record.version = version;
-                self.unsettled.update_history(&mut history, job, &record, context.topology);
+                self.unconverged.update_history(&mut history, job, &record, context.topology);
             }
         }
         record.extension.parts.apply_update(&self.part_update);
         let mut schedule =
-            build_schedule(index, &job.group, &record, &history, &self.unsettled, context)?;
+            build_schedule(index, &job.group, &record, &history, &self.unconverged, context)?;
         // `index` does not show the effect of this entry on the payloads or on the cursor.
         let max_due_time = match () {
             () if end_version.is_none() || job.selection.is_some() => now,

@@ -8,7 +8,7 @@ use tiermem_shard::{DurableTier, GroupRecord, Slot, Usage};
 use tiermem_storage::{Result, index::IndexRead};
 
 use super::{JOB_PAYLOAD_COUNT, PartPlanner, Rows, are_rules_outdated};
-use crate::relief::{EvictionClass, EvictionRank};
+use crate::eviction::{EvictionClass, EvictionRank};
 use crate::{Context, History, Job, Purpose};
 
 /// The rows that one eviction reads from each end of the index of due times.
@@ -113,7 +113,7 @@ pub fn plan_eviction(
         estimated_bytes: usage.fresh_bytes,
         upload_until: Some(AgingTime::NEVER),
         eviction_cutoff: Some(cutoff),
-        ..planner.plan_selection(Purpose::SpaceRelief, &rows)
+        ..planner.plan_selection(Purpose::Eviction, &rows)
     };
     job.part_update.cursor = cursor;
     Ok(Some(job))

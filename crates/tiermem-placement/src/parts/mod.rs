@@ -50,11 +50,11 @@ fn returns_whole(record: &GroupRecord) -> bool {
 
 /// Whether a large group that leaves the archive after a touch leaves its unread payloads there.
 ///
-/// Those that relief has demoted may be within their recall window, and so may those of a group
+/// Those that eviction has demoted may be within their recall window, and so may those of a group
 /// that returns without a touch, because the policy has changed.
 fn returns_selectively(record: &GroupRecord, history: &History) -> bool {
     record.extension.parts.restoration_request_count == 0
-        && history.get_demotion_cause() != Some(DemotionCause::SpaceRelief)
+        && history.get_demotion_cause() != Some(DemotionCause::Eviction)
         && is_touched_since_demotion(record, history)
 }
 
@@ -281,9 +281,10 @@ impl<'a> PartPlanner<'a> {
         rows.extend(requested);
         let mut job = self.plan_selection(Purpose::Promotion, &rows);
         job.restoration = Restoration::Unpinned;
-        // All settled payloads are cold, so the cursor need not pass them one by one.
-        let settled_slot = Slot { version: self.history.settled_version, ordinal: 0 };
-        job.part_update.cursor = (record.usage.warm_bytes == 0).then_some(cursor.max(settled_slot));
+        // All converged payloads are cold, so the cursor need not pass them one by one.
+        let converged_slot = Slot { version: self.history.converged_version, ordinal: 0 };
+        job.part_update.cursor =
+            (record.usage.warm_bytes == 0).then_some(cursor.max(converged_slot));
         Ok(job)
     }
 

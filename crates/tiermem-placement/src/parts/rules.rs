@@ -13,8 +13,8 @@ use tiermem_shard::parts::PayloadExtension;
 use tiermem_shard::{GroupRecord, ObjectKind, PayloadRecord, Requirement, Target, TargetScope};
 
 use crate::evaluation::SPACE_CHECK_INTERVAL;
+use crate::eviction::{EvictionClass, EvictionRank};
 use crate::history::MIN_RESIDENCY;
-use crate::relief::{EvictionClass, EvictionRank};
 use crate::space::Pressure;
 use crate::{Context, History, Policy, Reason};
 
@@ -234,7 +234,8 @@ impl<'a> PartRules<'a> {
         if is_demoted { Step::Demote } else { Step::Keep }
     }
 
-    /// The position of `payload` in the order of eviction; `None` if a lack of space may not demote it.
+    /// The position of `payload` in the order of eviction; `None` if a lack of space may not demote
+    /// it.
     pub fn get_eviction_rank(&self, payload: &PayloadRecord) -> Option<EvictionRank> {
         let (state, policy) = (&payload.extension, self.context.policy);
         let read_time = self.get_read_time(state);

@@ -63,7 +63,7 @@ pub fn plan_payload_touch(
     let requests_promotion = match context.pressure {
         // The admission of the group decides.
         _ if record.placement.tier == DurableTier::Archive => true,
-        // One read may be a scan, which must not make space relief demote other groups.
+        // One read may be a scan, which must not make eviction demote other groups.
         Pressure::Elevated if policy.damping().nvme_admission => payloads
             .values()
             .any(|payload| payload.is_cold() && reuse_intervals.contains(&get_interval(payload))),

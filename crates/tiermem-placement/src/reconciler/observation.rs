@@ -1,7 +1,8 @@
 //! Derives events from the state that all shards of a node share.
 //!
-//! The silence of a peer and the drift of its free space arrive as no message. The node therefore
-//! compares one observation with the previous one, at a cost that does not depend on its shards.
+//! The inactivity of a peer and the drift of its free space arrive as no message. The node
+//! therefore compares one observation with the previous one, at a cost that does not depend on its
+//! shards.
 
 use std::collections::BTreeMap;
 

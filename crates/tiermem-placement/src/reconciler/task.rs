@@ -38,7 +38,7 @@ pub enum Task {
     /// Promotes the groups that no client waits for.
     Restoration,
     /// Uploads and demotes early while the holders are nearly full.
-    SpaceRelief,
+    Eviction,
     /// Empties the files that holders and erasure have named.
     SegmentCompaction,
     /// Keeps the groups with a DRAM target in DRAM.
@@ -74,7 +74,7 @@ impl Task {
         match self {
             Self::Repair | Self::DueGroups => &[Apply, Cluster, Holders, Archive],
             Self::WarmRebuild => &[Cluster, Holders, Archive],
-            Self::SpaceRelief => &[Apply, Cluster, Holders],
+            Self::Eviction => &[Apply, Cluster, Holders],
             Self::PackCollection => &[Apply, Cluster, Archive],
             Self::Housekeeping
             | Self::DramTargets

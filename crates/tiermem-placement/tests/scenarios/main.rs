@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shard::TestShard;
 use tiermem_config::Config;
-use tiermem_placement::relief::{EvictionSurvey, Utilization, plan_early_upload};
+use tiermem_placement::eviction::{EvictionSurvey, Utilization, plan_early_upload};
 use tiermem_placement::space::{Pressure, count_local_bytes};
 use tiermem_placement::{Action, Job, JobOutcome, Purpose, Scope, explain_group};
 use tiermem_proto::{GroupKey, NodeId};
@@ -43,7 +43,7 @@ fn plan_move(shard: &TestShard, group: &GroupKey, tier: DurableTier) -> Vec<Job>
     vec![Job::plan_move(&*snapshot, group, &record, tier, shard.now).unwrap()]
 }
 
-fn relieve_space(shard: &mut TestShard, utilization: f64) {
+fn run_eviction(shard: &mut TestShard, utilization: f64) {
     shard.pressure = Pressure::classify(utilization);
     let snapshot = shard.index.snapshot();
     let groups = query::list_group_records(&*snapshot, None, 1000).unwrap();
@@ -261,7 +261,7 @@ fn repair_replaces_lost_copies_and_loop_restores_warm_copy() {
 }
 
 #[test]
-fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
+fn eviction_takes_coldest_first_and_aging_does_not_undo_it() {
     let mut shard = TestShard::new(&Config::default());
     let groups: Vec<_> = (0..10).map(|index| build_group(&(9 - index).to_string())).collect();
     for group in &groups {
@@ -270,10 +270,10 @@ fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
     }
     let list_states =
         |shard: &TestShard| groups.iter().map(|g| get_state(shard, g).1).collect::<Vec<_>>();
-    relieve_space(&mut shard, 0.85);
+    run_eviction(&mut shard, 0.85);
     assert_eq!(list_states(&shard), [[0, 1000, 0]; 10]);
     shard.advance_time(DAY);
-    relieve_space(&mut shard, 0.85);
+    run_eviction(&mut shard, 0.85);
     shard.pressure = Pressure::Moderate;
     shard.advance_time(5 * DAY);
     assert_eq!(list_states(&shard), [&[[0, 0, 1000]; 2][..], &[[0, 1000, 0]; 8]].concat());
@@ -286,19 +286,19 @@ fn relief_takes_coldest_first_and_aging_does_not_undo_it() {
 }
 
 #[test]
-fn relief_evicts_only_its_share_of_groups_with_one_idle_time() {
+fn eviction_evicts_only_its_share_of_groups_with_one_idle_time() {
     let mut shard = TestShard::new(&Config::default());
     let groups: Vec<_> = (0..10).map(|index| build_group(&index.to_string())).collect();
     for group in &groups {
         shard.put_objects(group, 1, 1000);
     }
     shard.advance_time(DAY);
-    relieve_space(&mut shard, 0.85);
+    run_eviction(&mut shard, 0.85);
     assert_eq!(groups.iter().map(|group| get_state(&shard, group).1[2]).sum::<u64>(), 2000);
 }
 
 #[test]
-fn relief_evicts_a_group_with_one_touch_before_older_ones() {
+fn eviction_evicts_a_group_with_one_touch_before_older_ones() {
     let mut shard = TestShard::new(&Config::default());
     let [scanned, reused, month_old] = ["scanned", "reused", "month-old"].map(build_group);
     shard.put_objects(&scanned, 1, 1000);
@@ -311,7 +311,7 @@ fn relief_evicts_a_group_with_one_touch_before_older_ones() {
         shard.advance_time(HOUR);
     }
     for _ in 0..2 {
-        relieve_space(&mut shard, 0.79);
+        run_eviction(&mut shard, 0.79);
         shard.touch_group(&scanned);
         shard.advance_time(HOUR);
         let tiers = [&scanned, &reused, &month_old].map(|group| get_state(&shard, group).0);
@@ -340,7 +340,7 @@ fn deferred_promotion_by_one_touch_starts_a_probation() {
     assert_eq!(list_tiers(&shard), [DurableTier::Nvme; 3]);
     shard.touch_group(&groups[2]);
     for _ in 0..3 {
-        relieve_space(&mut shard, 0.79);
+        run_eviction(&mut shard, 0.79);
     }
     assert_eq!(list_tiers(&shard), [DurableTier::Archive, DurableTier::Nvme, DurableTier::Nvme]);
 }
@@ -367,7 +367,7 @@ fn periodic_group_crosses_at_most_twice_a_day() {
             }
             shard.advance_time(MINUTE);
             if has_pressure {
-                relieve_space(&mut shard, 0.9);
+                run_eviction(&mut shard, 0.9);
             }
             move_counts.push(shard.get_group(&group).placement.move_count);
         }
@@ -380,7 +380,7 @@ fn periodic_group_crosses_at_most_twice_a_day() {
 }
 
 #[test]
-fn settled_payloads_follow_a_change_of_the_warm_copy_count() {
+fn converged_payloads_follow_a_change_of_the_warm_copy_count() {
     for object_count in [2, 1500] {
         let (mut shard, group) = build_shard(object_count);
         for extra_count in [0, 1, 0] {

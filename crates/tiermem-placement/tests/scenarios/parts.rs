@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_config::{Config, PlacementTarget};
+use tiermem_placement::eviction::{EvictionClass, EvictionRank};
 use tiermem_placement::parts::{needs_payload_touch, plan_eviction, plan_prefetch};
-use tiermem_placement::relief::{EvictionClass, EvictionRank};
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{
     Action, Decision, Job, JobOutcome, Purpose, Reason, Scope, evaluate_group, explain_group,
@@ -496,7 +496,7 @@ fn evaluation_and_its_job_do_not_depend_on_the_size_of_the_group() {
 }
 
 #[test]
-fn relief_evicts_a_part_with_one_read_first_and_keeps_its_move_budget() {
+fn eviction_evicts_a_part_with_one_read_first_and_keeps_its_move_budget() {
     let mut fixture = Fixture::new(&Config::default());
     let [scanned, reused, active] = [(); 3].map(|()| fixture.put_objects(1, 1000));
     fixture.run_days(50, &active);
@@ -509,7 +509,7 @@ fn relief_evicts_a_part_with_one_read_first_and_keeps_its_move_budget() {
     let count_cold =
         |fixture: &Fixture| [&scanned, &reused, &month_old].map(|names| fixture.count_cold(names));
     assert_eq!(count_cold(&fixture), [0, 0, 0]);
-    (0..2).for_each(|_| crate::relieve_space(&mut fixture.shard, 0.79));
+    (0..2).for_each(|_| crate::run_eviction(&mut fixture.shard, 0.79));
     fixture.shard.pressure = Pressure::Low;
     for expected in [[1, 0, 0], [0, 0, 0]] {
         fixture.read_objects(&scanned);

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
-use tiermem_consensus::Standing;
+use tiermem_consensus::RecoveryState;
 use tiermem_control::NodeState;
 use tiermem_node::NodeService;
 use tiermem_proto::BootId;
@@ -34,7 +34,7 @@ impl Readiness {
                 map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&node.member.id));
             let mut replicas = assigned.map(|(id, _)| node.replicas.get_shard(*id));
             let is_settled = |replica: &Shard| {
-                replica.get_view().standing == Standing::Active
+                replica.get_view().recovery_state == RecoveryState::Active
                     || replica.get_halt_cause().is_some()
             };
             if !replicas.all(|replica| replica.as_deref().is_some_and(is_settled)) {

@@ -120,7 +120,7 @@ async fn retry_of_a_finished_repair_succeeds() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn repair_is_unavailable_while_silent_voters_may_be_a_halted_majority() {
+async fn repair_is_unavailable_while_unresponsive_voters_may_be_a_halted_majority() {
     let root = tempfile::tempdir().unwrap();
     let (mut nodes, client) = start_cluster(root.path()).await;
     let shard_id = halt_shard(&nodes, &client, NAMESPACE_TABLE).await;

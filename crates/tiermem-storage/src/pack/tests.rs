@@ -251,7 +251,7 @@ async fn hung_get_is_hedged_or_retried() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_archive_answers_and_silent_archive_times_out() {
+async fn slow_archive_answers_and_unresponsive_archive_times_out() {
     let fixture = Fixture::upload(&[10]).await;
     let upload = |ordinal| fixture.packs.upload(PackId { ordinal, ..PACK }, build_pack(&[1]).0);
     fixture.objects.config_mut(|config| config.wait_put_per_call = Duration::from_secs(30));

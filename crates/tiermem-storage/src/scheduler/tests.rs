@@ -147,9 +147,9 @@ async fn only_background_work_under_load_waits() {
 
 #[tokio::test(start_paused = true)]
 async fn chunks_run_one_at_a_time_in_priority_order() {
-    use Priority::{Demotion, Promotion, Repair, Scrub, SpaceRelief};
+    use Priority::{Demotion, Eviction, Promotion, Repair, Scrub};
     let (scheduler, order) = (Scheduler::default(), Mutex::new(Vec::new()));
-    let chunks = [Scrub, Scrub, Demotion, Repair, SpaceRelief, Promotion].map(|priority| {
+    let chunks = [Scrub, Scrub, Demotion, Repair, Eviction, Promotion].map(|priority| {
         let order = &order;
         scheduler.run_chunk(priority, CHUNK_BYTES, async move {
             order.lock().push(priority);
@@ -158,7 +158,7 @@ async fn chunks_run_one_at_a_time_in_priority_order() {
         })
     });
     run_under_load(&scheduler, join_all(chunks)).await;
-    assert_eq!(order.into_inner(), [Scrub, Repair, Promotion, SpaceRelief, Demotion, Scrub]);
+    assert_eq!(order.into_inner(), [Scrub, Repair, Promotion, Eviction, Demotion, Scrub]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@
 //! upper bound of its size, and a segment is charged for its directory before that is written.
 //! The only exception is an [`Overdraft`].
 
-pub(super) mod evacuations;
+pub(super) mod compactions;
 mod overdraft;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -53,7 +53,7 @@ pub(super) struct Catalog {
     max_segment_bytes: u64,
     /// The space of admitted writes that are not yet part of a segment.
     reserved_bytes: u64,
-    evacuations: BTreeMap<SegmentId, evacuations::Evacuation>,
+    compactions: BTreeMap<SegmentId, compactions::Compaction>,
     overdraft: Option<Overdraft>,
     /// The last measurement, adjusted by the writes since.
     device_free_bytes: u64,
@@ -73,7 +73,7 @@ impl Catalog {
             used_bytes: 0,
             max_segment_bytes: 0,
             reserved_bytes: 0,
-            evacuations: BTreeMap::new(),
+            compactions: BTreeMap::new(),
             overdraft: None,
             device_free_bytes: 0,
             is_log_full: false,
@@ -112,11 +112,11 @@ impl Catalog {
         let old_bytes = self.segments.remove(&id).map_or(0, |state| state.physical_bytes);
         self.used_bytes -= old_bytes;
         self.update_max_segment_bytes(old_bytes, 0);
-        self.evacuations.remove(&id);
+        self.compactions.remove(&id);
         self.overdraft = self
             .overdraft
             .map(|overdraft| overdraft.lower_base(self.used_bytes, self.max_segment_bytes));
-        if self.get_limit_bytes(Priority::SpaceRelief) == self.options.capacity_bytes {
+        if self.get_limit_bytes(Priority::Eviction) == self.options.capacity_bytes {
             self.overdraft = None;
         }
     }
@@ -231,7 +231,7 @@ impl Catalog {
 
     pub fn reserve_bytes(&mut self, required_bytes: u64, priority: Priority) -> Result<()> {
         if required_bytes > self.get_available_bytes(priority) {
-            if priority == Priority::SpaceRelief && self.overdraft.is_none() {
+            if priority == Priority::Eviction && self.overdraft.is_none() {
                 self.overdraft = Some(Overdraft::new(self.used_bytes, self.max_segment_bytes));
             }
             return Err(self.create_full_error(required_bytes, priority, ""));
@@ -282,7 +282,7 @@ impl Catalog {
 
     /// The capacity, with the overdraft if `priority` may use it.
     fn get_limit_bytes(&self, priority: Priority) -> u64 {
-        let overdraft = self.overdraft.filter(|_| priority == Priority::SpaceRelief);
+        let overdraft = self.overdraft.filter(|_| priority == Priority::Eviction);
         let limit_bytes = overdraft.map_or(0, |o| o.get_limit_bytes(self.get_reserve_bytes()));
         self.options.capacity_bytes.max(limit_bytes)
     }
@@ -300,7 +300,7 @@ impl Catalog {
             | Priority::Demotion
             | Priority::Compaction
             | Priority::Scrub => 2,
-            Priority::SpaceRelief => 0,
+            Priority::Eviction => 0,
         };
         // Leaders admit promotions by an outdated utilization, so a burst of them could otherwise
         // take the last space from commits.
@@ -311,7 +311,7 @@ impl Catalog {
         let device_reserve_bytes =
             headroom_bytes.max(self.max_segment_bytes.min(SegmentOptions::MAX_SEGMENT_BYTES));
         let min_free_bytes = match priority {
-            Priority::SpaceRelief => headroom_bytes.min(self.get_evacuation_headroom_bytes()),
+            Priority::Eviction => headroom_bytes.min(self.get_compaction_headroom_bytes()),
             _ => headroom_bytes + device_reserve_bytes * quarter_count / 4,
         };
         let device_withheld_bytes = self.reserved_bytes + min_free_bytes;

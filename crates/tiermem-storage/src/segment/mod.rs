@@ -40,7 +40,7 @@ use crate::disk::{Disk, FileName};
 use crate::scheduler::{CHUNK_BYTES, Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Payload, Result, StorageError, Tasks};
 use catalog::Catalog;
-pub use catalog::evacuations::EvacuationSize;
+pub use catalog::compactions::CompactionSize;
 use files::{Reservation, SegmentFiles};
 use part::{Part, WRITER_COUNT};
 use scan::Scanner;

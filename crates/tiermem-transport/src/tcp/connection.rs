@@ -176,7 +176,7 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
         }
     };
 
-    let detect_silence = async {
+    let detect_inactivity = async {
         let mut tick_count = 1;
         loop {
             sleep_until_tick(tick_count).await;
@@ -189,7 +189,7 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     };
 
     let Err(error): io::Result<Infallible> = tokio::select! {
-        result = detect_silence => result,
+        result = detect_inactivity => result,
         result = write_frames => result,
         result = read_frames => result,
     };

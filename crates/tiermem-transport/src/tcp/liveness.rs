@@ -2,7 +2,7 @@
 //!
 //! The caller pings while it waits for something, and rarely otherwise, so an idle connection costs
 //! almost nothing. The callee answers each ping. It also pings while it keeps receiving, because the
-//! ping of the caller may be queued behind data. Silence is counted in ticks, so a pause of this
+//! ping of the caller may be queued behind data. Inactivity is counted in ticks, so a pause of this
 //! process does not close its connections.
 
 use std::io;
@@ -13,13 +13,13 @@ use tokio::time::{Instant, sleep};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_UNANSWERED_TICKS: u32 = 6;
-/// The silence after which a caller that waits for nothing pings.
+/// The inactivity after which a caller that waits for nothing pings.
 const IDLE_PING_TICKS: u32 = 40;
 /// A quiet connection performs this many ticks at once, so an idle node wakes once a second for them.
 const QUIET_TICK_COUNT: u32 = 4;
 /// A connection that waits for nothing is quiet with up to this many sends and receipts in a tick.
 const QUIET_TRANSFERS_PER_TICK: u32 = 1;
-const MAX_CALLEE_SILENT_TICKS: u32 = 2 * IDLE_PING_TICKS;
+const MAX_CALLEE_UNRESPONSIVE_TICKS: u32 = 2 * IDLE_PING_TICKS;
 
 /// The end of a connection.
 #[derive(Clone, Copy)]
@@ -33,7 +33,7 @@ pub(super) enum Role<'a> {
 /// The traffic of one connection.
 #[derive(Default)]
 pub(super) struct Liveness {
-    silent_ticks: u32,
+    unresponsive_ticks: u32,
     unanswered_ticks: u32,
     /// Whether the caller has sent, or the callee has received, in this tick and the previous one.
     traffic: [bool; 2],
@@ -51,9 +51,9 @@ pub(super) async fn sleep_until_tick(tick_count: u32) {
 }
 
 impl Liveness {
-    /// Any byte counts, so a large frame on a slow link is not taken for silence.
+    /// Any byte counts, so a large frame on a slow link is not taken for inactivity.
     pub fn record_receipt(&mut self, role: Role<'_>) {
-        (self.silent_ticks, self.unanswered_ticks) = (0, 0);
+        (self.unresponsive_ticks, self.unanswered_ticks) = (0, 0);
         self.transfer_count += 1;
         self.traffic[0] |= matches!(role, Role::Callee);
     }
@@ -69,7 +69,7 @@ impl Liveness {
     /// last tick counts as unanswered.
     pub fn advance_ticks(&mut self, tick_count: u32, role: Role<'_>) -> io::Result<(bool, u32)> {
         if tick_count > 1 {
-            self.silent_ticks += tick_count - 1;
+            self.unresponsive_ticks += tick_count - 1;
             self.traffic[1] = false;
         }
         let must_ping = self.advance_tick(role)?;
@@ -84,20 +84,21 @@ impl Liveness {
     fn advance_tick(&mut self, role: Role<'_>) -> io::Result<bool> {
         let is_busy = self.traffic == [true; 2];
         self.traffic = [false, self.traffic[0]];
-        self.silent_ticks += 1;
+        self.unresponsive_ticks += 1;
         let (must_ping, is_dead) = match role {
-            Role::Callee => (is_busy, self.silent_ticks > MAX_CALLEE_SILENT_TICKS),
+            Role::Callee => (is_busy, self.unresponsive_ticks > MAX_CALLEE_UNRESPONSIVE_TICKS),
             Role::Caller(has_pending_call) => {
                 let is_waiting = self.unanswered_ticks > 0
                     || is_busy
-                    || self.silent_ticks >= IDLE_PING_TICKS
+                    || self.unresponsive_ticks >= IDLE_PING_TICKS
                     || has_pending_call();
                 self.unanswered_ticks += u32::from(is_waiting);
                 (self.unanswered_ticks > 1, self.unanswered_ticks > MAX_UNANSWERED_TICKS)
             }
         };
         if is_dead {
-            let message = format!("no data for {:?}", TICK_INTERVAL * (self.silent_ticks - 1));
+            let message =
+                format!("no data for {:?}", TICK_INTERVAL * (self.unresponsive_ticks - 1));
             return Err(io::Error::new(io::ErrorKind::TimedOut, message));
         }
         Ok(must_ping)
@@ -140,7 +141,7 @@ mod tests {
     }
 
     #[test]
-    fn silence_is_noticed_quickly_only_while_it_matters() {
+    fn inactivity_is_noticed_quickly_only_while_it_matters() {
         let cases = [
             ("pending call", Role::Caller(&|| true), 100, (Some(2), 7)),
             ("stream of messages", Role::Caller(&|| false), 1, (Some(3), 8)),

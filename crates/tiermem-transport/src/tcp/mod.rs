@@ -4,7 +4,7 @@
 //! - A message or request is delivered at most once. One connection delivers them in order.
 //! - Queues are bounded in bytes: a message that does not fit is dropped, and a call waits.
 //! - A call whose caller has left is not sent. If it has been, a large response is not sent.
-//! - A connection that is in use is closed after 1.5 s of silence, and an idle one after 12 s.
+//! - A connection that is in use is closed after 1.5 s of inactivity, and an idle one after 12 s.
 
 mod budget;
 mod connection;

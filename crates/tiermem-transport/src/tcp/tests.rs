@@ -77,7 +77,7 @@ async fn calls_are_multiplexed_and_messages_stay_in_order() {
 }
 
 #[tokio::test]
-async fn call_outlasts_the_silence_limit() {
+async fn call_outlasts_the_inactivity_limit() {
     let (listener, address) = bind_listener().await;
     let _server = start_server(listener);
     let request = (Duration::from_millis(2500), Bytes::new());
@@ -101,7 +101,7 @@ async fn stopped_peer_fails_pending_calls_and_is_reached_after_a_restart() {
 }
 
 #[tokio::test]
-async fn silent_connection_is_replaced() {
+async fn unresponsive_connection_is_replaced() {
     let (listener, address) = bind_listener().await;
     let transport = create_transport();
     let (result, _open_stream) = tokio::join!(call_once(&transport, &address), async {

@@ -12,7 +12,7 @@
 use anyhow::{Result, ensure};
 use stateright::{Model, Property};
 use tiermem_consensus::quorum::{LostNodes, MAX_MISSING_VOTERS, compute_quorum_value};
-use tiermem_consensus::{Standing, VOTER_COUNT};
+use tiermem_consensus::{RecoveryState, VOTER_COUNT};
 use tiermem_proto::{Membership, NodeId};
 
 /// The name of a safety property.
@@ -131,8 +131,8 @@ impl MembershipModel {
         let lost = (0..).zip(state.disks).filter(|(_, disk)| excuses_lost && *disk == Disk::Lost);
         let lost: LostNodes = lost.map(|(node, _)| (NodeId(node), false)).collect();
         let get_vote = |node: NodeId| match state.disks[node.0 as usize] {
-            Disk::Replica(own_index) if own_index <= index => Some((Standing::Recovering, 1)),
-            Disk::Empty(floor) if floor <= index => Some((Standing::Empty, 1)),
+            Disk::Replica(own_index) if own_index <= index => Some((RecoveryState::Recovering, 1)),
+            Disk::Empty(floor) if floor <= index => Some((RecoveryState::Empty, 1)),
             _ => None,
         };
         compute_quorum_value(&membership, &lost, get_vote) > 0

@@ -23,7 +23,7 @@ enum Operation {
     Repair,
     /// A repair that must move copies to other nodes, and so has old ones to release.
     Replacement,
-    SpaceRelief,
+    Eviction,
     SegmentCompaction,
     PackCompaction,
 }
@@ -69,7 +69,7 @@ async fn start_operation(scenario: &Scenario, operation: Operation) -> Result<()
             scenario.cluster.destroy(leader);
             scenario.cluster.add_machine();
         }
-        Operation::SpaceRelief => {
+        Operation::Eviction => {
             // Three copies take more than 80% of five disks of 4 MiB.
             let commits: Vec<_> = (1..28).map(|_| scenario.build_puts(&[(2, 200_000)])).collect();
             scenario.spawn_client(|workload, client| async move {
@@ -106,7 +106,7 @@ async fn wait_for_completion(scenario: &Scenario, operation: Operation) -> Resul
             Operation::Promotion | Operation::DramPromotion => {
                 stat.tier() == Tier::Dram && stat.cold_bytes == 0
             }
-            Operation::SpaceRelief => list_nvme_sizes().sum::<u64>() < 16 << 20,
+            Operation::Eviction => list_nvme_sizes().sum::<u64>() < 16 << 20,
             Operation::SegmentCompaction => {
                 // A segment stores each payload with two entries that describe it.
                 let limit_bytes = GARBAGE_BYTES as u64 + stat.object_count * 2 * ENTRY_BYTES;
@@ -195,7 +195,7 @@ fn check_crashes(operation: Operation, step: &str) -> Result<()> {
     for (seed, (crash, is_inline)) in (0..).zip(crashes) {
         let options = ClusterOptions::new(seed);
         let mut options = if is_inline { options } else { options.without_inline_commits() };
-        if operation == Operation::SpaceRelief {
+        if operation == Operation::Eviction {
             options.config.nvme.capacity = ByteSize::mib(4);
         }
         run_script_once(options, async |s| crash_at_step(s, operation, step, crash).await)
@@ -288,10 +288,10 @@ define_crash_tests!(replacement, Replacement, {
     before_release: "Repair.before_release",
     after_release: "Repair.after_release",
 });
-define_crash_tests!(space_relief, SpaceRelief, {
-    after_copy: "SpaceRelief.after_copy",
-    during_cutover: "SpaceRelief.before_cutover>Log.after_write",
-    after_cutover: "SpaceRelief.after_cutover",
+define_crash_tests!(eviction, Eviction, {
+    after_copy: "Eviction.after_copy",
+    during_cutover: "Eviction.before_cutover>Log.after_write",
+    after_cutover: "Eviction.after_cutover",
 });
 // A compacted copy replaces the old one as it is staged, so a compaction has no release entry.
 define_crash_tests!(segment_compaction, migration SegmentCompaction, {

@@ -1,4 +1,4 @@
-//! Holds, move budgets and space relief across elections, scans and archive outages. The groups
+//! Holds, move budgets and eviction across elections, scans and archive outages. The groups
 //! here are outside the checked history.
 
 use std::time::Duration;
@@ -39,7 +39,7 @@ async fn restart_leader(scenario: &Scenario) -> Result<()> {
 }
 
 /// The default policy, on an NVMe tier that holds about 120 groups.
-fn create_relief_options() -> ClusterOptions {
+fn create_eviction_options() -> ClusterOptions {
     let mut options = ClusterOptions::new(0);
     options.config.nvme.scrub_interval = Duration::from_secs(DAY_SECONDS);
     options.config.cluster.log_retention = ByteSize::mib(1);
@@ -85,7 +85,7 @@ async fn fill_nvme(scenario: &Scenario, prefix: &str) -> Result<()> {
 }
 
 /// Writes new groups, without a pause, until the NVMe tier is so full that one must wait for space.
-async fn outrun_relief(scenario: &Scenario, prefix: &str) -> Result<()> {
+async fn outrun_eviction(scenario: &Scenario, prefix: &str) -> Result<()> {
     for index in 0..1000 {
         let (statuses, start_time) =
             (scenario.cluster.collect_statuses(), tokio::time::Instant::now());
@@ -177,7 +177,7 @@ fn scan_and_backfill_leave_reused_groups_in_dram() -> Result<()> {
 
 #[test]
 fn concurrent_scans_neither_displace_groups_nor_force_a_third_move() -> Result<()> {
-    run_script_with_options(create_relief_options(), async |scenario| {
+    run_script_with_options(create_eviction_options(), async |scenario| {
         let cold = import_groups(scenario, "cold", 140, 100).await?;
         let month_old = import_groups(scenario, "month-old", 40, 30).await?;
         let scan_groups = async || {
@@ -192,7 +192,7 @@ fn concurrent_scans_neither_displace_groups_nor_force_a_third_move() -> Result<(
         // Repeated scans are real use, and a writer then takes the tier beyond 95%.
         for round in 0..4 {
             scan_groups().await?;
-            outrun_relief(scenario, &format!("writer-{round}")).await?;
+            outrun_eviction(scenario, &format!("writer-{round}")).await?;
             sleep_seconds(30).await;
         }
         let move_counts = list_move_counts(scenario, &cold).await?;
@@ -202,11 +202,11 @@ fn concurrent_scans_neither_displace_groups_nor_force_a_third_move() -> Result<(
 }
 
 #[test]
-fn relief_drops_a_last_local_copy_only_if_the_archive_is_readable() -> Result<()> {
+fn eviction_drops_a_last_local_copy_only_if_the_archive_is_readable() -> Result<()> {
     let unreachable = ArchiveFaults { error_rate: 1.0, ..ArchiveFaults::default() };
     let full = ArchiveFaults { is_full: true, ..ArchiveFaults::default() };
     for faults in [unreachable, full] {
-        run_script_with_options(create_relief_options(), async |scenario| {
+        run_script_with_options(create_eviction_options(), async |scenario| {
             let warm = import_groups(scenario, "warm", 60, 30).await?;
             scenario.cluster.archive.set_faults(faults);
             fill_nvme(scenario, "fresh").await?;

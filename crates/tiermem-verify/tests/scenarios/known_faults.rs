@@ -183,7 +183,7 @@ fn space_rule_and_age_rule_do_not_undo_each_other() -> Result<()> {
                 let outcome = scenario.workload.commit(&*scenario.client, group, commit).await;
                 matches!(outcome, CommitOutcome::Applied { .. })
             };
-            wait_until("space relief makes room for a commit", 60, is_applied).await?;
+            wait_until("eviction makes room for a commit", 60, is_applied).await?;
         }
         let list_move_counts = async || {
             let mut move_counts = Vec::new();

@@ -140,7 +140,7 @@ fn slow_target_demotes_before_recall_window_ends() -> Result<()> {
 }
 
 #[test]
-fn pin_to_full_tier_is_refused_and_relief_keeps_pins() -> Result<()> {
+fn pin_to_full_tier_is_refused_and_eviction_keeps_pins() -> Result<()> {
     let mut options = create_options(3600);
     options.config.dram.capacity = ByteSize::kb(100);
     options.config.policy.upload_delay = Duration::from_secs(3600);

@@ -1,4 +1,4 @@
-//! Automatic placement: aging, promotion, repair, space relief and the life cycle of packs.
+//! Automatic placement: aging, promotion, repair, eviction and the life cycle of packs.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -228,7 +228,7 @@ async fn sparse_packs_are_compacted() {
 }
 
 #[tokio::test]
-async fn space_relief_admits_more_data_than_nvme_holds() {
+async fn eviction_admits_more_data_than_nvme_holds() {
     let cluster = TestCluster::start_with(|config| config.nvme.capacity = ByteSize::mib(16)).await;
     // One copy of 64 MiB exceeds what the five nodes have beside their reserves.
     for index in 0..512 {

@@ -169,10 +169,10 @@ fn upload_of_a_pinned_part_is_never_deferred() {
 }
 
 #[test]
-fn import_that_relief_has_uploaded_follows_a_later_target() {
+fn import_that_eviction_has_uploaded_follows_a_later_target() {
     let mut fixture = Fixture::new(&Config::default());
     let file = fixture.import_object(365 * DAY);
-    crate::relieve_space(&mut fixture.shard, 0.85);
+    crate::run_eviction(&mut fixture.shard, 0.85);
     assert_eq!(fixture.get_tier(), DurableTier::Archive);
     fixture.shard.pressure = super::Pressure::Low;
     fixture.set_target(None, Some(Target::Latency(50 * MILLISECOND)));

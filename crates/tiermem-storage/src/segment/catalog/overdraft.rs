@@ -62,11 +62,11 @@ mod tests {
             catalog.update_segment(id, if id == ids[0] { 64 * MIB } else { 2 * MIB }, false);
         }
         catalog.set_device_free_bytes(1 << 40);
-        catalog.reserve_bytes(MIB, Priority::SpaceRelief).unwrap_err();
+        catalog.reserve_bytes(MIB, Priority::Eviction).unwrap_err();
         tokio::time::advance(OVERDRAFT_DELAY).await;
-        assert!(catalog.get_available_bytes(Priority::SpaceRelief) > 64 * MIB);
+        assert!(catalog.get_available_bytes(Priority::Eviction) > 64 * MIB);
         assert_eq!(catalog.get_available_bytes(Priority::Foreground), 0);
         catalog.remove_segment(ids[0]);
-        assert_eq!(catalog.get_available_bytes(Priority::SpaceRelief), 8 * MIB);
+        assert_eq!(catalog.get_available_bytes(Priority::Eviction), 8 * MIB);
     }
 }

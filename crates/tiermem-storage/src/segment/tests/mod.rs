@@ -1,6 +1,6 @@
 //! Fixtures of the segment store tests.
 
-mod evacuations;
+mod compactions;
 mod faults;
 mod operations;
 mod padding;

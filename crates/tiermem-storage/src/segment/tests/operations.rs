@@ -61,7 +61,7 @@ async fn concurrent_calls_share_a_batch() {
 
 #[tokio::test(start_paused = true)]
 async fn small_write_passes_large_write() {
-    for priority in [Priority::Foreground, Priority::SpaceRelief] {
+    for priority in [Priority::Foreground, Priority::Eviction] {
         let (_, node) = start_memory_node(1024 * MIB).await;
         let writes = (0..32).map(|sequence| create_write(sequence, MAX_PAYLOAD_BYTES)).collect();
         tokio::select! {
@@ -110,7 +110,7 @@ async fn full_tier_keeps_a_reserve_and_recovers() {
     let (disk, node) = start_memory_node(capacity_bytes).await;
     let initial_available_bytes = node.store.available_bytes();
     for priority in
-        [Priority::Promotion, Priority::Foreground, Priority::Repair, Priority::SpaceRelief]
+        [Priority::Promotion, Priority::Foreground, Priority::Repair, Priority::Eviction]
     {
         let write = |sequence| node.write(vec![create_write(sequence, 30_000)], priority);
         let results = futures::future::join_all((0..400).map(write)).await;
@@ -136,7 +136,7 @@ async fn foreground_writes_leave_device_headroom() {
     let node = TestNode::start(disk.clone(), 1, 1024 * MIB).await;
     while node.write_one(1, 500_000).await.is_ok() {}
     assert!((64 * MIB..65 * MIB).contains(&disk.get_free_bytes().await.unwrap()));
-    node.write(vec![create_write(1, 500_000)], Priority::SpaceRelief).await.unwrap();
+    node.write(vec![create_write(1, 500_000)], Priority::Eviction).await.unwrap();
     node.delete_all_segments().await;
     node.write_one(1, 500_000).await.unwrap();
 }

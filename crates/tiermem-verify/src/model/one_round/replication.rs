@@ -1,7 +1,7 @@
 //! Elections, proposals, and the replication of entries with their payloads.
 
 use tiermem_consensus::quorum::{LostNodes, compute_quorum_value};
-use tiermem_consensus::{Standing, VOTER_COUNT};
+use tiermem_consensus::{RecoveryState, VOTER_COUNT};
 use tiermem_proto::NodeId;
 
 use super::state::{Entries, Location, MAX_PROPOSAL_COUNT, Proposal, Replica, State, list_triples};
@@ -277,8 +277,8 @@ impl OneRoundModel {
     fn compute_quorum(&self, state: &State, get_reply: impl Fn(usize) -> (u8, bool)) -> u8 {
         let replies: [_; VOTER_COUNT] = std::array::from_fn(get_reply);
         let get_report = |node: NodeId| match replies[node.0 as usize] {
-            (value, true) => Some((Standing::Recovering, value.into())),
-            (value, false) => Some((Standing::Active, value.into())),
+            (value, true) => Some((RecoveryState::Recovering, value.into())),
+            (value, false) => Some((RecoveryState::Active, value.into())),
         };
         let destroyed = (0..).zip(&state.replicas).filter(|(_, replica)| replica.is_destroyed);
         let lost: LostNodes = destroyed.map(|(id, _)| (NodeId(id), false)).collect();

@@ -19,7 +19,7 @@ use anyhow::{Result, ensure};
 pub use state::{Configuration, State};
 use state::{INCOMING_REPLICA, Log, MAX_ELECTION_COUNT, MAX_ENTRY_COUNT, OUTGOING_REPLICA};
 use stateright::{Model, Property};
-use tiermem_consensus::{Standing, VOTER_COUNT};
+use tiermem_consensus::{RecoveryState, VOTER_COUNT};
 use tiermem_proto::{Membership, NodeId};
 pub use transitions::{Action, Disk};
 
@@ -153,7 +153,8 @@ impl Model for RestartModel {
                 has_new_leader(state) && !state.replicas[..VOTER_COUNT].iter().any(is_active)
             }),
             Property::sometimes("all rejoin after the last data loss", |model: &Self, state| {
-                let is_active = |r: &state::Replica| r.get_standing() == Standing::Active;
+                let is_active =
+                    |r: &state::Replica| r.get_recovery_state() == RecoveryState::Active;
                 state.history.data_loss_count == model.bounds.data_losses
                     && has_new_leader(state)
                     && state.replicas[..VOTER_COUNT].iter().all(|r| is_active(r) && !r.is_lost)

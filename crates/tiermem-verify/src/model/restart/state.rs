@@ -2,7 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use tiermem_consensus::{Standing, VOTER_COUNT};
+use tiermem_consensus::{RecoveryState, VOTER_COUNT};
 
 /// The capacity for elections, the initial one included.
 pub(super) const MAX_ELECTION_COUNT: usize = 4;
@@ -100,25 +100,25 @@ impl Replies {
         u32::from(self.active) << 6 | u32::from(self.recovering) << 3 | u32::from(self.empty)
     }
 
-    pub fn add(&mut self, standing: Standing, value: u8) {
+    pub fn add(&mut self, recovery_state: RecoveryState, value: u8) {
         self.empty = self.empty.max(value);
-        if standing != Standing::Empty {
+        if recovery_state != RecoveryState::Empty {
             self.recovering = self.recovering.max(value);
         }
-        if standing == Standing::Active {
+        if recovery_state == RecoveryState::Active {
             self.active = self.active.max(value);
         }
     }
 
     /// Selects the reply that contributes most to a quorum for `value`.
-    pub fn select_reply(self, value: u8) -> Option<(Standing, u64)> {
+    pub fn select_reply(self, value: u8) -> Option<(RecoveryState, u64)> {
         let replies = [
-            (Standing::Active, self.active),
-            (Standing::Recovering, self.recovering),
-            (Standing::Empty, self.empty),
+            (RecoveryState::Active, self.active),
+            (RecoveryState::Recovering, self.recovering),
+            (RecoveryState::Empty, self.empty),
         ];
-        let (standing, sent) = replies.into_iter().find(|(_, sent)| *sent >= value)?;
-        Some((standing, sent.into()))
+        let (recovery_state, sent) = replies.into_iter().find(|(_, sent)| *sent >= value)?;
+        Some((recovery_state, sent.into()))
     }
 }
 
@@ -144,11 +144,11 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub fn get_standing(&self) -> Standing {
+    pub fn get_recovery_state(&self) -> RecoveryState {
         match (self.is_empty, self.rejoin_entry) {
-            (true, _) => Standing::Empty,
-            (false, 0) => Standing::Active,
-            (false, _) => Standing::Recovering,
+            (true, _) => RecoveryState::Empty,
+            (false, 0) => RecoveryState::Active,
+            (false, _) => RecoveryState::Recovering,
         }
     }
 

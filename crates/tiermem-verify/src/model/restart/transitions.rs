@@ -1,6 +1,6 @@
 //! The actions of the restart model.
 
-use tiermem_consensus::Standing;
+use tiermem_consensus::RecoveryState;
 use tiermem_consensus::quorum::{LostNodes, compute_quorum_value};
 use tiermem_proto::NodeId;
 
@@ -54,11 +54,12 @@ impl RestartModel {
         !self.has_rule(Rule::TermIncrease) || !self.has_rule(Rule::InstanceBinding)
     }
 
-    /// The standing with which a reply of `replica` counts, given the `rule` for such replies.
-    fn get_counted_standing(&self, replica: &Replica, rule: Rule) -> Standing {
-        match replica.get_standing() {
-            Standing::Recovering if !self.has_rule(rule) => Standing::Active,
-            standing => standing,
+    /// The recovery state with which a reply of `replica` counts, given the `rule` for such
+    /// replies.
+    fn get_counted_recovery_state(&self, replica: &Replica, rule: Rule) -> RecoveryState {
+        match replica.get_recovery_state() {
+            RecoveryState::Recovering if !self.has_rule(rule) => RecoveryState::Active,
+            recovery_state => recovery_state,
         }
     }
 
@@ -225,8 +226,9 @@ impl RestartModel {
                 let election = history.stale_reader.expect("a read has begun");
                 let replica = &mut state.replicas[replica];
                 replica.observe_term(history.elections[usize::from(election)].term);
-                let standing = self.get_counted_standing(replica, Rule::RecoveringReadConfirmation);
-                replica.read_confirmation.add(standing, 1);
+                let recovery_state =
+                    self.get_counted_recovery_state(replica, Rule::RecoveringReadConfirmation);
+                replica.read_confirmation.add(recovery_state, 1);
                 self.count_replies(state, election);
             }
             Action::Restart { replica, disk } => {
@@ -281,8 +283,8 @@ impl RestartModel {
         let vote_index = self.get_vote_index(state, election);
         let replica = &mut state.replicas[index];
         replica.observe_term(state.history.elections[usize::from(election)].term);
-        let standing = self.get_counted_standing(replica, Rule::RecoveringVote);
-        replica.votes[vote_index].add(standing, 1);
+        let recovery_state = self.get_counted_recovery_state(replica, Rule::RecoveringVote);
+        replica.votes[vote_index].add(recovery_state, 1);
         self.count_replies(state, election);
     }
 
@@ -299,8 +301,9 @@ impl RestartModel {
         }
         // Raft commits by counting replicas only for an entry of the leader's term.
         if appended.term == term {
-            let standing = self.get_counted_standing(replica, Rule::RecoveringAcknowledgement);
-            replica.acknowledgements[usize::from(election)].add(standing, entry);
+            let recovery_state =
+                self.get_counted_recovery_state(replica, Rule::RecoveringAcknowledgement);
+            replica.acknowledgements[usize::from(election)].add(recovery_state, entry);
             self.count_replies(state, election);
         }
     }

@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::*;
 use crate::fixture::wait_until;
 
-/// Month-old files fill 69% of the tier, which is just below the level to which relief evicts.
+/// Month-old files fill 69% of the tier, which is just below the level to which eviction evicts.
 fn check_backfill(imports_into_active_groups: bool) -> Result<()> {
     let [month_old, history] = [69, 50].map(|percent| 0..TIER_FILE_COUNT * percent / 100);
     run_with_shards(5, async |scenario| {

@@ -27,7 +27,7 @@ pub(super) struct MissedTargetMonitor {
 
 fn is_missing_target(record: &GroupRecord, view: &View) -> bool {
     let history = History::decode(&record.placement.history);
-    history.is_ok_and(|history| history.get_demotion_cause() == Some(DemotionCause::SpaceRelief))
+    history.is_ok_and(|history| history.get_demotion_cause() == Some(DemotionCause::Eviction))
         && view.now.duration_since(record.placement.last_access_time) < view.policy.recall_window()
 }
 

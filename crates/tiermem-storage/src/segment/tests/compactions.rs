@@ -1,4 +1,4 @@
-//! The space for evacuations. The segments exist only in the catalog.
+//! The space for compactions. The segments exist only in the catalog.
 
 use super::*;
 
@@ -15,8 +15,8 @@ async fn start_node(device_free_bytes: u64) -> (TestNode, [SegmentId; 3]) {
     (node, ids)
 }
 
-fn create_size(rewritten_mib: u64, payload_count: u64) -> EvacuationSize {
-    EvacuationSize { rewritten_bytes: rewritten_mib * MIB, payload_count }
+fn create_size(rewritten_mib: u64, payload_count: u64) -> CompactionSize {
+    CompactionSize { rewritten_bytes: rewritten_mib * MIB, payload_count }
 }
 
 fn get_available_mib(node: &TestNode, priority: Priority) -> u64 {
@@ -28,56 +28,56 @@ async fn commits_leave_the_device_space_for_the_largest_segment() {
     let (node, ids) = start_node(100 * MIB).await;
     for id in ids {
         assert_eq!(get_available_mib(&node, Priority::Foreground), 4);
-        assert_eq!(get_available_mib(&node, Priority::SpaceRelief), 68);
+        assert_eq!(get_available_mib(&node, Priority::Eviction), 68);
         node.store.files.catalog.lock().remove_segment(id);
     }
     assert_eq!(get_available_mib(&node, Priority::Foreground), 36);
 }
 
 #[tokio::test(start_paused = true)]
-async fn evacuation_uses_the_headroom_only_if_it_can_then_finish() {
+async fn compaction_uses_the_headroom_only_if_it_can_then_finish() {
     for (rewritten_mib, expected_mib) in [(20, 31), (43, 46), (47, 47), (48, 31)] {
         let (node, ids) = start_node(63 * MIB).await;
-        assert!(node.store.admit_evacuation(ids[0], Some(create_size(rewritten_mib, 0))));
-        assert!(!node.store.admit_evacuation(ids[1], Some(create_size(rewritten_mib, 0))));
-        assert_eq!(get_available_mib(&node, Priority::SpaceRelief), expected_mib);
+        assert!(node.store.admit_compaction(ids[0], Some(create_size(rewritten_mib, 0))));
+        assert!(!node.store.admit_compaction(ids[1], Some(create_size(rewritten_mib, 0))));
+        assert_eq!(get_available_mib(&node, Priority::Eviction), expected_mib);
         assert_eq!(get_available_mib(&node, Priority::Repair), 0);
         node.store.files.catalog.lock().remove_segment(ids[0]);
-        assert_eq!(get_available_mib(&node, Priority::SpaceRelief), 31);
+        assert_eq!(get_available_mib(&node, Priority::Eviction), 31);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn evacuation_uses_the_headroom_only_if_its_index_and_log_writes_fit() {
+async fn compaction_uses_the_headroom_only_if_its_index_and_log_writes_fit() {
     for (payload_count, max_mib, available_mib) in [(512, 46, 43), (4096, 39, 31), (80_000, 31, 31)]
     {
         let (node, ids) = start_node(63 * MIB).await;
-        assert!(node.store.admit_evacuation(ids[0], Some(create_size(40, payload_count))));
-        assert_eq!(get_available_mib(&node, Priority::SpaceRelief), available_mib);
-        assert_eq!(node.store.get_max_evacuation_bytes(payload_count), max_mib * MIB);
+        assert!(node.store.admit_compaction(ids[0], Some(create_size(40, payload_count))));
+        assert_eq!(get_available_mib(&node, Priority::Eviction), available_mib);
+        assert_eq!(node.store.get_max_compaction_bytes(payload_count), max_mib * MIB);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn evacuation_keeps_the_headroom_until_its_payload_count_is_known() {
+async fn compaction_keeps_the_headroom_until_its_payload_count_is_known() {
     let (node, ids) = start_node(90 * MIB).await;
     for (size, expected_mib) in [(None, 58), (Some(create_size(60, 100)), 69), (None, 69)] {
-        assert!(node.store.admit_evacuation(ids[0], size));
-        assert_eq!(get_available_mib(&node, Priority::SpaceRelief), expected_mib);
+        assert!(node.store.admit_compaction(ids[0], size));
+        assert_eq!(get_available_mib(&node, Priority::Eviction), expected_mib);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn stalled_evacuation_with_few_remaining_bytes_blocks_no_other() {
+async fn stalled_compaction_with_few_remaining_bytes_blocks_no_other() {
     for (remaining_mib, expected) in [(1, true), (40, false)] {
         let (node, ids) = start_node(96 * MIB).await;
         for _ in 0..4 {
-            assert!(node.store.admit_evacuation(ids[0], Some(create_size(50, 0))));
-            node.store.update_evacuations(|_| Some(remaining_mib * MIB));
-            assert!(!node.store.admit_evacuation(ids[1], None));
+            assert!(node.store.admit_compaction(ids[0], Some(create_size(50, 0))));
+            node.store.update_compactions(|_| Some(remaining_mib * MIB));
+            assert!(!node.store.admit_compaction(ids[1], None));
             tokio::time::advance(Duration::from_secs(15)).await;
         }
-        assert_eq!(node.store.admit_evacuation(ids[1], None), expected);
-        assert!(!node.store.admit_evacuation(ids[2], None));
+        assert_eq!(node.store.admit_compaction(ids[1], None), expected);
+        assert!(!node.store.admit_compaction(ids[2], None));
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tiermem_holder::PayloadStore;
-use tiermem_placement::relief::Utilization;
+use tiermem_placement::eviction::Utilization;
 use tiermem_placement::space::{Pressure, count_local_bytes};
 use tiermem_proto::{Result, SegmentId};
 use tiermem_shard::{Usage, query};
@@ -16,7 +16,7 @@ use super::backfill::detect_backfill;
 use crate::engine::TICK;
 use crate::view::View;
 
-/// Relief counts garbage as free space unless the node has deleted none for this long.
+/// Eviction counts garbage as free space unless the node has deleted none for this long.
 const RECLAIM_TIMEOUT: Duration = Duration::from_secs(20);
 /// An estimate of the segment bytes for each live byte after compaction.
 const SEGMENT_EXPANSION: f64 = 1.1;
@@ -73,10 +73,10 @@ impl Sample {
 }
 
 impl NodeSpace {
-    /// Estimates what compaction and uploads would leave of the utilization in `view`. That is relative
-    /// to the capacity of this node, because its used bytes differ from those of its peers while they
-    /// delete segments. Garbage counts as free: that of a backfill would otherwise send the groups of
-    /// other users to the archive.
+    /// Estimates what compaction and uploads would leave of the utilization in `view`. That is
+    /// relative to the capacity of this node, because its used bytes differ from those of its peers
+    /// while they delete segments. Garbage counts as free: that of a backfill would otherwise send
+    /// the groups of other users to the archive.
     pub fn estimate_utilization(
         &self,
         store: &PayloadStore,

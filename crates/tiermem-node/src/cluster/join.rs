@@ -84,8 +84,8 @@ impl PeerCall for Join {
 
 impl NodeService {
     /// Serves the calls that need no membership in the cluster of this node.
-    pub(crate) fn register_admission_calls(self: &Arc<Self>) {
-        let calls = &self.admission_calls;
+    pub(crate) fn register_join_calls(self: &Arc<Self>) {
+        let calls = &self.join_calls;
         calls.register(self, |service, Describe| async move { Ok(service.describe()) });
         calls.register(self, |service, Bootstrap(genesis)| async move {
             service.bootstrap(genesis).await
@@ -139,7 +139,7 @@ impl NodeService {
 
     /// Stores `record` with the first `rows` of the replicas, and starts the member.
     pub(crate) async fn admit(&self, record: ClusterRecord, mut rows: WriteBatch) -> Result<()> {
-        let _admission = self.admission.lock().await;
+        let _guard = self.join_lock.lock().await;
         if let Some(node) = self.node.get() {
             return match node.member.cluster.cluster_id == record.map.cluster_id {
                 true => Ok(()),

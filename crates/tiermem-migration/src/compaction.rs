@@ -29,13 +29,13 @@ impl Engine {
         if is_premature && has_space() {
             return Ok(TaskReport::DONE.run_after(Duration::ZERO));
         }
-        let requests: BTreeMap<_, _> = self.evacuations.take_all().into_iter().collect();
-        for group in self.evacuate_files(&requests, Purpose::SegmentCompaction).await?.deferred {
+        let requests: BTreeMap<_, _> = self.compactions.take_all().into_iter().collect();
+        for group in self.compact_files(&requests, Purpose::SegmentCompaction).await?.deferred {
             // Erasure repeats its requests for packs, and sends fewer at once if the archive is full.
             let segments =
                 requests[&group].iter().filter(|file| matches!(file, FileId::Segment(_)));
             for segment in segments {
-                self.evacuations.update(group.clone(), |files| files.extend([segment]));
+                self.compactions.update(group.clone(), |files| files.extend([segment]));
             }
         }
         Ok(TaskReport::DONE)
@@ -50,7 +50,7 @@ impl Engine {
     }
 
     /// Moves the copies of each group out of its files.
-    pub(crate) async fn evacuate_files(
+    pub(crate) async fn compact_files(
         &self,
         requests: &BTreeMap<GroupKey, BTreeSet<FileId>>,
         purpose: Purpose,

@@ -1,7 +1,7 @@
 //! Detects a backfill: fresh payloads that go to the archive without a warm copy.
 
 use tiermem_placement::Context;
-use tiermem_placement::relief::plan_direct_demotion;
+use tiermem_placement::eviction::plan_direct_demotion;
 use tiermem_shard::query;
 use tiermem_storage::{Result, index::IndexRead};
 

@@ -1,15 +1,15 @@
-//! Space relief: what a shard does when its holders are nearly full.
+//! Eviction: what a shard does when its holders are nearly full.
 //!
 //! Each leader decides alone, but all see about the same utilization. The steps that hurt nobody
 //! therefore start at lower levels, or discount what they will free. A shard with only month-old
 //! files then evicts none while another shard can still upload, or evict the data of a scan.
 //! `journal/space-pressure.md` has the measurements.
 
-mod eviction;
+mod selection;
 
 use std::time::Duration;
 
-pub use eviction::{EvictionClass, EvictionPlan, EvictionRank, EvictionSurvey};
+pub use selection::{EvictionClass, EvictionPlan, EvictionRank, EvictionSurvey};
 use tiermem_proto::{AgingTime, GroupKey};
 use tiermem_shard::GroupRecord;
 use tiermem_storage::{Result, index::IndexRead};
@@ -19,8 +19,8 @@ use crate::{Context, Decision, Job, Purpose, evaluate_group};
 
 /// No step runs below this physical utilization. Promotions by one touch end below it, so their data
 /// is not evicted until other data grows.
-pub const MIN_RELIEF_UTILIZATION: f64 = 0.75;
-/// From this physical utilization on, compaction needs the space that an eviction frees. Relief
+pub const MIN_EVICTION_UTILIZATION: f64 = 0.75;
+/// From this physical utilization on, compaction needs the space that an eviction frees. Eviction
 /// overrides move budgets and holds only down to it.
 const CONGESTED_UTILIZATION: f64 = 0.9;
 /// The time that all shards get to evict their data on probation, before any evicts other data.
@@ -43,8 +43,9 @@ pub struct Utilization {
 
 impl Utilization {
     /// Whether all fresh payloads are uploaded early. The upload of only some would leave a few holes
-    /// in many segments, whose compaction costs far more than the upload of the rest. It waits until it
-    /// gains a quarter of the free space, so that overwritten states are not uploaded again and again.
+    /// in many segments, whose compaction costs far more than the upload of the rest. It waits
+    /// until it gains a quarter of the free space, so that overwritten states are not uploaded
+    /// again and again.
     pub fn needs_upload(&self) -> bool {
         Pressure::classify(self.physical) >= Pressure::High
             && Pressure::classify(self.live) > Pressure::Low
@@ -52,14 +53,14 @@ impl Utilization {
     }
 
     /// The last class of data that may lose its local copies, if any must. `excess_duration` is the
-    /// time for which `uploaded` has been at least [`MIN_RELIEF_UTILIZATION`].
+    /// time for which `uploaded` has been at least [`MIN_EVICTION_UTILIZATION`].
     pub fn select_eviction_class(&self, excess_duration: Duration) -> Option<EvictionClass> {
         let Self { physical, live, uploaded, has_backfill } = *self;
         let is_critical = Pressure::classify(physical) == Pressure::Critical;
         // If garbage has filled the tier, the deletion of its segments is about to free the space.
         let is_urgent = is_critical && Pressure::classify(live) >= Pressure::High;
         match () {
-            () if uploaded < MIN_RELIEF_UTILIZATION => None,
+            () if uploaded < MIN_EVICTION_UTILIZATION => None,
             () if is_critical && uploaded > CONGESTED_UTILIZATION => Some(EvictionClass::Protected),
             () if !is_urgent && excess_duration < PROBATION_LEAD_TIME => {
                 Some(EvictionClass::Probation)
@@ -85,8 +86,8 @@ pub fn plan_early_upload(
         return Ok(None);
     }
     Ok(Some(match plan_direct_demotion(index, group, record, context)? {
-        Some(job) => Job { purpose: Purpose::SpaceRelief, is_expedited: true, ..job },
-        None => Job::plan_upload(group, record, Purpose::SpaceRelief, context.now)?,
+        Some(job) => Job { purpose: Purpose::Eviction, is_expedited: true, ..job },
+        None => Job::plan_upload(group, record, Purpose::Eviction, context.now)?,
     }))
 }
 

@@ -212,7 +212,7 @@ impl EvictionPlan {
             target: (record.placement.tier == DurableTier::Nvme).then_some(DurableTier::Archive),
             upload_until: can_upload.then_some(AgingTime::NEVER),
             estimated_bytes: if can_upload { record.usage.fresh_bytes } else { 0 },
-            ..Job::plan_demotion(index, group, record, Purpose::SpaceRelief)?
+            ..Job::plan_demotion(index, group, record, Purpose::Eviction)?
         }))
     }
 }

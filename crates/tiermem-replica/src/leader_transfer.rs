@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tiermem_consensus::{Standing, TICK_INTERVAL};
+use tiermem_consensus::{RecoveryState, TICK_INTERVAL};
 use tiermem_control::{
     BASE_SHARD_LOAD, ClusterMap, SLOWNESS_WINDOW, TransferableShard, plan_transfers,
 };
@@ -25,7 +25,7 @@ const FORCED_TRANSFER_DELAY: Duration = SLOWNESS_WINDOW;
 const BALANCING_PERIOD: Duration = Duration::from_secs(2);
 
 /// The measurements of the shards that this node leads.
-pub(crate) struct Succession {
+pub(crate) struct LeaderTransfer {
     round_time: Instant,
     led_shards: BTreeMap<ShardId, LedShard>,
     has_caught_up: bool,
@@ -41,7 +41,7 @@ struct LedShard {
     eviction_time: Option<Instant>,
 }
 
-impl Default for Succession {
+impl Default for LeaderTransfer {
     fn default() -> Self {
         Self {
             round_time: Instant::now(),
@@ -52,7 +52,7 @@ impl Default for Succession {
     }
 }
 
-impl Succession {
+impl LeaderTransfer {
     /// Once in each window, publishes the load of `replicas` and starts the planned transfers.
     pub fn run_round(
         &mut self,
@@ -136,7 +136,7 @@ impl Succession {
 fn is_catching_up(hosted: &HostedReplica) -> bool {
     !hosted.is_halted()
         && hosted.replica.leader().is_some()
-        && hosted.replica.standing() != Standing::Active
+        && hosted.replica.recovery_state() != RecoveryState::Active
 }
 
 /// Returns `voters` in the order in which the local leader of their group passes them to its

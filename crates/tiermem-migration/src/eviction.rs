@@ -1,5 +1,5 @@
-//! Space relief: uploads payloads and drops local copies early while the holders are nearly full.
-//! `tiermem_placement::relief` decides, and this module scans the groups and runs the jobs.
+//! Eviction: uploads payloads and drops local copies early while the holders are nearly full.
+//! `tiermem_placement::eviction` decides, and this module scans the groups and runs the jobs.
 
 mod backfill;
 mod missed_target;
@@ -8,11 +8,11 @@ mod node_space;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tiermem_placement::reconciler::TaskReport;
-use tiermem_placement::relief::{
-    EvictionClass, EvictionPlan, EvictionSurvey, MIN_RELIEF_UTILIZATION, Utilization,
+use tiermem_placement::eviction::{
+    EvictionClass, EvictionPlan, EvictionSurvey, MIN_EVICTION_UTILIZATION, Utilization,
     plan_early_upload,
 };
+use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::{Job, PACK_BYTES};
 use tiermem_proto::{GroupKey, Result};
 use tiermem_shard::GroupRecord;
@@ -27,15 +27,15 @@ use crate::view::View;
 const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
 /// The other shards of the holders get this long to evict their shares, before this one evicts again.
 const EVICTION_INTERVAL: Duration = Duration::from_secs(8);
-/// After a scan that has freed nothing, relief pauses for this multiple of its duration.
+/// After a scan that has freed nothing, eviction pauses for this multiple of its duration.
 const SCAN_PAUSE_FACTOR: u32 = 20;
 /// How often the job of a group is planned again while another migration has the group.
 const MAX_DEFERRAL_COUNT: usize = 5;
 
 type IndexResult<T> = tiermem_storage::Result<T>;
 
-/// What space relief keeps between its runs.
-pub(crate) struct ReliefState {
+/// What eviction keeps between its runs.
+pub(crate) struct EvictionState {
     monitor: MissedTargetMonitor,
     /// Since when the holders have had data to evict.
     excess_start_time: Option<Instant>,
@@ -45,15 +45,15 @@ pub(crate) struct ReliefState {
 
 impl Engine {
     pub(crate) async fn reconcile_space(&self) -> Result<TaskReport> {
-        let mut state = self.task_states.relief.lock().await;
-        let state = state.get_or_insert_with(|| ReliefState {
+        let mut state = self.task_states.eviction.lock().await;
+        let state = state.get_or_insert_with(|| EvictionState {
             monitor: MissedTargetMonitor::new(self.member.warnings.clone(), self.shard.id),
             excess_start_time: None,
             survey_pause: None,
         });
         let view = self.take_view()?;
         state.monitor.update_warning(self, &view)?;
-        if view.utilization < MIN_RELIEF_UTILIZATION || !view.policy.is_archive_durable() {
+        if view.utilization < MIN_EVICTION_UTILIZATION || !view.policy.is_archive_durable() {
             state.excess_start_time = None;
             return Ok(TaskReport::DONE.run_after(state.monitor.needs_update().then_some(TICK)));
         }
@@ -78,7 +78,7 @@ impl Engine {
     }
 
     /// Evicts the share of this shard in the excess of its holders, if there is one.
-    async fn evict_data(&self, state: &mut ReliefState) -> Result<()> {
+    async fn evict_data(&self, state: &mut EvictionState) -> Result<()> {
         let is_due = |class: &EvictionClass| {
             state
                 .survey_pause
@@ -93,7 +93,7 @@ impl Engine {
         let pause = RETRY_DELAY.max(start_time.elapsed() * SCAN_PAUSE_FACTOR);
         state.survey_pause = Some((Instant::now() + pause, class));
         let Some(mut plan) = plan else { return Ok(()) };
-        tracing::debug!(shard = %self.shard.id, ?class, ?utilization, "space relief evicts data");
+        tracing::debug!(shard = %self.shard.id, ?class, ?utilization, "eviction evicts data");
         let initial_bytes = self.take_view()?.local_bytes;
         let plan_job = |view: &View, group: &_, record: &_| {
             plan.plan_job(&view.rows, group, record, &view.get_context())
@@ -162,8 +162,9 @@ impl Engine {
             }
             drop(view);
             if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
-                has_completed_job |=
-                    self.run_relief_jobs(std::mem::take(&mut jobs), &mut plan_job, repeats).await?;
+                has_completed_job |= self
+                    .run_eviction_jobs(std::mem::take(&mut jobs), &mut plan_job, repeats)
+                    .await?;
             }
             if cursor.is_none() {
                 return Ok(has_completed_job);
@@ -172,7 +173,7 @@ impl Engine {
     }
 
     /// Runs `jobs`, and plans them again for the groups that were busy, or with `repeats` for all.
-    async fn run_relief_jobs(
+    async fn run_eviction_jobs(
         &self,
         mut jobs: Vec<Job>,
         plan_job: &mut impl FnMut(&View, &GroupKey, &GroupRecord) -> IndexResult<Option<Job>>,
