@@ -24,6 +24,7 @@ def pytest_generate_tests(metafunc):
     if "script" not in metafunc.fixturenames:
         return
     bugs, open_ids = tomllib.loads((DIRECTORY / "bugs.toml").read_text()), read_open_bug_ids()
+    open_ids |= set(bugs["limits"])
     is_fixed = metafunc.config.getoption("--fixed")
     cases = [
         pytest.param(

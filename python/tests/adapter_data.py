@@ -1,14 +1,22 @@
 """The data in `fixtures/adapters-N.tar.gz`, an export of what adapters of format N wrote.
 
 The tests run the same functions on the frameworks' own backends to get the expected results. A
-fixture must never be regenerated; a later format gets another file.
+fixture must never be regenerated; a later format gets another file. `python adapter_data.py NAME`
+writes one with the installed package and `TIERMEM_BINARY`; it needs `benchmarks/` in `PYTHONPATH`.
 """
 
 import asyncio
 import operator
 import random
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
 from typing import Annotated, Any, TypedDict
 
+import chat_graphs
+from agents.extensions.memory import EncryptedSession
+from cluster import run_cluster, run_command
 from langchain_core.documents import Document
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.graph import START, MessagesState, StateGraph
@@ -16,6 +24,11 @@ from langgraph.store.base import PutOp
 from langgraph.types import interrupt
 from scripted_agent import DeltaState, create_agent, create_config, create_input
 
+from tiermem import Client
+from tiermem.langgraph import TiermemSaver, TiermemStore
+from tiermem.openai_agents import TiermemSession
+
+CHAT_KINDS = ("plain", "delta", "snapshots", "transcript")
 LONG_TTL_MINUTES = 10**8
 SESSION_ITEMS: list[Any] = [{"role": "user", "content": f"🧠 {index}"} for index in range(12)]
 
@@ -80,3 +93,39 @@ def write_session(session: Any) -> None:
     asyncio.run(session.add_items([*SESSION_ITEMS[:6], SESSION_ITEMS[0]]))
     asyncio.run(session.pop_item())
     asyncio.run(session.add_items(SESSION_ITEMS[6:]))
+
+
+def write_chats(saver: Any) -> None:
+    """Write the turns a, b and c with each kind of channel, and a copy that continues with x."""
+    for kind in CHAT_KINDS:
+        graph = chat_graphs.create_chat(saver, kind)
+        for text in "abc":
+            chat_graphs.run_turn(graph, text, thread_id=f"{kind} chat")
+        saver.copy_thread(f"{kind} chat", f"{kind} copy")
+        chat_graphs.run_turn(graph, "x", thread_id=f"{kind} copy")
+
+
+def create_encrypted_session(client: Client) -> EncryptedSession:
+    session = TiermemSession("encrypted", client)
+    return EncryptedSession("encrypted", session, "key", ttl=LONG_TTL_MINUTES * 60)
+
+
+def generate_fixture(name: str) -> None:
+    path = Path(__file__).resolve().parent / f"fixtures/{name}.tar.gz"
+    assert not path.exists(), f"{path} exists"
+    with run_cluster() as cluster, tempfile.TemporaryDirectory() as directory:
+        client, serde = Client(cluster.endpoints, timeout=60), create_encrypted_serializer()
+        saver = TiermemSaver(client)
+        write_threads(saver, TiermemSaver(client, namespace="encrypted", serde=serde))
+        saver.prune(["pruned"])
+        write_chats(saver)
+        write_items(TiermemStore(client, index=INDEX))
+        write_session(TiermemSession("chat", client))
+        write_session(create_encrypted_session(client))
+        run_command("export", Path(directory, name), "--endpoints", cluster.endpoints)
+        options = ["--gzip", "--sort=name", "--owner=:0", "--group=:0", "--file", path]
+        subprocess.run(["tar", "--create", *options, name], cwd=directory, check=True)
+
+
+if __name__ == "__main__":
+    generate_fixture(sys.argv[1])

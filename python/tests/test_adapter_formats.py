@@ -20,7 +20,7 @@ from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.openai_agents import TiermemSession
 
 
-@pytest.fixture(scope="module", autouse=True, params=["adapters-1", "adapters-2"])
+@pytest.fixture(scope="module", autouse=True, params=["adapters-1", "adapters-2", "adapters-3"])
 def import_fixture(
     request: Any, cluster: Cluster, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[None]:
@@ -126,3 +126,18 @@ def test_session_opens_and_continues(client: Client) -> None:
     assert asyncio.run(session.pop_item()) == items[-1]
     asyncio.run(session.add_items(items[:2]))
     assert asyncio.run(session.get_items()) == items[:-1] + items[:2]
+
+
+def test_copies_and_encrypted_session_of_format_3(client: Client, request: Any) -> None:
+    if request.node.callspec.params["import_fixture"] != "adapters-3":
+        pytest.skip("only the fixture of format 3 has this data")
+    saver = TiermemSaver(client)
+    for kind in adapter_data.CHAT_KINDS:
+        graph = chat_graphs.create_chat(saver, kind)
+        for thread_id, texts in [(f"{kind} chat", "abc"), (f"{kind} copy", "abcx")]:
+            assert chat_graphs.read_questions(graph, thread_id) == texts
+            chat_graphs.run_turn(graph, "d", thread_id=thread_id)
+            assert chat_graphs.read_questions(graph, thread_id) == texts + "d"
+    session, items = adapter_data.create_encrypted_session(client), adapter_data.SESSION_ITEMS
+    asyncio.run(session.add_items(items[:1]))
+    assert asyncio.run(session.get_items()) == items + items[:1]

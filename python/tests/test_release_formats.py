@@ -11,7 +11,7 @@ from release_data import FIXTURE_DIRECTORY, describe_tenant, list_ports, start_l
 import tiermem
 
 
-@pytest.fixture(params=["release-4"])
+@pytest.fixture(params=["release-4", "release-5"])
 def expected(request, tmp_path):
     """Extract the fixture to `tmp_path`, and return what its release has read."""
     path = FIXTURE_DIRECTORY / f"{request.param}.tar.gz"
