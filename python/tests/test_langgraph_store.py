@@ -179,8 +179,8 @@ def test_ordering_filter_skips_values_of_another_type(store: TiermemStore) -> No
 def test_invalid_input_is_named_and_changes_nothing(
     store: TiermemStore, client: Client, namespace: str
 ) -> None:
-    with pytest.raises(tiermem.InvalidArgumentError, match=r"operator '\$in'"):
-        store.search((), filter={"a": {"$in": [1]}})
+    with pytest.raises(tiermem.InvalidArgumentError, match=r"operator '\$regex'"):
+        store.search((), filter={"a": {"$regex": "b"}})
     with pytest.raises(tiermem.InvalidArgumentError, match="ttl is -1"):
         store.put(("a",), "key", {}, ttl=-1)
     with pytest.raises(TypeError, match=r"tuple such as \('ab',\)"):
@@ -283,11 +283,6 @@ def test_single_field_and_text_fields_select_the_embedded_text(client, namespace
     assert embedded == ["window"]
 
 
-xfail_group_condition = pytest.mark.xfail(
-    strict=True, raises=tiermem.ConflictError, reason="ADAPTER-116: the commit needs if_version"
-)
-
-
 def create_full_batch(value: dict[str, Any], ttl: float | None = None) -> list[PutOp]:
     return [PutOp(("user",), str(index), value, ttl=ttl) for index in range(5000)]
 
@@ -296,8 +291,8 @@ def create_full_batch(value: dict[str, Any], ttl: float | None = None) -> list[P
     ("value", "ttl"),
     [
         ({"rank": 1}, None),
-        pytest.param({"rank": 1}, 60, marks=xfail_group_condition),
-        pytest.param({"text": "embedded"}, None, marks=xfail_group_condition),
+        ({"rank": 1}, 60),
+        ({"text": "embedded"}, None),
     ],
 )
 def test_full_batch_ignores_the_refresh_of_another_item(
@@ -317,7 +312,7 @@ def test_full_batch_ignores_the_refresh_of_another_item(
     assert len(store.search(("user",), filter=value, limit=6000, refresh_ttl=False)) == 5000
 
 
-@pytest.mark.parametrize("key", ["0", "4999"])
+@pytest.mark.parametrize("key", ["0", "3999", "4999"])
 def test_full_batch_keeps_the_creation_time_of_a_concurrent_put(
     store: TiermemStore, monkeypatch: pytest.MonkeyPatch, key: str
 ) -> None:

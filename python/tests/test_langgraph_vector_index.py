@@ -12,7 +12,7 @@ import pytest
 from langgraph.store.base import PutOp
 from traffic import measure_traffic
 
-from tiermem import Client, Group, InvalidArgumentError, NameRange, Put, RangeRead
+from tiermem import Client, Group, InvalidArgumentError, NameRange, Put, RangeRead, _adapter, _group
 from tiermem.langgraph import TiermemStore, _items, _vector_index
 
 LABELS = ("user",)
@@ -113,6 +113,30 @@ def test_concurrent_writers_build_and_update_the_index(
         list(executor.map(change_items, range(4)))
     check_rows(group, values)
     check_search(store, values, "query")
+
+
+def test_batch_with_too_many_index_pages_ignores_other_writes(
+    store: TiermemStore, group: Group, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    values = {str(index): {"texts": [str(index)], "rank": 0} for index in range(4000)}
+    other = {"other": {"texts": ["other"], "rank": 0}}
+    put_values(store, other)
+    commit, item_counts = _group.commit, []
+
+    def write_and_commit(target: Any, puts: Any, **options: Any) -> Any:
+        if "i/0" in puts:
+            item_counts.append(sum(name.startswith("i/") for name in puts))
+            put_values(store, other)
+        return commit(target, puts, **options)
+
+    monkeypatch.setattr(_group, "commit", write_and_commit)
+    monkeypatch.setattr(_adapter, "MAX_ATTEMPT_COUNT", 2)
+    monkeypatch.setattr(_vector_index, "_MIN_PAGE_LENGTH", 2)
+    monkeypatch.setattr(_vector_index, "_MAX_PAGE_LENGTH", 2)
+    put_values(store, values)
+    assert item_counts == [4000]
+    check_rows(group, values | other)
+    check_search(store, values | other, "query")
 
 
 def test_explicit_build_keeps_the_age(store: TiermemStore, group: Group) -> None:

@@ -6,57 +6,109 @@ import numbers
 import operator
 from collections.abc import Callable, Mapping
 from decimal import Decimal
-from typing import Any
+from typing import Any, TypeAlias
 
 from langgraph.store.base import MatchCondition
 
 from .._errors import InvalidArgumentError
 
-_EQUALITIES = {"$eq": True, "$ne": False}
+_Predicate: TypeAlias = Callable[[Any], bool]
+
+_ABSENT = object()
+"""The value of a field that a dict lacks. It equals `None`, except for `$exists`."""
+
 _ORDERINGS = {"$gt": operator.gt, "$gte": operator.ge, "$lt": operator.lt, "$lte": operator.le}
+_JSON_TYPES = (str, numbers.Real, Decimal, type(None), list, tuple, dict)
+_OPERAND_TYPES: dict[str, tuple[type | tuple[type, ...], str]] = {
+    **dict.fromkeys(["$eq", "$ne"], (object, "any value")),
+    **dict.fromkeys([*_ORDERINGS, "$contains"], (_JSON_TYPES, "a JSON value")),
+    **dict.fromkeys(["$in", "$nin"], ((list, tuple, set, frozenset), "a list of values")),
+    "$exists": (bool, "True or False"),
+    **dict.fromkeys(["$and", "$or"], ((list, tuple), "a list of filters")),
+    "$not": (Mapping, "a filter"),
+}
+"""For each operator, the types of a valid operand and their description in an error message."""
 
 
-def compile_filter(fields: Mapping[str, Any]) -> Callable[[Any], bool]:
-    """Return a predicate for dicts whose fields match `fields`. An absent field equals `None`."""
-    predicates = {key: _compile_pattern(pattern) for key, pattern in fields.items()}
-    return lambda value: (
-        isinstance(value, dict) and all(test(value.get(key)) for key, test in predicates.items())
-    )
+def compile_filter(fields: Mapping[str, Any]) -> _Predicate:
+    """Return a predicate for the values that match every field and every operator of `fields`.
+
+    Raises:
+        InvalidArgumentError: `fields` has an unknown operator or an invalid operand at any depth.
+    """
+    if not isinstance(fields, Mapping) or not all(isinstance(key, str) for key in fields):
+        raise InvalidArgumentError(f"filter has {fields!r} where it needs a dict with string keys")
+    if not fields:
+        return lambda value: isinstance(value, dict)
+    predicates = [
+        _compile_operator(key, operand) if key.startswith("$") else _compile_field(key, operand)
+        for key, operand in fields.items()
+    ]
+    return lambda value: all(predicate(value) for predicate in predicates)
 
 
-def _compile_pattern(pattern: Any) -> Callable[[Any], bool]:
-    if isinstance(pattern, dict):
-        if not any(key.startswith("$") for key in pattern):
-            return compile_filter(pattern)
-        comparisons = [_compile_comparison(name, operand) for name, operand in pattern.items()]
-        return lambda value: all(test(value) for test in comparisons)
+def _compile_field(name: str, pattern: Any) -> _Predicate:
+    predicate = _compile_pattern(pattern)
+    return lambda value: isinstance(value, dict) and predicate(value.get(name, _ABSENT))
+
+
+def _compile_pattern(pattern: Any) -> _Predicate:
+    if isinstance(pattern, Mapping):
+        return compile_filter(pattern)
     if isinstance(pattern, (list, tuple)):
         predicates = list(map(_compile_pattern, pattern))
         return lambda value: (
             isinstance(value, list)
             and len(value) == len(predicates)
-            and all(test(item) for test, item in zip(predicates, value, strict=True))
+            and all(predicate(item) for predicate, item in zip(predicates, value, strict=True))
         )
-    return _compile_comparison("$eq", pattern)
+    return _compile_operator("$eq", pattern)
 
 
-def _compile_comparison(name: str, operand: Any) -> Callable[[Any], bool]:
-    if name in _EQUALITIES:
-        return lambda value: _is_equal(value, operand) == _EQUALITIES[name]
-    if name not in _ORDERINGS:
-        names = ", ".join([*_EQUALITIES, *_ORDERINGS])
+def _check_operand(name: str, operand: Any) -> None:
+    if name not in _OPERAND_TYPES:
+        names = ", ".join(_OPERAND_TYPES)
         raise InvalidArgumentError(f"filter has the operator {name!r}, but supports only {names}")
+    operand_types, description = _OPERAND_TYPES[name]
+    if not isinstance(operand, operand_types):
+        raise InvalidArgumentError(f"filter has {name}: {operand!r}, but needs {description}")
 
-    def compare_value(value: Any) -> bool:
-        are_strings = isinstance(value, str) and isinstance(operand, str)
-        are_numbers = _is_number(value) and _is_number(operand)
-        return (are_strings or are_numbers) and bool(_ORDERINGS[name](value, operand))
 
-    return compare_value
+def _compile_operator(name: str, operand: Any) -> _Predicate:
+    _check_operand(name, operand)
+    if name in ("$and", "$or"):
+        predicates, combine = list(map(compile_filter, operand)), all if name == "$and" else any
+        return lambda value: combine(predicate(value) for predicate in predicates)
+    if name == "$not":
+        predicate = compile_filter(operand)
+        return lambda value: not predicate(value)
+    if name == "$exists":
+        return lambda value: (value is not _ABSENT) is operand
+    if name == "$contains":
+        return lambda value: _contains_operand(value, operand)
+    if name in _ORDERINGS:
+        return lambda value: _are_ordered(value, operand) and _ORDERINGS[name](value, operand)
+    candidates = operand if name in ("$in", "$nin") else [operand]
+    is_negated = name in ("$ne", "$nin")
+    return lambda value: any(_is_equal(value, other) for other in candidates) != is_negated
+
+
+def _contains_operand(value: Any, operand: Any) -> bool:
+    """Return whether `operand` is an item of the list `value`, or a substring of the string."""
+    if isinstance(value, list):
+        return any(_is_equal(item, operand) for item in value)
+    return isinstance(value, str) and isinstance(operand, str) and operand in value
+
+
+def _are_ordered(value: Any, operand: Any) -> bool:
+    are_strings = isinstance(value, str) and isinstance(operand, str)
+    return are_strings or (_is_number(value) and _is_number(operand))
 
 
 def _is_equal(value: Any, operand: Any) -> bool:
     """Compare like JSON, in which a boolean equals no number."""
+    if value is _ABSENT:
+        return operand is None
     if isinstance(value, dict) and isinstance(operand, dict):
         return value.keys() == operand.keys() and all(
             _is_equal(value[k], operand[k]) for k in value

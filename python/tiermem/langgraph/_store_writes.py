@@ -25,7 +25,8 @@ from . import _tags as tags
 from . import _vector_index as vector_index
 from .migration._ledger import remove_expired_entries
 
-ITEMS_PER_COMMIT = MAX_COUNT // 2
+ITEMS_PER_COMMIT = MAX_COUNT * 2 // 5
+"""An item needs a put and a condition. A fifth of the operations is left for the index and tags."""
 
 Changes: TypeAlias = Mapping[str, Put | None]
 """The new value of each object, or `None` to delete it."""
@@ -70,12 +71,8 @@ def update_items(
             yield from commit.update_index(slots, removed, added)
         if added:
             commit.update_tags(marker, first_tags, is_empty=not first_items)
-        affects_index = removed or any(added.values()) or commit.index_changes
-        if len(changes) == ITEMS_PER_COMMIT and not affects_index:
-            # The items and their conditions already reach `MAX_COUNT`.
-            del commit.versions[vector_index.STATE_NAME]
         try:
-            yield from commit.apply()
+            has_kept_index = yield from commit.apply()
         except ConflictError:
             yield from backoff.wait()
             continue
@@ -84,7 +81,7 @@ def update_items(
             if added and first_items and not marker:
                 yield from _reset_tags(group)
             is_complete = not first_items or vector_index.get_build_cursor(state) is None
-            if any(added.values()) and not is_complete:
+            if any(added.values()) and not (is_complete and has_kept_index):
                 yield from build_vector_index(group)
             if not added and all(stored.name in changes for stored in first_items):
                 yield from _delete_if_empty(group)
@@ -138,6 +135,7 @@ class _Commit:
         self._group, self._group_version = group, group_version
         self.changes = dict(changes)
         self.index_changes: dict[str, Put | None] = {}
+        self._index_versions: dict[str, int] = {}
         self.versions = versions
         self.versions[vector_index.STATE_NAME] = index_state.version if index_state else 0
 
@@ -155,7 +153,7 @@ class _Commit:
             sources = (yield from _group.read(self._group, update.source_names)).objects
         changes = update.plan_changes(sources.values())
         self.index_changes |= changes
-        self.versions |= update.list_conditions([*update.source_names, *changes])
+        self._index_versions |= update.list_conditions([*update.source_names, *changes])
 
     def update_tags(self, marker: Object | None, first_tags: list[Object], is_empty: bool) -> None:
         """Add an expiry tag, unless the earliest existing one in `first_tags` covers the puts."""
@@ -166,27 +164,34 @@ class _Commit:
             new_tags.append(tags.MARKER)
         self.changes |= tags.encode_tags(new_tags)
 
-    def apply(self) -> Operation[None]:
-        """Commit, and if necessary delete the index instead of updating it.
+    def apply(self) -> Operation[bool]:
+        """Commit, and return `False` if that has deleted the index instead of updating it.
 
-        A quota admits only a commit that puts nothing. The next put of a vector builds a new index.
+        The index is deleted if its operations do not fit beside those of the items, or if a quota
+        admits only a commit that puts nothing. A put of a vector then builds a new index.
         """
-        if len(self.changes) + len(self.index_changes) < MAX_COUNT:
+        changes, versions = self.changes | self.index_changes, self.versions | self._index_versions
+        if not self.changes or len(changes) + len(versions) <= MAX_COUNT:
             try:
-                return (yield from self._send(self.changes | self.index_changes, []))
+                yield from self._send(changes, versions, [])
+                return True
             except (QuotaExceededError, TierFullError):
                 if not self.changes or any(self.changes.values()):
                     raise
-        yield from self._send(self.changes, [NameRange(vector_index.PREFIX)])
+        yield from self._send(self.changes, self.versions, [NameRange(vector_index.PREFIX)])
+        return False
 
-    def _send(self, changes: Changes, delete_ranges: list[NameRange]) -> Operation[None]:
-        has_space = len(changes) + len(delete_ranges) + len(self.versions) <= MAX_COUNT
+    def _send(
+        self, changes: Changes, versions: dict[str, int], delete_ranges: list[NameRange]
+    ) -> Operation[None]:
+        # Only a step of `build_vector_index` can have too many conditions.
+        has_space = len(changes) + len(delete_ranges) + len(versions) <= MAX_COUNT
         yield from _group.commit(
             self._group,
             {name: put for name, put in changes.items() if put},
             deletes=[name for name, put in changes.items() if not put],
             delete_ranges=delete_ranges,
-            if_object_versions=self.versions if has_space else None,
+            if_object_versions=versions if has_space else None,
             if_version=None if has_space else self._group_version,
         )
 
