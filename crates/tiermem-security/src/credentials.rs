@@ -199,7 +199,8 @@ fn create_io_error(path: &Path, cause: io::Error) -> SecurityError {
 }
 
 pub(crate) fn read_file(path: &Path) -> Result<String, SecurityError> {
-    fs::read_to_string(path).map_err(|cause| create_io_error(path, cause))
+    let text = fs::read_to_string(path).map_err(|cause| create_io_error(path, cause))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 fn read_private_file(path: &Path) -> Result<String, SecurityError> {
@@ -228,6 +229,20 @@ mod tests {
         let identity = loaded.issue_identity(([0; 4], 1).into(), Some("[fd00::1]")).unwrap();
         let output = format!("{loaded:?}{identity:?}{:?}", loaded.derive_node_client_credentials());
         assert!(!output.contains("PRIVATE KEY") && !output.contains("tiermem.."), "{output}");
+    }
+
+    #[test]
+    fn files_with_a_byte_order_mark_and_crlf_give_the_same_secrets() {
+        let directory = tempfile::tempdir().unwrap();
+        let expected = Credentials::generate(directory.path()).unwrap();
+        for name in [CA_KEY_FILE, CA_CERTIFICATE_FILE, ADMIN_TOKEN_FILE] {
+            let path = directory.path().join(name);
+            let text = fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+            fs::write(path, format!("\u{feff}{text}\r\n")).unwrap();
+        }
+        let actual = Credentials::load(directory.path()).unwrap();
+        assert_eq!(actual.derive_node_token(), expected.derive_node_token());
+        assert_eq!(actual.get_admin_token(), expected.get_admin_token());
     }
 
     #[test]

@@ -105,7 +105,7 @@ impl NodeArguments {
         let (mut config, credentials) = self.server.prepare_process(self.listen)?;
         let has_bundled_key = credentials.as_ref().is_some_and(|credentials| {
             let (_, secret) = credentials.derive_archive_keys();
-            std::env::var("AWS_SECRET_ACCESS_KEY").is_ok_and(|key| key == secret.expose())
+            std::env::var("AWS_SECRET_ACCESS_KEY").is_ok_and(|key| key.trim() == secret.expose())
         });
         let archive_addresses = self.select_archive(&mut config.archive, has_bundled_key)?;
         let (name, zone) = (self.name, self.zone.unwrap_or_default());

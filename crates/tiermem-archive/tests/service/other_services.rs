@@ -65,6 +65,39 @@ async fn settings_reach_uploads_and_tombstones() {
 }
 
 #[tokio::test]
+async fn line_end_of_a_variable_is_ignored() {
+    let (endpoint, bucket) = start_bucket().await;
+    let pairs = "AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY=key AWS_SESSION_TOKEN=token \
+                 AWS_REGION=region";
+    let variables = parse_pairs(pairs).map(|(name, value)| (name.into(), format!("{value}\r\n")));
+    let store = connect_with_variables("s3://bucket", Some(&endpoint), variables).unwrap();
+    PackStore::new(store, BOOT).upload(PACK, PackBuilder::default()).await.unwrap();
+    let headers = &bucket.lock().requests[0].headers;
+    let authorization = headers["authorization"].to_str().unwrap();
+    assert!(authorization.contains("Credential=id/") && authorization.contains("/region/"));
+    assert_eq!(headers["x-amz-security-token"], "token");
+}
+
+#[tokio::test]
+async fn secret_that_is_no_header_value_is_named_and_not_shown() {
+    let (endpoint, _bucket) = start_bucket().await;
+    let token_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token_file, "hidden\n").unwrap();
+    for (name, value) in [
+        ("AWS_ACCESS_KEY_ID", "hidden\nline"),
+        ("AWS_SECRET_ACCESS_KEY", "\u{feff}hidden"),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.path().to_str().unwrap()),
+    ] {
+        let pairs = parse_pairs("AWS_ACCESS_KEY_ID=id AWS_SECRET_ACCESS_KEY=key");
+        let variables =
+            pairs.chain([(name, value)]).map(|(name, value)| (name.into(), value.into()));
+        let result = connect_with_variables("s3://bucket", Some(&endpoint), variables);
+        let message = result.expect_err(name).to_string();
+        assert!(message.contains(name) && !message.contains("hidden"), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn unusable_setting_is_named() {
     let (endpoint, _bucket) = start_bucket().await;
     let cases = "AWS_CHECKSUM_ALGORITHM=md4 AWS_REQUEST_CHECKSUM_CALCULATION=never \

@@ -25,16 +25,22 @@ const CREDENTIAL_SOURCES: [&[&str]; 5] = [
     &["AWS_METADATA_ENDPOINT"],
 ];
 
-/// The `AWS_*` variables that are not empty.
+/// The `AWS_*` variables that are not empty, without surrounding whitespace: a mounted secret often
+/// ends with a newline.
 pub(super) struct Settings(BTreeMap<String, String>);
 
 fn create_error(name: &str, problem: impl std::fmt::Display) -> StorageError {
     StorageError::Fatal(format!("cannot use the environment variable {name}: {problem}"))
 }
 
+fn is_header_value(text: &str) -> bool {
+    !text.contains(|character: char| character.is_control() || character == '\u{feff}')
+}
+
 impl Settings {
     pub fn new(variables: impl IntoIterator<Item = (String, String)>) -> Self {
-        let mut variables = BTreeMap::from_iter(variables);
+        let trim_value = |(name, value): (String, String)| (name, value.trim().to_owned());
+        let mut variables = BTreeMap::from_iter(variables.into_iter().map(trim_value));
         variables.retain(|name, value| name.starts_with("AWS_") && !value.is_empty());
         Self(variables)
     }
@@ -160,6 +166,18 @@ impl Settings {
             _ => Err(format!("it has no effect without {ENCRYPTION}={kind}")),
         };
         match (name, key) {
+            // Any value but a certificate may become part of an HTTP header.
+            _ if key != AmazonS3ConfigKey::Client(ProxyCaCertificate)
+                && !is_header_value(value) =>
+            {
+                Err("it has a line break, a control character or a byte order mark".into())
+            }
+            // `object_store` reads this file at each refresh, and sends its content as it is.
+            (_, AmazonS3ConfigKey::ContainerAuthorizationTokenFile)
+                if std::fs::read_to_string(value).is_ok_and(|token| !is_header_value(&token)) =>
+            {
+                Err(format!("{value:?} must hold only the token, without a line break"))
+            }
             ("AWS_SSE_KMS_KEY_ID" | "AWS_SSE_BUCKET_KEY_ENABLED", _) => {
                 require_encryption("aws:kms")
             }
