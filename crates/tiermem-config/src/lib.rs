@@ -3,6 +3,7 @@
 mod backup;
 mod cluster_policy;
 mod damping;
+mod dependent_values;
 mod erasure;
 mod file;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use backup::BackupConfig;
 pub use cluster_policy::{PolicyValues, UNSET_VALUE};
 pub use damping::DampingConfig;
+pub use dependent_values::LimitedValue;
 pub use erasure::ErasureConfig;
 pub use file::ConfigError;
 pub use scheduler::{SchedulerConfig, SchedulerMode};
@@ -183,6 +185,13 @@ pub struct PolicyConfig {
     pub time_scale: f64,
     /// Replaces the default by idle time for all objects of a kind.
     pub targets: KindTargets,
+}
+
+impl PolicyConfig {
+    /// `hot_window`, limited so that a group never needs DRAM after it may have left NVMe.
+    pub fn compute_hot_window(&self) -> Duration {
+        self.hot_window.min(self.recall_window)
+    }
 }
 
 impl Default for PolicyConfig {

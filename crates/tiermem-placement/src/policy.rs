@@ -57,7 +57,7 @@ impl Policy {
     pub fn new(config: &Config) -> Self {
         let recall_window = config.policy.recall_window.max(MIN_RECALL_WINDOW);
         Self {
-            hot_window: config.policy.hot_window.min(recall_window),
+            hot_window: config.policy.compute_hot_window(),
             recall_window,
             upload_delay: config.policy.upload_delay,
             warm_copy_count: config.policy.warm_copy_count,

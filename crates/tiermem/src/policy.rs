@@ -54,15 +54,20 @@ impl PolicyCommand {
             None => client.get_policy().await?,
         };
         if report.json {
-            return print_json(
-                &json!({"values": policy.values, "file_values": policy.file_values}),
-            );
+            return print_json(&json!({
+                "values": policy.values,
+                "file_values": policy.file_values,
+                "limited_values": policy.limited_values,
+            }));
         }
         let rows = policy.values.iter().map(|(key, value)| {
-            let source = match policy.file_values.get(key) {
-                Some(file_value) if file_value == value => "files".into(),
-                Some(file_value) => format!("policy set (files: {file_value})"),
-                None => "policy set".into(),
+            let source = match (policy.limited_values.get(key), policy.file_values.get(key)) {
+                (Some(configured), _) => {
+                    format!("limited by another key (configured: {configured})")
+                }
+                (_, Some(file_value)) if file_value == value => "files".into(),
+                (_, Some(file_value)) => format!("policy set (files: {file_value})"),
+                (_, None) => "policy set".into(),
             };
             [key.clone(), value.clone(), source]
         });

@@ -21,6 +21,7 @@ use crate::service::NodeService;
 /// A vote counts for this long, which covers several of the longest heartbeat intervals.
 const VOTE_TTL: Duration = Duration::from_secs(8);
 const MISMATCH_CODE: &str = "policy_mismatch";
+const LIMITED_CODE: &str = "policy_limited";
 const UNDECIDED_CODE: &str = "policy_undecided";
 
 /// On the control leader: the files that differ from the policy, with their arrival times.
@@ -75,6 +76,18 @@ fn update_warnings(warnings: &Warnings, file: &PolicyValues, policy: &ClusterPol
     ));
 }
 
+/// Warns of a chosen value that another key limits. The files, or an earlier release, can store one.
+fn update_limit_warning(warnings: &Warnings, config: &Config) {
+    match config.list_limited_values().into_iter().find(|value| !value.is_default) {
+        Some(value) => warnings.set(Warning::new(
+            LIMITED_CODE,
+            value.to_string(),
+            "change one of the two keys, in the files or with `tiermem policy set`",
+        )),
+        None => warnings.clear(LIMITED_CODE),
+    }
+}
+
 pub(super) async fn run(node: Arc<Node>) {
     tokio::join!(biased; follow_policy(&node), send_votes(&node));
 }
@@ -110,6 +123,7 @@ async fn follow_policy(node: &Node) {
         if has_changed || adopted.as_ref() != Some(&policy) {
             node.member.policy.adopt_policy(&node.member.config, &policy);
             update_warnings(&node.member.warnings, &file.values, &policy);
+            update_limit_warning(&node.member.warnings, &node.member.policy.get_config());
         }
         adopted = Some(policy);
         node.member.activity.sleep_until_change(compute_heartbeat_interval(node)).await;
@@ -148,11 +162,32 @@ async fn count_votes(node: &Node) -> Result<()> {
     Ok(())
 }
 
+fn build_config(values: &PolicyValues) -> Result<Config> {
+    Config::default()
+        .apply_policy(values)
+        .map_err(|error| Error::invalid_argument(error.to_string()))
+}
+
+/// Refuses `command` if it would keep a value that an operator has chosen from taking effect.
+fn check_contradictions(
+    mut policy: ClusterPolicy,
+    command: PolicyCommand,
+    request: &api::UpdatePolicyRequest,
+) -> Result<()> {
+    let previous = build_config(&policy.compute_effective_values())?;
+    policy.apply(command);
+    let config = build_config(&policy.compute_effective_values())?;
+    match config.find_contradiction(&previous, |key| request.values.contains_key(key)) {
+        Some(value) => Err(Error::invalid_argument(format!(
+            "after this change, {value}; set both keys in one command"
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// Validates `request`, and brings its values into their canonical form.
 fn convert_update(request: &api::UpdatePolicyRequest) -> Result<PolicyCommand> {
-    let config = Config::default().apply_policy(&request.values);
-    let values =
-        config.map_err(|error| Error::invalid_argument(error.to_string()))?.extract_policy();
+    let values = build_config(&request.values)?.extract_policy();
     let mut overrides = BTreeMap::new();
     for key in request.reset_keys.iter().chain(request.values.keys()) {
         let value = values.get(key).ok_or_else(|| {
@@ -171,10 +206,15 @@ fn convert_update(request: &api::UpdatePolicyRequest) -> Result<PolicyCommand> {
 }
 
 fn describe_policy(policy: &ClusterPolicy) -> api::Policy {
-    api::Policy {
-        values: policy.compute_effective_values(),
-        file_values: policy.file_values.clone(),
+    let (mut values, mut limited_values) = (policy.compute_effective_values(), BTreeMap::new());
+    // A value that only another build accepts must still be shown, so that it can be corrected.
+    for value in build_config(&values).iter().flat_map(Config::list_limited_values) {
+        if let Some(shown) = values.get_mut(value.key) {
+            *shown = value.effective;
+            limited_values.insert(value.key.to_owned(), value.configured);
+        }
     }
+    api::Policy { values, file_values: policy.file_values.clone(), limited_values }
 }
 
 impl NodeService {
@@ -200,8 +240,10 @@ impl NodeService {
         request: &api::UpdatePolicyRequest,
         request_id: Option<api::RequestId>,
     ) -> Result<api::Policy> {
-        let command = Command::Policy(convert_update(request)?);
-        let map = submit_change(self.get_node()?, command, request_id).await?;
+        let (node, command) = (self.get_node()?, convert_update(request)?);
+        let policy = node.member.get_map().extension.policy.clone();
+        check_contradictions(policy, command.clone(), request)?;
+        let map = submit_change(node, Command::Policy(command), request_id).await?;
         Ok(describe_policy(&map.extension.policy))
     }
 }
@@ -209,6 +251,22 @@ impl NodeService {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn contradiction_is_refused_and_a_stored_one_shows_its_effective_value() {
+        let values = [("backup.retention".to_owned(), "7d".to_owned())].into();
+        let request = api::UpdatePolicyRequest { values, ..Default::default() };
+        let command = convert_update(&request).unwrap();
+        let file_values = Config::default().extract_policy();
+        let mut policy = ClusterPolicy { file_values, ..Default::default() };
+        let error = check_contradictions(policy.clone(), command.clone(), &request).unwrap_err();
+        assert!(error.message.contains("backup.retention=7days has the effect of 3h"), "{error}");
+
+        policy.apply(command);
+        let shown = describe_policy(&policy);
+        assert_eq!(shown.values["backup.retention"], "3h");
+        assert_eq!(shown.limited_values, [("backup.retention".into(), "7days".into())].into());
+    }
 
     #[test]
     fn only_a_target_can_be_none() {
