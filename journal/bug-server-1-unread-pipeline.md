@@ -25,7 +25,19 @@ the client. Queued responses are charged to `response_memory`.
 One hand-off between tasks and one permit for each call, and one copy of byte ranges and trace records. The effect on
 throughput was not measured.
 
-## Alternatives and limits
+## Writes in flight
 
-The token is not checked again before the proposal. A commit that began before the revocation can still end after it, but its
-client can no longer delay it.
+The first fix left a window: the token was checked when a call began, and a commit that was still writing its copies was proposed
+after the revocation. The script failed in one of three runs on a busy machine.
+
+Now `Caller` carries the token ID, and `Node::propose_with_token` checks it and queues the entry under the read lock of the
+cluster map. The adoption of a map takes the write lock, and `token revoke` waits for that adoption. So an entry of the token is either
+queued before every later write, or refused. A check outside the lock would still race. The command is encoded before the lock is taken.
+
+A commit that follows a split, and a namespace deletion in its later shards, continue on another leader. They use the new peer call
+`WriteWithToken` of cluster version 6. Before `upgrade finalize`, only the sender checks the token, which leaves one network hop.
+
+Test: `writes_in_flight_are_refused_after_the_revocation_of_their_token` in `scenarios/tenants.rs`.
+
+A fence in the log of every shard, as for a deleted tenant, would also cover unreachable leaders. It was not built, because each
+revocation would then need an entry in every shard.

@@ -85,7 +85,19 @@ impl Default for AccessTable {
     }
 }
 
+/// The error of a call whose token `id` is not in the table.
+pub fn create_token_denial(id: u64) -> Error {
+    let message = format!("token {id} has been revoked, or does not belong to this cluster");
+    Error::new(ErrorKind::PermissionDenied, message)
+}
+
 impl AccessTable {
+    /// Fails if `token_id` has been revoked. `None` stands for a caller that cannot be revoked.
+    pub fn check_token(&self, token_id: Option<u64>) -> Result<(), Error> {
+        let revoked_id = token_id.filter(|id| !self.tokens.contains_key(id));
+        revoked_id.map_or(Ok(()), |id| Err(create_token_denial(id)))
+    }
+
     /// The quota of `tenant`, which must exist.
     pub fn get_quota(&self, tenant: &str) -> Result<Quota, Error> {
         self.tenants.get(tenant).copied().ok_or_else(|| {

@@ -28,7 +28,7 @@ mod splits;
 mod starts;
 mod tenant_deletion;
 
-pub use access::{AccessCommand, AccessTable, Quota, TokenRecord};
+pub use access::{AccessCommand, AccessTable, Quota, TokenRecord, create_token_denial};
 pub use archive_state::{ArchiveCommand, ArchiveState};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
 pub use backup::{ControlBackup, RestoreOrigin};

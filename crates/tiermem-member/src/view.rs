@@ -170,6 +170,12 @@ impl ClusterView {
         self.record.read().map.clone()
     }
 
+    /// Runs `action` on the newest map. No newer one is adopted until it returns, so `action` must be
+    /// short, and must not use this view.
+    pub fn run_with_map<T>(&self, action: impl FnOnce(&ClusterMap) -> T) -> T {
+        action(&self.record.read().map)
+    }
+
     /// The nodes that an operator has declared lost, recorded in the map or not.
     pub fn get_lost_nodes(&self) -> Arc<LostNodes> {
         self.record.read().lost.clone()

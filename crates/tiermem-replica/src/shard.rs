@@ -167,13 +167,18 @@ impl Shard {
         self.propose_encoded(codec::encode(command)).await.map(drop)
     }
 
-    async fn propose_encoded(&self, data: Vec<u8>) -> Result<Outcome> {
+    /// As [`Shard::propose`], for an encoded command. The call itself queues the entry, so that it
+    /// precedes those of all later calls.
+    pub fn propose_encoded(&self, data: Vec<u8>) -> impl Future<Output = Result<Outcome>> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
         let _ = self.inbox.send(Input::Propose(self.id, data.into(), reply));
-        receiver.await.unwrap_or_else(|_| {
-            let message = format!("shard {} lost its leader or quorum during the write", self.id);
-            Err(Error::new(ErrorKind::OutcomeUnknown, message))
-        })
+        async move {
+            receiver.await.unwrap_or_else(|_| {
+                let message =
+                    format!("shard {} lost its leader or quorum during the write", self.id);
+                Err(Error::new(ErrorKind::OutcomeUnknown, message))
+            })
+        }
     }
 }

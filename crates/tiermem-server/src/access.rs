@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use tiermem_control::{AccessTable, ClusterMap};
+use tiermem_control::{AccessTable, ClusterMap, create_token_denial};
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{
     DEFAULT_TENANT, Error, ErrorKind, FORWARDED_MAP_VERSION_METADATA_KEY,
@@ -48,7 +48,7 @@ impl Principal {
 
     /// Binds a write to the tenant as it existed when the call was authorized.
     pub fn get_caller(&self) -> Caller<'_> {
-        Caller { tenant: self.get_tenant(), map_version: self.map_version }
+        Caller { tenant: self.get_tenant(), token_id: self.token_id, map_version: self.map_version }
     }
 
     /// Fails with `Unavailable` if the tenant is absent from a map that this node cannot confirm.
@@ -75,8 +75,7 @@ impl Principal {
 
     /// Fails if `table` shows that the token has been revoked.
     pub fn require_valid_token(&self, table: &AccessTable) -> Result<()> {
-        let revoked_id = self.token_id.filter(|id| !table.tokens.contains_key(id));
-        revoked_id.map_or(Ok(()), |id| Err(create_token_denial(id)))
+        table.check_token(self.token_id)
     }
 
     /// The aliases in the cursors of `request`. An admin, and so a forwarding node, has none.
@@ -129,10 +128,6 @@ pub(crate) struct AccessControl {
 
 pub(crate) fn create_denial(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::PermissionDenied, message)
-}
-
-fn create_token_denial(id: u64) -> Error {
-    create_denial(format!("token {id} has been revoked, or does not belong to this cluster"))
 }
 
 fn get_map(service: &NodeService) -> Result<Arc<ClusterMap>> {

@@ -146,7 +146,7 @@ impl Caller {
             Call::Commit(request) => {
                 let mut timer = metrics.start_timer(Operation::Commit);
                 let map_version = timer.check(service.get_node())?.member.get_map().version;
-                let caller = tiermem_node::Caller { tenant, map_version };
+                let caller = tiermem_node::Caller { map_version, ..principal.get_caller() };
                 timer.check(access.admit(service, principal, Metering::for_commit(&request)))?;
                 timer
                     .record(Box::pin(service.commit(caller, &request)).await)

@@ -1,8 +1,10 @@
 //! Binds a write to the tenant that made it, and never to a later tenant of the same name.
+//! A write is proposed only while the token of its caller is valid.
 
 use tiermem_proto::digest::ContentDigest;
-use tiermem_proto::{Error, Result, api};
-use tiermem_shard::{RequestKey, WriteGuard};
+use tiermem_proto::{Error, Result, api, codec};
+use tiermem_replica::Shard;
+use tiermem_shard::{Command, Outcome, RequestKey, WriteGuard};
 
 use crate::node::Node;
 
@@ -11,19 +13,39 @@ use crate::node::Node;
 pub struct Caller<'a> {
     /// The name of the tenant.
     pub tenant: &'a str,
+    /// The ID of its token; `None` if that cannot be revoked.
+    pub token_id: Option<u64>,
     /// At most the version of the cluster map in which the caller was authorized.
     pub map_version: u64,
 }
 
 impl<'a> From<&'a str> for Caller<'a> {
     fn from(tenant: &'a str) -> Self {
-        Self { tenant, map_version: u64::MAX }
+        Self { tenant, token_id: None, map_version: u64::MAX }
+    }
+}
+
+impl Node {
+    /// Proposes `command` in `shard`, unless `token_id` has been revoked. The entry is queued before
+    /// this node can adopt a revocation, so it precedes every write that starts after that.
+    pub(crate) async fn propose_with_token(
+        &self,
+        shard: &Shard,
+        command: &Command,
+        token_id: Option<u64>,
+    ) -> Result<Outcome> {
+        let data = codec::encode(command);
+        let proposal = self.member.cluster.run_with_map(|map| {
+            map.access.check_token(token_id).map(|()| shard.propose_encoded(data))
+        });
+        proposal?.await
     }
 }
 
 /// What a write carries of its [`Caller`].
 #[derive(Clone, Copy)]
 pub(super) struct TenantScope {
+    pub token_id: Option<u64>,
     map_version: u64,
     incarnation: u64,
 }
@@ -40,7 +62,11 @@ impl TenantScope {
             )));
         }
         let incarnation = map.get_incarnation(caller.tenant).unwrap_or(0);
-        Ok(Self { map_version: map.version.min(caller.map_version), incarnation })
+        Ok(Self {
+            token_id: caller.token_id,
+            map_version: map.version.min(caller.map_version),
+            incarnation,
+        })
     }
 
     pub fn create_guard(self, digest: ContentDigest) -> WriteGuard {

@@ -111,12 +111,13 @@ fn check_request_age(node: &Node, request: api::RequestId) -> Result<()> {
 pub(super) async fn propose_write(
     node: &Arc<Node>,
     shard: &Shard,
+    scope: TenantScope,
     request: api::RequestId,
     command: &Command,
 ) -> Result<WriteOutcome> {
     check_request_age(node, request)?;
     match node
-        .propose_following_split(shard, command)
+        .propose_following_split(shard, command, scope.token_id)
         .await
         .map_err(|error| error.with_request_id(request))?
     {
@@ -137,13 +138,14 @@ async fn propose_long_scan(
     node: &Arc<Node>,
     shard: &Shard,
     group: &GroupKey,
+    scope: TenantScope,
     request: api::RequestId,
     command: &Command,
 ) -> Result<WriteOutcome> {
     let flow = FlowId::of_tenant(&group.decode_names()[0]);
     let permit = node.store.admission.admit(Resource::DeletionScans, flow, 1).await?;
     permit
-        .run_work_with_limit(MAX_SCAN_DURATION, propose_write(node, shard, request, command))
+        .run_work_with_limit(MAX_SCAN_DURATION, propose_write(node, shard, scope, request, command))
         .await
 }
 
@@ -209,8 +211,10 @@ impl PreparedCommit {
         for _ in 0..MAX_COPY_ROUNDS {
             ttl_start.needs_check = true;
             let outcome = match needs_long_scan {
-                true => Box::pin(propose_long_scan(node, shard, &group, request, &command)).await,
-                false => propose_write(node, shard, request, &command).await,
+                true => {
+                    Box::pin(propose_long_scan(node, shard, &group, scope, request, &command)).await
+                }
+                false => propose_write(node, shard, scope, request, &command).await,
             };
             ttl_start.needs_check = match &outcome {
                 Ok(outcome) => matches!(outcome, WriteOutcome::Applied { .. }),
@@ -365,10 +369,10 @@ pub(crate) async fn delete_namespace(
         namespace: request.namespace.clone(),
         guard: scope.create_guard(ContentDigest::of_namespace_deletion(&request.namespace)).into(),
     };
-    if let WriteOutcome::Applied { .. } = propose_write(node, &shard, id, &command).await? {
+    if let WriteOutcome::Applied { .. } = propose_write(node, &shard, scope, id, &command).await? {
         node.store.evict_namespace(&prefix);
     }
-    let result = node.write_to_later_shards(&shard, &prefix, &command).await;
+    let result = node.write_to_later_shards(&shard, &prefix, &command, scope.token_id).await;
     result.map_err(|error| error.with_request_id(id))?;
     Ok(api::DeleteNamespaceResponse {})
 }

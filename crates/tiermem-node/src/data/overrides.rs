@@ -83,7 +83,7 @@ pub(crate) async fn set_overrides(
         {
             quota.check_space(node, accounting::measure_namespace(tenant, &request.namespace))?;
         }
-        propose_write(node, &shard, id, &command).await.map(drop)
+        propose_write(node, &shard, scope, id, &command).await.map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;
     let (pin, mut leaders) = (node.migrator.begin_pending_pin(), BTreeSet::new());
@@ -95,7 +95,8 @@ pub(crate) async fn set_overrides(
     let mut result =
         admit.await.or_else(|error| resolve_failure(node, &shard, key, guard, error).map(drop));
     if result.is_ok() && request.group.is_none() {
-        let write = node.write_to_later_shards(&shard, &prefix, &command);
+        // The other shards copy the overrides of the first, which has accepted the token.
+        let write = node.write_to_later_shards(&shard, &prefix, &command, None);
         result = write.await.map_err(|error| error.with_request_id(id));
     }
     node.end_pending_pins(pin.id, leaders).await;

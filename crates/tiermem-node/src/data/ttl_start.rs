@@ -160,7 +160,7 @@ impl<'a> TtlStart<'a> {
             return Ok(());
         }
         let command = Command::RaiseTtlStart { group: self.group.clone(), time };
-        match self.node.propose_following_split(self.shard, &command).await? {
+        match self.node.propose_following_split(self.shard, &command, None).await? {
             Outcome::Write(WriteOutcome::Refused(error)) => Err(error),
             _ => Ok(()),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::resolve_in_namespace;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
@@ -20,6 +20,18 @@ struct Write(Box<Command>);
 
 impl PeerCall for Write {
     const NAME: &str = "Write";
+    type Reply = WriteOutcome;
+}
+
+/// As [`Write`], unless the token `token_id` has been revoked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct WriteWithToken {
+    token_id: u64,
+    command: Box<Command>,
+}
+
+impl PeerCall for WriteWithToken {
+    const NAME: &str = "WriteWithToken";
     type Reply = WriteOutcome;
 }
 
@@ -59,7 +71,10 @@ impl PeerCall for DeleteTenant {
 pub(super) fn register_calls(node: &Arc<Node>) {
     let replicas = &node.replicas;
     replicas.register_owner_call(node, |node, shard, Write(command)| async move {
-        node.serve_write(&shard, &command).await
+        node.serve_write(&shard, &command, None).await
+    });
+    replicas.register_owner_call(node, |node, shard, call: WriteWithToken| async move {
+        node.serve_write(&shard, &call.command, Some(call.token_id)).await
     });
     replicas.register_owner_call(node, |node, shard, Prefetch { prefix, max_bytes }| async move {
         let response =
@@ -100,23 +115,28 @@ pub(super) fn find_second_key(first_shard: &Shard, prefix: &[u8]) -> Option<Byte
 
 impl Node {
     /// Serves a write that the first shard of its namespace has applied, or a commit.
-    async fn serve_write(&self, shard: &Shard, command: &Command) -> Result<WriteOutcome> {
+    async fn serve_write(
+        &self,
+        shard: &Shard,
+        command: &Command,
+        token_id: Option<u64>,
+    ) -> Result<WriteOutcome> {
         let address = match command {
             Command::SetOverridesAt { change, .. } => change.address.clone(),
             Command::DeleteNamespace { tenant, namespace, .. } => {
                 OverrideAddress::Namespace { tenant: tenant.clone(), namespace: namespace.clone() }
             }
-            _ => return self.propose_write(shard, command).await,
+            _ => return self.propose_write(shard, command, token_id).await,
         };
         let leadership = self.migrator.get_leadership(shard)?;
         leadership.wait_for_override_refreshes().await;
         // The leader of the first shard may run a build that cannot serve a refresh.
         if self.member.get_map().extension.cluster_version < ClusterVersion::V5 {
-            return self.propose_write(shard, command).await;
+            return self.propose_write(shard, command, token_id).await;
         }
         // Concurrent writes arrive in any order, so the overrides come from the first shard.
         let outcome = match command {
-            Command::DeleteNamespace { .. } => self.propose_write(shard, command).await?,
+            Command::DeleteNamespace { .. } => self.propose_write(shard, command, token_id).await?,
             _ => WriteOutcome::Duplicate(Receipt::default()),
         };
         let is_ttl_change =
@@ -125,10 +145,15 @@ impl Node {
         Ok(outcome)
     }
 
-    async fn propose_write(&self, shard: &Shard, command: &Command) -> Result<WriteOutcome> {
+    async fn propose_write(
+        &self,
+        shard: &Shard,
+        command: &Command,
+        token_id: Option<u64>,
+    ) -> Result<WriteOutcome> {
         let mut outcome = Outcome::Done;
         let propose = async {
-            outcome = shard.propose(command).await?;
+            outcome = self.propose_with_token(shard, command, token_id).await?;
             Ok(())
         };
         match command {
@@ -161,10 +186,20 @@ impl Node {
         &self,
         key: &Bytes,
         command: &Command,
+        token_id: Option<u64>,
     ) -> Result<(WriteOutcome, Bytes)> {
         let is_scan = matches!(command, Command::SetOverridesAt { .. });
         let timeout = if is_scan { SCAN_TIMEOUT } else { CALL_TIMEOUT };
-        let reply = self.replicas.call_owner(key, Write(Box::new(command.clone())), timeout).await;
+        let (map, command) = (self.member.get_map(), Box::new(command.clone()));
+        let has_token_call =
+            map.extension.cluster_version.supports(Feature::FORWARDED_WRITE_TOKENS);
+        let reply = match (map.access.check_token(token_id), token_id.filter(|_| has_token_call)) {
+            (Err(denial), _) => Err(denial),
+            (_, Some(token_id)) => {
+                self.replicas.call_owner(key, WriteWithToken { token_id, command }, timeout).await
+            }
+            (_, None) => self.replicas.call_owner(key, Write(command), timeout).await,
+        };
         let reply = reply.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.message))?;
         Ok((reply.result, reply.end))
     }
@@ -175,8 +210,9 @@ impl Node {
         &self,
         shard: &Shard,
         command: &Command,
+        token_id: Option<u64>,
     ) -> Result<Outcome> {
-        let outcome = shard.propose(command).await?;
+        let outcome = self.propose_with_token(shard, command, token_id).await?;
         let group = match command {
             Command::Commit(commit) => &commit.group,
             Command::RaiseTtlStart { group, .. } => group,
@@ -187,7 +223,7 @@ impl Node {
                 if error.kind() == ErrorKind::NotLeader =>
             {
                 let key = Bytes::copy_from_slice(group.as_bytes());
-                Ok(Outcome::Write(Box::pin(self.write_to_owner(&key, command)).await?.0))
+                Ok(Outcome::Write(Box::pin(self.write_to_owner(&key, command, token_id)).await?.0))
             }
             _ => Ok(outcome),
         }
@@ -200,11 +236,12 @@ impl Node {
         first_shard: &Shard,
         prefix: &[u8],
         command: &Command,
+        token_id: Option<u64>,
     ) -> Result<()> {
         reach_failpoint(self.member.id, "NamespaceWrite.after_first_shard").await;
         let mut next_key = find_second_key(first_shard, prefix);
         while let Some(key) = next_key {
-            let (outcome, end) = self.write_to_owner(&key, command).await?;
+            let (outcome, end) = self.write_to_owner(&key, command, token_id).await?;
             next_key = find_next_key(end, prefix);
             if let WriteOutcome::Refused(error) = outcome {
                 let message =

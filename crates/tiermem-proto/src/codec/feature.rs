@@ -15,6 +15,8 @@ impl Feature {
         self.0
     }
 
+    /// Map: a write that continues in another shard carries the token ID of its caller.
+    pub const FORWARDED_WRITE_TOKENS: Self = Self(ClusterVersion::V6);
     /// Shard: a TTL starts with a log entry that follows its commit.
     pub const TTL_STAMPS: Self = Self(ClusterVersion::V6);
 }

@@ -17,7 +17,7 @@ pub const TENANT: &str = "a";
 pub async fn create_tenant(service: &NodeService) -> tiermem_proto::Result<Caller<'static>> {
     let (name, change) = (TENANT.into(), Default::default());
     let command = AccessCommand::PutTenant { name, change, may_create: true };
-    Ok(Caller { tenant: TENANT, map_version: service.change_access(command).await?.version })
+    Ok(Caller { map_version: service.change_access(command).await?.version, ..TENANT.into() })
 }
 
 pub fn build_commit(namespace: &str) -> api::CommitRequest {
@@ -60,6 +60,41 @@ fn writes_in_flight_do_not_reach_the_next_tenant() -> Result<()> {
         }
         // This is a delayed repetition of the first deletion.
         service.delete_tenant(TENANT, Some(0)).await?;
+        let page = service.list_namespaces(TENANT, DATA_SHARD, &Default::default()).await?;
+        ensure!(page.names == ["n"], "namespaces: {:?}", page.names);
+        Ok(())
+    })
+}
+
+#[test]
+fn writes_in_flight_are_refused_after_the_revocation_of_their_token() -> Result<()> {
+    run_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let caller = Caller { token_id: Some(1), ..create_tenant(&service).await? };
+        let token = TokenRecord {
+            tenant: Some(TENANT.into()),
+            secret_hash: [0; 32],
+            label: String::new(),
+            creation_time_us: 0,
+        };
+        service.change_access(AccessCommand::CreateToken(token)).await?;
+        service.commit(caller, &build_commit("n")).await?;
+        let upload = service.begin_commit(caller, &build_commit("late"))?;
+        scenario.get_service(scenario.list_followers()?[0])?.revoke_token(1).await?;
+
+        let change = api::SetOverridesRequest {
+            namespace: "n".into(),
+            ttl_us: Some(1),
+            ..Default::default()
+        };
+        for result in [
+            upload.finish().await.map(drop),
+            service.set_overrides(caller, &change).await.map(drop),
+            service.delete_namespace(caller, &"n".into()).await.map(drop),
+        ] {
+            let kind = result.map_err(|error| error.kind());
+            ensure!(kind == Err(ErrorKind::PermissionDenied), "a late write yielded {kind:?}");
+        }
         let page = service.list_namespaces(TENANT, DATA_SHARD, &Default::default()).await?;
         ensure!(page.names == ["n"], "namespaces: {:?}", page.names);
         Ok(())
