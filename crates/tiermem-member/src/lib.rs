@@ -27,7 +27,7 @@ mod warnings;
 pub use activity::{Activity, Ticker};
 pub use addresses::{AddressBook, MAX_LEADER_INACTIVITY};
 pub use cluster_time::{
-    ClusterClock, MAX_STORED_TIME_LEAD, create_unconfirmed_error, start_clock_sampling,
+    ClusterClock, MAX_STORED_TIME_LEAD, ReadClocks, create_unconfirmed_error, start_clock_sampling,
 };
 pub use directory_identity::DirectoryIdentity;
 pub use environment::{Clock, Environment, NodeOptions};

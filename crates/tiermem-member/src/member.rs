@@ -110,7 +110,12 @@ impl Member {
 
     /// The cluster time, for decisions that can be undone.
     pub fn get_unix_time_us(&self) -> u64 {
-        self.clock.get_time_us()
+        self.clock.estimate_time_us()
+    }
+
+    /// As [`Self::get_unix_time_us`], once no wrong wall clock can affect that time.
+    pub fn get_confirmed_time_us(&self) -> Option<u64> {
+        self.clock.is_confirmed().then(|| self.get_unix_time_us())
     }
 
     /// The issue time of a new request ID.
@@ -128,14 +133,16 @@ impl Member {
     /// The time that a read records as its access. It is the upper bound of a provisional time, so
     /// that wrong clocks hide no access.
     pub fn get_access_time(&self) -> AgingTime {
-        let time_us = self.clock.get_upper_bound_us().unwrap_or_else(|_| self.get_unix_time_us());
+        let time_us = (self.clock.estimate_bounds())
+            .map_or_else(|_| self.get_unix_time_us(), |bounds| bounds.latest_us);
         self.get_map().clock.convert(time_us)
     }
 
     /// The time up to which groups count as idle. It is the lower bound of a provisional time, so
     /// that wrong clocks demote no group.
     pub fn get_aging_time(&self) -> AgingTime {
-        let time_us = self.clock.get_lower_bound_us().unwrap_or_else(|_| self.get_unix_time_us());
+        let time_us = (self.clock.estimate_bounds())
+            .map_or_else(|_| self.get_unix_time_us(), |bounds| bounds.earliest_us);
         self.get_map().clock.convert(time_us)
     }
 

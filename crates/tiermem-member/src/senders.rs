@@ -101,7 +101,7 @@ impl Member {
             && sender.id != self.id
             && let Some(time_us) = extension.time_us
         {
-            self.clock.record_message_time(sender.id, time_us);
+            self.clock.record_message_time(time_us);
         }
         is_accepted
     }

@@ -58,13 +58,8 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     let can_replace_ids =
         map.extension.cluster_version >= tiermem_proto::codec::version::ClusterVersion::V5;
     node.member.clock.detect_wall_clock_step();
-    let verified_time_us = node.member.clock.get_verified_time_us();
-    let verifiable_time_us =
-        verified_time_us.or_else(|| node.member.clock.get_verifiable_time_us());
-    let unix_time_us = verifiable_time_us.unwrap_or_else(|| node.member.get_unix_time_us());
-    let min_time_us = node.member.clock.get_deletion_time_us().unwrap_or(0);
-    let max_time_us = verified_time_us
-        .unwrap_or_else(|| node.member.clock.get_upper_bound_us().unwrap_or(unix_time_us));
+    let is_time_unconfirmed = !node.member.clock.is_undisputed();
+    let unix_time_us = node.member.get_unix_time_us();
     api::Routing {
         map_version: map.version,
         deduplication_window_us: if can_replace_ids {
@@ -72,16 +67,14 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         } else {
             0
         },
-        is_time_unconfirmed: verified_time_us.is_none(),
-        is_time_verifiable: verifiable_time_us.is_some(),
-        max_time_lead_us: unix_time_us.saturating_sub(min_time_us),
-        max_time_lag_us: max_time_us.saturating_sub(unix_time_us),
+        is_time_unconfirmed,
         cluster_time_us: map.convert_to_request_time(unix_time_us),
         unix_time_us,
         nodes: nodes.collect(),
         shards,
         is_partial,
         identity: Some(identity),
+        ..Default::default()
     }
 }
 

@@ -16,6 +16,7 @@ pub mod limits;
 mod membership;
 pub mod tags;
 mod time;
+mod time_bounds;
 
 /// The generated gRPC API; see `proto/`.
 #[allow(missing_docs, clippy::large_enum_variant)]
@@ -31,6 +32,7 @@ pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, Segmen
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};
 pub use membership::{Member, Membership, VOTER_COUNT};
 pub use time::{AgingClock, AgingTime};
+pub use time_bounds::TimeBounds;
 
 /// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.
 pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";

@@ -339,7 +339,7 @@ impl Memory for Gateway {
     async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
         let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
         if request.get_ref().verify_time {
-            service.get_node()?.member.clock.wait_for_round(std::time::Duration::ZERO).await?;
+            service.get_node()?.member.clock.sample_bounds().await?;
         }
         let routing = service.get_routing_since(request.get_ref().known_map_version)?;
         Ok(Response::new(principal.redact_routing(&service.get_node()?.member.get_map(), routing)))

@@ -5,7 +5,7 @@
 
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 
-/// Any set of this many clocks includes a correct one.
+/// Any set of this many machines includes one whose clocks are correct.
 pub(super) const QUORUM_SIZE: usize = MAX_MISSING_VOTERS + 1;
 /// Clocks that differ by at most this much agree.
 pub(super) const TOLERANCE_US: i64 = 1_000_000;
@@ -15,117 +15,110 @@ pub(super) const TOLERANCE_US: i64 = 1_000_000;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sample {
     pub wall_offset_us: i64,
-    /// The cluster time of the node, if it is confirmed.
+    /// The confirmed time of the node, which advances with its monotonic clock.
     pub confirmed_offset_us: Option<i64>,
     pub round_trip_us: i64,
 }
 
-impl Sample {
-    /// The offset that both clocks of the node have reached, if its time is confirmed.
-    pub fn compute_min_offset_us(&self) -> Option<i64> {
-        Some(self.wall_offset_us.min(self.confirmed_offset_us?))
+/// An interval of offsets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct OffsetRange {
+    pub min_us: i64,
+    pub max_us: i64,
+}
+
+impl OffsetRange {
+    /// Returns the range from the `rank`-th highest first value of `pairs` to their `rank`-th lowest
+    /// second value.
+    fn select(pairs: impl Iterator<Item = (i64, i64)>, rank: usize) -> Self {
+        let (mut first, mut second): (Vec<_>, Vec<_>) = pairs.unzip();
+        first.sort_unstable();
+        second.sort_unstable();
+        Self { min_us: first[first.len() - rank], max_us: second[rank - 1] }
     }
 
-    /// The offset that neither clock of the node has passed.
-    pub fn compute_max_offset_us(&self) -> i64 {
-        self.wall_offset_us.max(self.get_best_offset_us()) + self.round_trip_us
+    fn clamp_offset(self, offset_us: i64) -> i64 {
+        offset_us.clamp(self.min_us, self.max_us)
     }
 
-    /// The offset of the confirmed time of the node, or without one that of its wall clock.
-    pub fn get_best_offset_us(&self) -> i64 {
-        self.confirmed_offset_us.unwrap_or(self.wall_offset_us)
-    }
-
-    /// Whether `clock_offset_us`, which stems from this sample, is within `TOLERANCE_US` of `offset_us`.
-    pub fn matches_offset(&self, clock_offset_us: i64, offset_us: i64) -> bool {
-        (-TOLERANCE_US..=self.round_trip_us + TOLERANCE_US).contains(&(offset_us - clock_offset_us))
+    fn exceeds_tolerance(&self) -> bool {
+        self.max_us - self.min_us > TOLERANCE_US
     }
 }
 
-/// What a node knows about the cluster time.
+/// What one round of samples shows about the cluster time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Estimate {
-    /// It is within `TOLERANCE_US` of a correct clock.
-    Confirmed { offset_us: i64 },
-    /// The reachable clocks disagree, and are too few to tell which of them are wrong.
-    Provisional { min_offset_us: i64, median_offset_us: i64, max_offset_us: i64 },
+pub(super) struct Estimate {
+    /// Contains the correct offset.
+    pub bounds: OffsetRange,
+    /// The part of `bounds` that round trips do not explain, if it is wider than `TOLERANCE_US`. The
+    /// sampled clocks then disagree, and are too few to tell which of them are wrong.
+    pub dispute: Option<OffsetRange>,
+    /// The confirmed time of this node. It exists once `bounds` have been narrow, and then moves only as
+    /// far as later `bounds` prove it wrong. It is thus correct unless the local monotonic clock is not.
+    pub confirmed_offset_us: Option<i64>,
+    /// The offset that is correct if most of the sampled machines are.
+    pub likely_offset_us: i64,
 }
 
 impl Estimate {
-    pub fn get_offset_us(self) -> i64 {
-        let (Self::Confirmed { offset_us } | Self::Provisional { median_offset_us: offset_us, .. }) =
-            self;
-        offset_us
-    }
-
-    pub fn get_min_offset_us(self) -> i64 {
-        let (Self::Confirmed { offset_us } | Self::Provisional { min_offset_us: offset_us, .. }) =
-            self;
-        offset_us
-    }
-
-    pub fn get_max_offset_us(self) -> i64 {
-        let (Self::Confirmed { offset_us } | Self::Provisional { max_offset_us: offset_us, .. }) =
-            self;
-        offset_us
-    }
-
-    pub fn get_confirmed_offset_us(self) -> Option<i64> {
-        matches!(self, Self::Confirmed { .. }).then(|| self.get_offset_us())
+    /// Evaluates at least `quorum_size` `samples`, of which the first is that of this node.
+    /// `previous_offset_us` is the `confirmed_offset_us` of the previous estimate.
+    pub fn compute(
+        previous_offset_us: Option<i64>,
+        samples: &[Sample],
+        quorum_size: usize,
+    ) -> Self {
+        let majority = samples.len() / 2 + 1;
+        let rank = quorum_size.max(majority);
+        let get_node_offset =
+            |sample: &Sample| sample.confirmed_offset_us.unwrap_or(sample.wall_offset_us);
+        let (wall_bounds, wall_dispute) = compute_ranges(samples, rank, |s| s.wall_offset_us);
+        let (node_bounds, node_dispute) = compute_ranges(samples, rank, get_node_offset);
+        // Both ranges contain the correct time. The confirmed times narrow the range while only wall
+        // clocks are wrong. The wall clocks take precedence, so that an error of all nodes can end.
+        let bounds = OffsetRange {
+            min_us: wall_bounds.clamp_offset(node_bounds.min_us),
+            max_us: wall_bounds.clamp_offset(node_bounds.max_us),
+        };
+        let dispute = Some(OffsetRange {
+            min_us: wall_dispute.min_us.max(node_dispute.min_us),
+            max_us: wall_dispute.max_us.min(node_dispute.max_us),
+        })
+        .filter(OffsetRange::exceeds_tolerance);
+        // The local clock has no round trip, so it is the most precise value within a range.
+        let local_offset_us = samples[0].wall_offset_us;
+        let confirmed_offset_us = previous_offset_us
+            .or((!bounds.exceeds_tolerance()).then_some(local_offset_us))
+            .map(|offset_us| bounds.clamp_offset(offset_us));
+        let likely_offset_us = match confirmed_offset_us {
+            Some(offset_us) if dispute.is_none() => offset_us,
+            Some(offset_us) => {
+                let peer_offsets_us = samples[1..].iter().filter_map(|s| s.confirmed_offset_us);
+                let mut offsets_us = Vec::from_iter(peer_offsets_us.chain([offset_us]));
+                offsets_us.sort_unstable();
+                offsets_us[offsets_us.len() / 2]
+            }
+            None => {
+                compute_ranges(samples, majority, get_node_offset).0.clamp_offset(local_offset_us)
+            }
+        };
+        let likely_offset_us = bounds.clamp_offset(likely_offset_us);
+        Self { bounds, dispute, confirmed_offset_us, likely_offset_us }
     }
 }
 
-/// Returns the highest offset that `count` clocks have reached, and the lowest that `count` clocks
-/// have not passed. `count` must be a majority of `samples`, so that the two are in order.
-pub(super) fn compute_bounds(samples: &[Sample], count: usize) -> (i64, i64) {
-    let (mut lower, mut upper): (Vec<_>, Vec<_>) = (samples.iter())
-        .map(|sample| (sample.wall_offset_us, sample.wall_offset_us + sample.round_trip_us))
-        .unzip();
-    lower.sort_unstable();
-    upper.sort_unstable();
-    (lower[samples.len() - count], upper[count - 1])
-}
-
-/// Returns the estimate that follows `previous`. The first of `samples` is that of this node.
-///
-/// A confirmed time moves only as far as the wall clocks of a quorum prove it wrong. Five samples
-/// thus yield their median, and three or four leave a correct time unchanged. The confirmed time of
-/// a peer is subject to the same bounds, so nodes cannot keep an error alive among themselves.
-pub(super) fn update_estimate(
-    previous: Option<Estimate>,
+/// Returns the range from the `rank`-th highest to the `rank`-th lowest offset twice: as wide and as
+/// narrow as the round trips allow. `rank` must be a majority of `samples`, so that the ends of the
+/// first range are in order. Those of the second need not be.
+fn compute_ranges(
     samples: &[Sample],
-    quorum_size: usize,
-) -> Option<Estimate> {
-    if samples.len() < quorum_size {
-        return previous;
-    }
-    let majority = samples.len() / 2 + 1;
-    let (min_offset_us, max_offset_us) = compute_bounds(samples, quorum_size.max(majority));
-    let (min_median_us, max_median_us) = compute_bounds(samples, majority);
-    // The local clock has no round trip, so it is the most precise value within the bounds.
-    let median_offset_us = samples[0].wall_offset_us.clamp(min_median_us, max_median_us);
-    let precise_samples = samples.iter().filter(|sample| sample.round_trip_us <= TOLERANCE_US);
-    let mut peer_offsets_us: Vec<_> =
-        precise_samples.filter_map(|sample| sample.confirmed_offset_us).collect();
-    peer_offsets_us.sort_unstable();
-    // The monotonic clocks of two peers may have jumped, so a time that is ahead of the local wall clock
-    // needs a quorum.
-    let can_adopt = |offset_us: &i64| {
-        let has_reached =
-            |sample: &Sample| sample.compute_max_offset_us() + TOLERANCE_US >= *offset_us;
-        has_reached(&samples[0])
-            || samples.iter().copied().filter(has_reached).count() >= quorum_size
-    };
-    peer_offsets_us.truncate(peer_offsets_us.len() / 2 + 1);
-    let confirmed_offset_us = (previous.and_then(Estimate::get_confirmed_offset_us))
-        .or((max_offset_us - min_offset_us <= TOLERANCE_US).then_some(median_offset_us))
-        .or(peer_offsets_us.into_iter().rfind(can_adopt));
-    Some(match confirmed_offset_us {
-        Some(offset_us) => {
-            Estimate::Confirmed { offset_us: offset_us.clamp(min_offset_us, max_offset_us) }
-        }
-        None => Estimate::Provisional { min_offset_us, median_offset_us, max_offset_us },
-    })
+    rank: usize,
+    get_offset: impl Fn(&Sample) -> i64,
+) -> (OffsetRange, OffsetRange) {
+    let pairs = samples.iter().map(|s| (get_offset(s), get_offset(s) + s.round_trip_us));
+    let swapped_pairs = pairs.clone().map(|(min_us, max_us)| (max_us, min_us));
+    (OffsetRange::select(pairs, rank), OffsetRange::select(swapped_pairs, rank))
 }
 
 #[cfg(test)]
@@ -133,70 +126,78 @@ mod tests {
     use super::*;
 
     const DAY_US: i64 = 86_400_000_000;
-    const CORRECT: Option<Estimate> = Some(Estimate::Confirmed { offset_us: 0 });
 
-    fn create_samples(offsets_days: &[i64]) -> Vec<Sample> {
-        let create_sample = |days: &i64| Sample {
-            wall_offset_us: days * DAY_US,
-            confirmed_offset_us: None,
+    /// The errors of the wall clock and of the confirmed time of a node, in days.
+    type ClockErrors = (i64, Option<i64>);
+    const CORRECT: ClockErrors = (0, Some(0));
+    const RESTARTED: ClockErrors = (0, None);
+    const JUMPED: ClockErrors = (9, Some(9));
+    const PAUSED: ClockErrors = (-9, Some(-9));
+
+    fn create_samples(errors: &[ClockErrors]) -> Vec<Sample> {
+        let create_sample = |(wall_days, confirmed_days): &ClockErrors| Sample {
+            wall_offset_us: wall_days * DAY_US,
+            confirmed_offset_us: confirmed_days.map(|days| days * DAY_US),
             round_trip_us: 0,
         };
-        offsets_days.iter().map(create_sample).collect()
+        errors.iter().map(create_sample).collect()
+    }
+
+    fn compute_estimate(samples: &[Sample]) -> Estimate {
+        Estimate::compute(samples[0].confirmed_offset_us, samples, QUORUM_SIZE)
     }
 
     #[test]
-    fn update_estimate_returns_expected_estimate() {
-        let wrong = Some(Estimate::Confirmed { offset_us: 9 * DAY_US });
-        let provisional = Some(Estimate::Provisional {
-            min_offset_us: 0,
-            median_offset_us: 0,
-            max_offset_us: 9 * DAY_US,
-        });
-        let cases: [(_, _, &[i64], _); 8] = [
-            ("no quorum", None, &[0, 0], None),
-            ("three agree", None, &[0, 0, 0], CORRECT),
-            ("three of four agree", None, &[9, 0, 0, 0], CORRECT),
-            ("two of five are ahead", None, &[9, 9, 0, 0, 0], CORRECT),
-            ("three disagree", None, &[9, 0, 0], provisional),
-            ("the others return", provisional, &[9, 0, 0, 0, -9], CORRECT),
-            ("two are wrong and two are down", CORRECT, &[9, 9, 0], CORRECT),
-            ("all clocks were corrected", wrong, &[0, 0, 0], CORRECT),
+    fn estimate_has_expected_bounds_and_confirmed_time() {
+        let cases: [(_, &[ClockErrors], _, _); 11] = [
+            ("three agree", &[RESTARTED; 3], (0, 0), Some(0)),
+            ("three of four agree", &[(9, None), RESTARTED, RESTARTED, RESTARTED], (0, 0), Some(0)),
+            ("two of five jump", &[JUMPED, JUMPED, CORRECT, CORRECT, CORRECT], (0, 0), Some(0)),
+            ("three disagree", &[(9, None), RESTARTED, RESTARTED], (0, 9), None),
+            ("two wrong wall clocks", &[(9, Some(0)), (9, Some(0)), CORRECT], (0, 0), Some(0)),
+            ("all clocks were corrected", &[(0, Some(9)); 3], (0, 0), Some(0)),
+            ("two of three jump", &[CORRECT, JUMPED, JUMPED], (0, 9), Some(0)),
+            ("two of four pause", &[PAUSED, PAUSED, CORRECT, CORRECT], (-9, 0), Some(-9)),
+            ("restart beside three", &[(9, None), (9, Some(0)), CORRECT, CORRECT], (0, 0), Some(0)),
+            ("restart beside two jumps", &[RESTARTED, JUMPED, JUMPED, CORRECT], (0, 9), None),
+            ("restart beside two pauses", &[RESTARTED, PAUSED, PAUSED, CORRECT], (-9, 0), None),
         ];
-        for (case_name, previous, offsets_days, expected) in cases {
-            let actual = update_estimate(previous, &create_samples(offsets_days), QUORUM_SIZE);
-            assert_eq!(actual, expected, "case: {case_name}");
-        }
-    }
-
-    #[test]
-    fn restarted_node_adopts_confirmed_time_within_the_bounds() {
-        for peer_offset_us in [0, -DAY_US] {
-            let mut samples = create_samples(&[9, 9, 0, 0]);
-            samples[1].confirmed_offset_us = Some(peer_offset_us);
-            assert_eq!(update_estimate(None, &samples, QUORUM_SIZE), CORRECT);
+        for (case_name, errors, (min_days, max_days), confirmed_days) in cases {
+            let estimate = compute_estimate(&create_samples(errors));
+            let bounds = OffsetRange { min_us: min_days * DAY_US, max_us: max_days * DAY_US };
+            let expected = (bounds, confirmed_days.map(|days| days * DAY_US));
+            assert_eq!((estimate.bounds, estimate.confirmed_offset_us), expected, "{case_name}");
+            assert_eq!(estimate.dispute.is_some(), min_days != max_days, "{case_name}");
         }
     }
 
     #[test]
     fn pause_during_a_round_does_not_move_the_time() {
-        let mut samples = create_samples(&[0, -1, -1, -1, -1]);
-        samples[1..].iter_mut().for_each(|sample| sample.round_trip_us = DAY_US);
-        assert_eq!(update_estimate(CORRECT, &samples, QUORUM_SIZE), CORRECT);
+        let mut samples = create_samples(&[CORRECT, PAUSED, PAUSED, PAUSED, PAUSED]);
+        samples[1..].iter_mut().for_each(|sample| sample.round_trip_us = 9 * DAY_US);
+        let estimate = compute_estimate(&samples);
+        assert_eq!((estimate.confirmed_offset_us, estimate.dispute), (Some(0), None));
     }
 
     #[test]
-    fn two_wrong_clocks_never_confirm_a_wrong_time() {
-        for sample_count in 3..=8 {
-            for combination in 0..25 * sample_count {
-                let mut offsets_days = vec![combination % 5 - 2, combination / 5 % 5 - 2];
-                offsets_days.resize(sample_count as usize, 0);
-                offsets_days.rotate_right(combination as usize / 25);
-                let samples = create_samples(&offsets_days);
-                assert_eq!(update_estimate(CORRECT, &samples, QUORUM_SIZE), CORRECT);
-                let first = update_estimate(None, &samples, QUORUM_SIZE).unwrap();
-                assert_eq!(first.get_confirmed_offset_us().unwrap_or(0), 0, "{offsets_days:?}");
-                assert!(first.get_min_offset_us() <= 0, "{offsets_days:?}");
-                assert!(first.get_max_offset_us() >= 0, "{offsets_days:?}");
+    fn bounds_contain_the_correct_time_while_two_machines_are_wrong() {
+        let confirmed_errors = || (-2..=2).map(Some).chain([None]);
+        let errors = Vec::from_iter(
+            (-2..=2).flat_map(|wall_days| confirmed_errors().map(move |days| (wall_days, days))),
+        );
+        let pairs = errors.iter().flat_map(|first| errors.iter().map(|second| [*first, *second]));
+        for (pair, correct) in pairs.flat_map(|pair| [(pair, CORRECT), (pair, RESTARTED)]) {
+            for (sample_count, rotation) in (3..=8).flat_map(|count| [(count, 0), (count, 1)]) {
+                let mut errors = pair.to_vec();
+                errors.resize(sample_count, correct);
+                errors.rotate_right(rotation);
+                let Estimate { bounds, confirmed_offset_us, .. } =
+                    compute_estimate(&create_samples(&errors));
+                assert!((bounds.min_us..=bounds.max_us).contains(&0), "{errors:?}");
+                assert!(sample_count < 5 || bounds.min_us == bounds.max_us, "{errors:?}");
+                if errors[0].1.unwrap_or(0) == 0 {
+                    assert_eq!(confirmed_offset_us.unwrap_or(0), 0, "{errors:?}");
+                }
             }
         }
     }

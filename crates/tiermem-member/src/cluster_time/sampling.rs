@@ -11,7 +11,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::estimate::QUORUM_SIZE;
 use super::{ClockReading, MAX_ROUND_AGE};
@@ -19,7 +19,7 @@ use crate::member::Member;
 
 /// A monotonic clock with an error of 100 ppm drifts by 1 ms in this time.
 const CONFIRMED_INTERVAL: Duration = Duration::from_secs(10);
-/// Applies while a node with a confirmed time reaches no quorum.
+/// Applies while a node with a confirmed time reaches no quorum, or the clocks disagree.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const UNCONFIRMED_INTERVAL: Duration = Duration::from_millis(250);
 /// Rounds overlap, so that an unresponsive peer does not delay the next one.
@@ -27,7 +27,7 @@ const MAX_CONCURRENT_ROUNDS: usize = 16;
 
 /// Reads the clocks of a peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct ReadClocks;
+pub struct ReadClocks;
 
 impl PeerCall for ReadClocks {
     const NAME: &str = "ReadClocks";
@@ -50,16 +50,22 @@ async fn run_sampling(member: Arc<Member>, list_members: impl Fn() -> BTreeSet<N
     let delays = futures::stream::repeat(()).then(|()| {
         let state = *member.clock.state.read();
         let interval = match member.clock.measure_age(state.round.start_time) {
-            _ if !state.is_current() => UNCONFIRMED_INTERVAL,
-            age if age > MAX_ROUND_AGE => RETRY_INTERVAL,
+            _ if !state.has_valid_round() || !member.clock.is_confirmed() => UNCONFIRMED_INTERVAL,
+            age if age > MAX_ROUND_AGE || !state.is_undisputed() => RETRY_INTERVAL,
             _ => CONFIRMED_INTERVAL,
         };
         timeout(interval, member.clock.sampling_request.notified())
     });
     let starts = futures::stream::iter([false]).chain(delays.map(|delay| delay.is_ok()));
+    let mut complete_round_time = Instant::now();
     starts
         .for_each_concurrent(MAX_CONCURRENT_ROUNDS, |is_requested| {
-            run_round(&member, list_peers(&member, list_members()), is_requested)
+            // Requests can be frequent, so few of their rounds may wait for an unresponsive peer.
+            let may_end_early = is_requested && complete_round_time.elapsed() < RETRY_INTERVAL;
+            if !may_end_early {
+                complete_round_time = Instant::now();
+            }
+            run_round(&member, list_peers(&member, list_members()), may_end_early)
         })
         .await;
 }
@@ -73,8 +79,8 @@ fn list_peers(member: &Member, mut peers: BTreeSet<NodeId>) -> BTreeSet<NodeId> 
     peers
 }
 
-/// A failover requests many rounds, so a requested one ends once a quorum agrees.
-async fn run_round(member: &Member, peers: BTreeSet<NodeId>, is_requested: bool) {
+/// With `may_end_early`, the round ends once its callers have their result.
+async fn run_round(member: &Member, peers: BTreeSet<NodeId>, may_end_early: bool) {
     let (clock, round) = (&member.clock, member.clock.start_round());
     let call_time = round.start_time;
     // Fewer nodes than a quorum remain only after `declare-lost --accept-data-loss`.
@@ -84,9 +90,7 @@ async fn run_round(member: &Member, peers: BTreeSet<NodeId>, is_requested: bool)
     let mut calls: FuturesUnordered<_> = peers.into_iter().map(call_peer).collect();
     while let Some(result) = calls.next().await {
         samples.extend(result.map(|reading| clock.create_sample(reading, call_time)));
-        clock.record_samples(&samples, quorum_size, round, false);
-        let state = *clock.state.read();
-        if is_requested && state.round >= round && state.is_unanimous() {
+        if clock.record_samples(&samples, quorum_size, round, false) && may_end_early {
             break;
         }
     }

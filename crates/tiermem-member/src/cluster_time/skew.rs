@@ -1,8 +1,7 @@
 //! Reports wrong clocks to the operator.
 
 use super::ClusterClock;
-use super::estimate::{Estimate, TOLERANCE_US};
-use super::state::Agreement;
+use super::estimate::TOLERANCE_US;
 use crate::warnings::{Warning, Warnings};
 
 const SKEW_CODE: &str = "clock_skew";
@@ -13,21 +12,15 @@ const UNCONFIRMED_REMEDY: &str =
 const MAX_IGNORED_SKEW_US: i64 = 2 * TOLERANCE_US;
 
 pub(super) fn update_warnings(clock: &ClusterClock, warnings: &Warnings) {
-    let Some(estimate) = clock.get_estimate() else { return };
-    let Estimate::Confirmed { offset_us } = estimate else {
-        return warnings.set(Warning::new(
-            UNCONFIRMED_CODE,
-            "fewer than three reachable clocks agree, so the shards that this node leads expire no TTL",
-            UNCONFIRMED_REMEDY,
-        ));
-    };
-    let agreement = clock.state.read().agreement;
-    if agreement == Agreement::Sufficient {
+    let state = *clock.state.read();
+    let Some(estimate) = state.estimate else { return };
+    if state.is_undisputed() {
         warnings.clear(UNCONFIRMED_CODE);
     } else {
-        let cause = "at least half of the reachable nodes disagree with the time of this node, so TTLs may end late";
+        let cause = "fewer than three reachable clocks agree, so TTLs may end late";
         warnings.set(Warning::new(UNCONFIRMED_CODE, cause, UNCONFIRMED_REMEDY));
     }
+    let Some(offset_us) = estimate.confirmed_offset_us else { return };
     let skew_us = clock.measure_wall_offset_us() - offset_us;
     if skew_us.abs() <= MAX_IGNORED_SKEW_US {
         return warnings.clear(SKEW_CODE);

@@ -27,6 +27,8 @@ pub struct NetworkFaults {
     pub cuts: BTreeSet<(usize, usize)>,
     /// Calls from and to these machines fail, while their Raft messages arrive.
     pub call_cuts: BTreeSet<usize>,
+    /// Exempts the calls that read clocks from `call_cuts`, because no TTL ends without them.
+    pub allows_clock_calls: bool,
     /// The share of messages that are lost.
     pub loss_rate: f64,
     /// The share of messages that arrive twice.
@@ -140,7 +142,10 @@ impl Network for SimulatedNetwork {
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
         let refused = || Error::unavailable(format!("the connection to {address} failed"));
         let (cluster, to) = self.connect(address).ok_or_else(refused)?;
-        if [self.index, to].iter().any(|index| cluster.network.lock().call_cuts.contains(index)) {
+        let is_exempt = cluster.network.lock().allows_clock_calls
+            && request.decode_call::<tiermem_member::ReadClocks>().is_some();
+        let is_cut = |index| cluster.network.lock().call_cuts.contains(&index);
+        if !is_exempt && (is_cut(self.index) || is_cut(to)) {
             return Err(refused());
         }
         let lane = request.lane;

@@ -214,6 +214,7 @@ fn unconfirmed_ttl_delays_no_other_expiry() -> Result<()> {
         set_ttl(scenario, None, 2).await?;
         set_ttl(scenario, Some("own"), 3).await?;
         scenario.cluster.network.lock().call_cuts.extend(0..5);
+        scenario.cluster.network.lock().allows_clock_calls = true;
         sleep_seconds(15).await;
         let names = scenario.list_groups(NAMESPACE, "", 0).await?;
         let leaders = [1, SECOND_SHARD].map(find_leader);

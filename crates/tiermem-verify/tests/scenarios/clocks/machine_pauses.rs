@@ -19,6 +19,23 @@ fn measure_reported_error_us(scenario: &Scenario, machine: usize) -> Result<Opti
     Ok((!routing.is_time_unconfirmed).then_some(error_us))
 }
 
+/// Checks that `machine` reports its time as unconfirmed, and that its bounds differ from the correct
+/// time by `expected_errors_seconds`.
+async fn check_disputed_bounds(
+    scenario: &Scenario,
+    machine: usize,
+    expected_errors_seconds: [i64; 2],
+) -> Result<()> {
+    let bounds = scenario.get_service(machine)?.get_node()?.member.clock.sample_bounds().await?;
+    let now_us = scenario.cluster.get_unix_time_us() as i64;
+    let errors_seconds = [bounds.earliest_us, bounds.latest_us]
+        .map(|time_us| (time_us as i64 - now_us + SECOND_US / 2).div_euclid(SECOND_US));
+    ensure!(errors_seconds == expected_errors_seconds, "machine={machine}: {errors_seconds:?}");
+    let error_us = measure_reported_error_us(scenario, machine)?;
+    ensure!(error_us.is_none(), "machine={machine}: error_us={error_us:?}");
+    Ok(())
+}
+
 /// Sets a TTL of 30 s, and pauses the leader for 35 s while no other node can be elected. Returns it.
 async fn pause_leader_without_election(scenario: &Scenario) -> Result<usize> {
     set_namespace_ttl(scenario, 30 * SECOND_US).await?;
@@ -208,15 +225,13 @@ fn resumed_machine_reports_no_past_time_as_confirmed() -> Result<()> {
 }
 
 #[test]
-fn only_the_resumed_one_of_three_machines_reports_its_time_as_unconfirmed() -> Result<()> {
+fn bounds_of_three_machines_include_the_pause_of_one() -> Result<()> {
     run_script(async |scenario| {
         let follower = scenario.list_followers()?[3];
         let leader = pause_leader_without_election(scenario).await?;
         sleep_seconds(12).await;
-        let error_us = measure_reported_error_us(scenario, leader)?;
-        ensure!(error_us.is_none(), "error_us={error_us:?}");
-        ensure!(measure_reported_error_us(scenario, follower)?.is_some_and(|us| us < SECOND_US));
-        Ok(())
+        check_disputed_bounds(scenario, leader, [-35, 0]).await?;
+        check_disputed_bounds(scenario, follower, [-35, 0]).await
     })
 }
 
@@ -320,7 +335,7 @@ fn wrong_wall_clock_does_not_confirm_the_jump_of_a_peer() -> Result<()> {
             sleep_seconds(15).await;
             let error_us = measure_reported_error_us(scenario, 0)?;
             ensure!(error_us.is_none(), "skew_us={skew_us}: error_us={error_us:?}");
-            ensure!(measure_reported_error_us(scenario, 2)?.is_some_and(|us| us < SECOND_US));
+            check_disputed_bounds(scenario, 2, [0, 3600]).await?;
             scenario.cluster.heal();
             Ok(())
         })?;
@@ -335,23 +350,8 @@ fn bounds_of_a_disputed_time_include_the_correct_time() -> Result<()> {
         tokio::join!(scenario.pause_virtual_machine(0, 15), scenario.pause_virtual_machine(1, 15));
         sleep_seconds(15).await;
         for machine in (0..4).cycle().take(20) {
-            let service = scenario.get_service(machine)?;
-            // This returns after three samples, of which two may be from the resumed machines.
-            service.get_node()?.member.clock.wait_for_round(Duration::ZERO).await?;
-            for is_round_complete in [false, true] {
-                let routing = service.get_routing()?;
-                let lead_us =
-                    routing.unix_time_us as i64 - scenario.cluster.get_unix_time_us() as i64;
-                let is_bounded = lead_us < routing.max_time_lead_us as i64 + SECOND_US
-                    && -lead_us < routing.max_time_lag_us as i64 + SECOND_US
-                    && (14..16).contains(
-                        &((routing.max_time_lead_us + routing.max_time_lag_us) as i64 / SECOND_US),
-                    );
-                let is_valid =
-                    if routing.is_time_verifiable { is_bounded } else { !is_round_complete };
-                ensure!(is_valid, "machine={machine}, lead_us={lead_us}: {routing:?}");
-                sleep_seconds(1).await;
-            }
+            check_disputed_bounds(scenario, machine, [-15, 0]).await?;
+            sleep_seconds(1).await;
         }
         scenario.cluster.heal();
         Ok(())
@@ -365,10 +365,7 @@ fn two_jumped_machines_of_three_report_the_correct_time_as_lower_bound() -> Resu
         (0..2).for_each(|machine| shift_both_clocks(scenario, machine, 3600));
         sleep_seconds(15).await;
         for machine in 0..3 {
-            let routing = scenario.get_service(machine)?.get_routing()?;
-            let min_time_us = routing.unix_time_us - routing.max_time_lead_us;
-            let error_us = min_time_us.abs_diff(scenario.cluster.get_unix_time_us()) as i64;
-            ensure!(error_us < SECOND_US, "machine={machine}: error_us={error_us}");
+            check_disputed_bounds(scenario, machine, [0, 3600]).await?;
         }
         scenario.cluster.heal();
         Ok(())
@@ -388,15 +385,14 @@ fn resumed_leader_reports_no_past_time_after_a_read() -> Result<()> {
 }
 
 #[test]
-fn two_paused_machines_of_four_leave_the_confirmation_to_clients() -> Result<()> {
+fn two_paused_machines_of_four_cause_a_warning() -> Result<()> {
     run_script(async |scenario| {
         scenario.cluster.power_off(4);
         tokio::join!(scenario.pause_virtual_machine(0, 3), scenario.pause_virtual_machine(1, 3));
         sleep_seconds(15).await;
         for machine in 0..4 {
             ensure!(has_warning(scenario, machine, "cluster_time_unconfirmed")?);
-            let routing = scenario.get_service(machine)?.get_routing()?;
-            ensure!(routing.is_time_unconfirmed && routing.is_time_verifiable, "machine={machine}");
+            check_disputed_bounds(scenario, machine, [-3, 0]).await?;
         }
         scenario.cluster.heal();
         Ok(())
