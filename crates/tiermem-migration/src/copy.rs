@@ -180,8 +180,8 @@ impl<'a> Copier<'a> {
     }
 
     /// Reads back the archive copies that `tasks` must verify, and plans an upload for each that
-    /// is corrupt or unreadable.
-    async fn verify_packs(&self, tasks: &mut [CopyTask], priority: Priority) {
+    /// is corrupt or unreadable. After an error, none of those copies may replace a local one.
+    async fn verify_packs(&self, tasks: &mut [CopyTask], priority: Priority) -> Result<()> {
         let select_archive_copy = |task: &CopyTask| {
             let mut payload = task.payload.clone();
             payload.locations.retain(|copy| copy.pack().is_some());
@@ -189,19 +189,24 @@ impl<'a> Copier<'a> {
         };
         let tasks: Vec<_> = tasks.iter_mut().filter(|task| task.verifies_pack).collect();
         if tasks.is_empty() {
-            return;
+            return Ok(());
         }
         let records: Vec<_> = tasks.iter().map(|task| select_archive_copy(task)).collect();
         let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
         let migrator = &self.engine.migrator;
-        // An archive that refuses writes must not keep demotions from freeing local space.
-        let _ = self.engine.unmarked_upload.wait_for_advance(&migrator.ownership).await;
+        migrator.ownership.require_marker(self.engine.last_upload.get_time()).await?;
         let total_bytes = records.iter().map(|payload| payload.size).sum();
         let _permit = self.reserve_memory(Resource::UploadMemory, total_bytes).await;
-        let results = migrator.store.fetch_payloads(&payloads, priority).await;
+        // A pack that was uploaded without a marker may exist only in an archive that is now outdated.
+        let (results, archive_check) = futures::join!(
+            migrator.store.fetch_payloads(&payloads, priority),
+            migrator.store.packs.require_recent_sequence_check()
+        );
+        archive_check?;
         for (task, result) in tasks.into_iter().zip(results) {
             task.additions.upload |= result.is_err();
         }
+        Ok(())
     }
 
     /// Copies at most one pack of payloads.
@@ -213,7 +218,15 @@ impl<'a> Copier<'a> {
         {
             tasks.retain(|task| !task.verifies_pack);
         }
-        self.verify_packs(&mut tasks, priority).await;
+        let mut copies = Vec::new();
+        if let Err(error) = self.verify_packs(&mut tasks, priority).await {
+            self.record_error(error);
+            // A new upload would fail for the same reason, so it is reported as failed without a request.
+            for mut task in tasks.extract_if(.., |task| task.verifies_pack) {
+                task.additions.upload = true;
+                copies.push((task, Vec::new()));
+            }
+        }
         let mut items: Vec<Item> =
             tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();
         let loaded = || items.iter().filter(|item| item.passes_through_leader());
@@ -264,7 +277,7 @@ impl<'a> Copier<'a> {
                 self.transient_copies.lock().push((group.clone(), payload.id));
             }
         }
-        let copies = items.into_iter().map(|item| (item.task, item.added)).collect();
+        copies.extend(items.into_iter().map(|item| (item.task, item.added)));
         CopyReport { copies, pack_sizes }
     }
 

@@ -68,8 +68,8 @@ pub(crate) struct Engine {
     pub claims: Mutex<Claims>,
     pub touches: Touches,
     pub upload_backoff: UploadBackoff,
-    /// The latest PUT of a pack of this shard, unless a sequence marker is known to follow it.
-    pub unmarked_upload: crate::ownership::PendingChange,
+    /// The latest PUT of a pack of this shard.
+    pub last_upload: crate::ownership::LastChange,
     /// The placement loop is uploading more than one pack.
     pub has_upload_backlog: AtomicBool,
     /// The bytes in the packs of this shard that are known to be live in other shards.
@@ -119,7 +119,7 @@ impl Engine {
             claims: Mutex::default(),
             touches: Touches::new(&trigger),
             upload_backoff: UploadBackoff::default(),
-            unmarked_upload: Default::default(),
+            last_upload: Default::default(),
             has_upload_backlog: AtomicBool::new(false),
             foreign_pack_bytes: AtomicU64::new(0),
             nvme_promotions: GroupQueue::new(&trigger, Task::NvmePromotion),

@@ -11,7 +11,8 @@ use tiermem_proto::{Error, PackId, Result};
 use tiermem_shard::uploads::inventory::PackContents;
 use tiermem_shard::uploads::{UploadStep, list_abandoned_uploads};
 use tiermem_shard::{Command, Outcome};
-use tiermem_storage::pack::{ArchiveOperation, OpenRequests, PackBuilder, SentPack};
+use tiermem_storage::pack::{OpenRequests, PackBuilder, SentPack};
+use tokio::time::Instant;
 
 use crate::engine::Engine;
 use crate::ownership::authorize_upload;
@@ -23,7 +24,8 @@ pub(crate) struct PendingUpload {
     pub sent: SentPack,
     contents: PackContents,
     open_requests: OpenRequests,
-    is_only_copy: bool,
+    /// The end of the PUT, if a sequence marker must follow it.
+    unmarked_time: Option<Instant>,
 }
 
 impl Engine {
@@ -34,7 +36,10 @@ impl Engine {
         builder: PackBuilder,
         is_only_copy: bool,
     ) -> Result<PendingUpload> {
-        authorize_upload(&self.migrator.ownership).await?;
+        match is_only_copy {
+            true => self.migrator.ownership.authorize_marked_upload().await?,
+            false => authorize_upload(&self.migrator.ownership).await?,
+        }
         // During an outage this fails, so that the retries do not leave one tombstone each.
         self.fence_abandoned_uploads().await?;
         if self.propose_upload_step(UploadStep::Begin(pack)).await? != Outcome::Began(pack.epoch) {
@@ -45,28 +50,25 @@ impl Engine {
         let contents = PackContents::from_groups(builder.list_groups());
         let open_requests = OpenRequests::default();
         let result = self.store.packs.send_pack(pack, builder, &open_requests).await;
+        let unmarked_time = is_only_copy.then(Instant::now);
         if result.is_ok() {
-            self.unmarked_upload.record_change();
+            self.last_upload.record_change();
             self.migrator.ownership.record_archive_change();
         }
         if open_requests.is_empty() {
             self.propose_upload_step(UploadStep::End(pack)).await?;
         }
-        Ok(PendingUpload { pack, sent: result?, contents, open_requests, is_only_copy })
+        Ok(PendingUpload { pack, sent: result?, contents, open_requests, unmarked_time })
     }
 
     /// Reads the pack of `upload` back, and records its end.
     pub(crate) async fn finish_upload(&self, upload: PendingUpload) -> Result<()> {
-        let PendingUpload { pack, sent, contents, open_requests, is_only_copy } = upload;
-        let packs = &self.store.packs;
+        let PendingUpload { pack, sent, contents, open_requests, unmarked_time } = upload;
         let verification = async {
-            if is_only_copy
-                && let Err(error) =
-                    self.unmarked_upload.wait_for_advance(&self.migrator.ownership).await
-            {
-                return packs.record_blocked_request(ArchiveOperation::Write, error);
+            if let Some(put_time) = unmarked_time {
+                self.migrator.ownership.require_marker(put_time).await?;
             }
-            packs.verify_upload(sent, &open_requests).await
+            self.store.packs.verify_upload(sent, &open_requests).await
         };
         let result = verification.await;
         self.upload_backoff.record_upload(result.is_ok());

@@ -16,7 +16,6 @@ mod fingerprints;
 mod foreign_sweep;
 mod loss_hold;
 mod operator;
-mod peer_claims;
 mod restart_hold;
 mod sequence;
 mod starts;
@@ -42,7 +41,7 @@ use self::operator::describe_sharing;
 
 pub(crate) use self::adoption::MarkMissingPacks;
 pub(crate) use self::claims::SweepForeignPacks;
-pub(crate) use self::sequence::PendingChange;
+pub(crate) use self::sequence::LastChange;
 
 /// The most packs that one call of [`authorize_deletions`] covers, so that its listing is recent.
 pub(crate) const DELETION_BATCH_LENGTH: usize = 64;
@@ -126,7 +125,6 @@ impl ClaimManager {
         calls.register(self, |manager, call| async move { serve_call(&manager, call).await });
         fingerprints::register_calls(&self.member, is_founding_boot);
         starts::register_calls(&self.member);
-        peer_claims::register_calls(self);
         sequence::start(self);
         unconfirmed_boots::start(self);
         tasks.spawn(adoption::run_adoption_checks(self.clone()));
@@ -141,7 +139,7 @@ impl ClaimManager {
 
     /// Makes the present copies of the archive outdated within seconds.
     pub(crate) fn record_archive_change(&self) {
-        self.sequence.pending_change.record_change();
+        self.sequence.last_change.record_change();
     }
 
     /// Whether this node is the control leader, and its map shows whether the cluster is a new copy.
@@ -225,7 +223,7 @@ async fn run_first_confirmation(manager: Arc<ClaimManager>, is_founding_boot: bo
     }
     let delay = if is_founding_boot { Duration::ZERO } else { claims::TAKEOVER_DELAY };
     manager.first_deletion_time.get_or_init(|| Instant::now() + delay);
-    // Peers have confirmed the claim, or the cluster is a copy until it takes the ownership.
+    // The cluster is a copy until it takes the ownership.
     while !manager.is_original.load(Ordering::Relaxed) {
         sleep(claims::CHECK_INTERVAL).await;
         if !get_ownership(&manager).is_copy {
@@ -258,9 +256,6 @@ async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> 
                 manager.is_claim_confirmed.store(true, Ordering::Relaxed);
             }
             Err(_) if Instant::now() < deadline => sleep(TICK_INTERVAL).await,
-            Err(_) if peer_claims::confirm_with_peers(manager).await => {
-                manager.is_claim_confirmed.store(true, Ordering::Relaxed);
-            }
             Err(error) => {
                 return Err(StorageError::Unavailable(format!(
                     "cannot confirm the claim of this cluster on the archive: {error}"

@@ -1,9 +1,14 @@
 //! Writes sequence markers after the changes of the archive, so that its earlier copies are refused.
 //!
-//! Invariants, while a control leader answers within `ELECTION_TIMEOUT` and the archive takes markers:
-//! - A pack becomes the only copy of a payload only after these steps, in order: its PUT, an advance
-//!   whose markers the map has recorded, and its verification.
-//! - Each other change is followed by an advance within `MIN_ADVANCE_INTERVAL` and `CHECK_INTERVAL`.
+//! An *advance* writes one marker to each service, and records them in the cluster map. It covers all
+//! earlier changes by all nodes, so its requests do not grow with the number of packs.
+//!
+//! Invariants from cluster version 5 on:
+//! - A pack becomes the only copy of a payload only after these steps, in order: its PUT, an advance on
+//!   every service, and its verification. Without a control leader, or while a service refuses markers,
+//!   the migration fails and the previous copies stay.
+//! - While advances succeed, each other change is followed by one within `MIN_ADVANCE_INTERVAL` and
+//!   `CHECK_INTERVAL`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,19 +19,19 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::ArchiveCommand;
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::{SequenceMarkers, SequenceWriter};
+use tiermem_storage::pack::{ArchiveOperation, SequenceAdvance, SequenceMarkers, SequenceWriter};
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep};
 
 use super::claims::{CHECK_INTERVAL, ClaimError};
 use super::{
-    ClaimManager, ELECTION_TIMEOUT, TICK_INTERVAL, call_responsive_leader, get_ownership,
-    has_version_5, propose_archive_command,
+    ClaimManager, ELECTION_TIMEOUT, TICK_INTERVAL, authorize_upload, call_responsive_leader,
+    get_ownership, has_version_5, propose_archive_command,
 };
 
 /// Limits the advances that no migration waits for. Each changes the map.
 const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
-/// The timeout for a control replica that does not answer. Uploads must continue without it.
+/// The timeout for a control replica that does not answer, after which the next one is called.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The markers of this many advances share one listing for their deletion.
 const MAX_OBSOLETE_COUNT: u64 = 16;
@@ -61,86 +66,133 @@ impl PeerCall for RecordMarkers {
     type Reply = (u64, SequenceMarkers);
 }
 
-/// The time of the latest change of the archive, unless an advance has followed it.
-pub(crate) struct PendingChange(Mutex<Option<Instant>>);
+/// The time of the latest change of the archive by a node or a shard.
+pub(crate) struct LastChange(Mutex<Instant>);
 
-impl Default for PendingChange {
+impl Default for LastChange {
     /// The previous boot or leader may have ended before an advance.
     fn default() -> Self {
-        Self(Mutex::new(Some(Instant::now())))
+        Self(Mutex::new(Instant::now()))
     }
 }
 
-impl PendingChange {
+impl LastChange {
     pub fn record_change(&self) {
-        *self.0.lock() = Some(Instant::now());
+        let mut time = self.0.lock();
+        *time = Instant::now();
     }
 
-    /// Waits for an advance after the change, unless no control leader answers or the archive is full.
-    pub async fn wait_for_advance(&self, manager: &ClaimManager) -> Result<(), StorageError> {
-        loop {
-            match self.call_for_advance(manager, true).await {
-                Ok(()) | Err(ClaimError::Archive(StorageError::Full(_))) => return Ok(()),
-                Err(ClaimError::Archive(error)) => return Err(error),
-                Err(ClaimError::Cluster(_)) => {}
-            }
-            // The calls in the background detect the end of the outage.
-            manager.record_archive_change();
-            let start_time =
-                *manager.sequence.outage_start_time.lock().get_or_insert_with(Instant::now);
-            if start_time.elapsed() >= ELECTION_TIMEOUT {
-                return Ok(());
-            }
-            sleep(TICK_INTERVAL).await;
-        }
-    }
-
-    async fn call_for_advance(
-        &self,
-        manager: &ClaimManager,
-        is_urgent: bool,
-    ) -> Result<(), ClaimError> {
-        let change_time = *self.0.lock();
-        let Some(change_time) = change_time.filter(|_| has_version_5(manager)) else {
-            return Ok(());
-        };
-        let create_request = || AdvanceMarkers { change_age: change_time.elapsed(), is_urgent };
-        let reply = call_responsive_leader(manager, create_request(), UNRESPONSIVE_TIMEOUT).await?;
-        *manager.sequence.outage_start_time.lock() = None;
-        match reply {
-            Ok(Some((sequence, markers))) => manager.store.packs.require_markers(sequence, markers),
-            Ok(None) => return Ok(()),
-            // The archive may be unreachable only from the control leader.
-            Err(error)
-                if !matches!(error, StorageError::Full(_))
-                    && !manager.replicas.is_control_leader() =>
-            {
-                if !advance_markers(manager, create_request(), Instant::now()).await? {
-                    return Ok(());
-                }
-            }
-            Err(error) => return Err(error.into()),
-        }
-        self.0.lock().take_if(|time| *time == change_time);
-        Ok(())
+    pub fn get_time(&self) -> Instant {
+        *self.0.lock()
     }
 }
 
-/// The advances of this boot.
+/// The advances that this boot has written.
 #[derive(Default)]
 struct AdvanceState {
     writer: SequenceWriter,
     /// The start time and the result of the latest advance.
     last_advance: Option<(Instant, Result<(), StorageError>)>,
+    /// The start time of the latest successful advance.
+    last_success_time: Option<Instant>,
 }
 
 #[derive(Default)]
 pub(super) struct SequenceState {
     /// The changes by this node, which an advance follows in the background.
-    pub pending_change: PendingChange,
+    pub last_change: LastChange,
     advances: tokio::sync::Mutex<AdvanceState>,
-    /// Since when no control leader has answered. All migrations share one `ELECTION_TIMEOUT`.
+    /// A recorded advance has begun after this time.
+    marked_time: Mutex<Option<Instant>>,
+    /// When a migration first failed to get an advance. The outage has ended once that time is marked.
     outage_start_time: Mutex<Option<Instant>>,
+}
+
+impl SequenceState {
+    fn is_marked(&self, change_time: Instant) -> bool {
+        Some(change_time) <= *self.marked_time.lock()
+    }
+
+    /// Records a failed call, and returns the duration of the current outage.
+    fn record_failure(&self) -> Duration {
+        let mut start_time = self.outage_start_time.lock();
+        start_time.take_if(|time| self.is_marked(*time));
+        let duration = start_time.get_or_insert_with(Instant::now).elapsed();
+        // The calls in the background then detect the end of the outage.
+        self.last_change.record_change();
+        duration
+    }
+}
+
+impl ClaimManager {
+    /// Succeeds once a recorded advance has followed `change_time`. All callers of a node share one
+    /// `ELECTION_TIMEOUT`, after which each fails at its first unanswered call.
+    pub(crate) async fn require_marker(&self, change_time: Instant) -> Result<(), StorageError> {
+        loop {
+            let Err(error) = request_advance(self, change_time, true).await else { return Ok(()) };
+            let outage_duration = self.sequence.record_failure();
+            let error = match error {
+                ClaimError::Archive(error) => error,
+                ClaimError::Cluster(_) if outage_duration < ELECTION_TIMEOUT => {
+                    sleep(TICK_INTERVAL).await;
+                    continue;
+                }
+                ClaimError::Cluster(error) => StorageError::Unavailable(format!(
+                    "payloads keep a local copy until the control group has recorded a sequence \
+                     marker of the archive: {error}"
+                )),
+            };
+            return self.store.packs.record_blocked_request(ArchiveOperation::Write, error);
+        }
+    }
+
+    /// As [`authorize_upload`], for a pack that needs a marker. It fails while advances fail, because each
+    /// retry of the upload would leave an orphan that cannot be deleted without a control leader.
+    pub(crate) async fn authorize_marked_upload(self: &Arc<Self>) -> Result<(), StorageError> {
+        let outage_start_time = *self.sequence.outage_start_time.lock();
+        if let Some(time) = outage_start_time {
+            self.require_marker(time).await?;
+        }
+        let result = authorize_upload(self).await;
+        if result.is_err() {
+            self.sequence.record_failure();
+        }
+        result
+    }
+}
+
+/// Asks for an advance after `change_time`, unless one is known. Without `is_urgent`, the control
+/// leader may postpone it, which is an error too.
+async fn request_advance(
+    manager: &ClaimManager,
+    change_time: Instant,
+    is_urgent: bool,
+) -> Result<(), ClaimError> {
+    if manager.sequence.is_marked(change_time) || !has_version_5(manager) {
+        return Ok(());
+    }
+    let create_request = || AdvanceMarkers { change_age: change_time.elapsed(), is_urgent };
+    let reply = call_responsive_leader(manager, create_request(), UNRESPONSIVE_TIMEOUT).await?;
+    let has_advanced = match reply {
+        Ok(Some((sequence, markers))) => {
+            manager.store.packs.require_markers(sequence, markers);
+            true
+        }
+        Ok(None) => false,
+        // The archive may be unreachable only from the control leader.
+        Err(error)
+            if !matches!(error, StorageError::Full(_)) && !manager.replicas.is_control_leader() =>
+        {
+            advance_markers(manager, create_request(), Instant::now()).await?
+        }
+        Err(error) => return Err(error.into()),
+    };
+    if !has_advanced {
+        return Err(Error::unavailable("the next sequence marker is not due yet").into());
+    }
+    let mut marked_time = manager.sequence.marked_time.lock();
+    *marked_time = Some(change_time).max(*marked_time);
+    Ok(())
 }
 
 pub(super) fn start(manager: &Arc<ClaimManager>) {
@@ -169,8 +221,10 @@ async fn advance_markers(
     call_time: Instant,
 ) -> Result<bool, ClaimError> {
     let mut state = manager.sequence.advances.lock().await;
+    if state.last_success_time.is_some_and(|time| time + change_age > call_time) {
+        return Ok(true);
+    }
     match &state.last_advance {
-        Some((time, Ok(()))) if *time + change_age > call_time => return Ok(true),
         Some((time, Err(error))) if *time > call_time => return Err(error.clone().into()),
         Some((time, _)) if !is_urgent && *time + MIN_ADVANCE_INTERVAL > call_time => {
             return Ok(false);
@@ -187,21 +241,35 @@ async fn advance_markers(
     };
     let result = ClaimError::split_result(advance.await)?;
     state.last_advance = Some((start_time, result.clone()));
-    Ok(result.map(|()| true)?)
+    result?;
+    state.last_success_time = Some(start_time);
+    Ok(true)
 }
 
+/// Whether `markers` has none of the `previous` ones, so that every service has got a new marker.
+fn replaces_all_markers(markers: &SequenceMarkers, previous: &SequenceMarkers) -> bool {
+    markers.iter().all(|(writer_id, numbers)| {
+        let previous_numbers = previous.get(writer_id).into_iter().flatten();
+        numbers.iter().zip(previous_numbers).all(|(number, old)| *old == 0 || number != old)
+    })
+}
+
+/// Fails if a service is full, except in an adoption. The markers of the other services are recorded
+/// anyway, so that their outdated copies are refused.
 async fn record_new_markers(
     manager: &ClaimManager,
     state: &mut AdvanceState,
     is_adoption: bool,
 ) -> Result<(), ClaimError> {
     let packs = &manager.store.packs;
-    let mut first_conflict_sequence = None;
-    for _ in 0..MAX_ATTEMPT_COUNT {
+    let mut baseline_markers = None;
+    for attempt_index in 0..MAX_ATTEMPT_COUNT {
         let (sequence, new_id) = (packs.get_recorded_markers().0 + 1, manager.member.draw_random());
-        let markers = packs.advance_sequence(&mut state.writer, new_id, is_adoption).await?;
-        if !is_adoption && markers == packs.get_recorded_markers().1 {
-            return Err(StorageError::Full("no service takes a sequence marker".to_owned()).into());
+        let SequenceAdvance { markers, refusal } =
+            packs.advance_sequence(&mut state.writer, new_id, is_adoption).await?;
+        let result = refusal.filter(|_| !is_adoption).map_or(Ok(()), |error| Err(error.into()));
+        if result.is_err() && markers == packs.get_recorded_markers().1 {
+            return result;
         }
         let request = RecordMarkers { sequence, markers: markers.clone() };
         // A writer that has missed the reply could add two later markers to a copy without these.
@@ -211,12 +279,16 @@ async fn record_new_markers(
         packs.require_markers(recorded.0, recorded.1.clone());
         // Otherwise another node has recorded markers that this attempt has not checked.
         if recorded == (sequence, markers) {
-            return Ok(());
+            return result;
         }
         // A node writes the markers of a sequence number after it has read the preceding number. So the
-        // second advance after a conflict has begun after this call, and a slow node need not win.
-        if !is_adoption && recorded.0 >= *first_conflict_sequence.get_or_insert(recorded.0) + 2 {
-            return Ok(());
+        // advances after the second conflict have begun after this call, and a slow node need not win.
+        if !is_adoption && attempt_index > 0 {
+            match &baseline_markers {
+                Some(baseline) if replaces_all_markers(&recorded.1, baseline) => return Ok(()),
+                Some(_) => {}
+                None => baseline_markers = Some(recorded.1),
+            }
         }
     }
     Err(Error::unavailable("the sequence markers conflict with those of other nodes").into())
@@ -240,7 +312,7 @@ async fn run_maintenance(manager: Arc<ClaimManager>) {
         sleep(CHECK_INTERVAL).await;
         if manager.is_claim_confirmed.load(Ordering::Relaxed)
             && let Err(error) =
-                manager.sequence.pending_change.call_for_advance(&manager, false).await
+                request_advance(&manager, manager.sequence.last_change.get_time(), false).await
         {
             tracing::debug!(%error, "cannot write a sequence marker to the archive");
         }

@@ -143,8 +143,11 @@ async fn check_and_record_boot(manager: &ClaimManager, registry: &BootRegistry) 
         if !history.start_hold.is_expiring() || !has_version_5(manager) {
             continue;
         }
-        let mut peers = super::peer_claims::list_shard_peers(manager);
-        peers.retain(|id| !informed_peers.contains(id));
+        let mut peers = BTreeSet::new();
+        for shard in manager.replicas.list_data_shards() {
+            peers.extend(shard.get_membership().members.keys().copied());
+        }
+        peers.retain(|id| *id != member.id && !informed_peers.contains(id));
         let mut replies = registry.call_peers(&peers, member.boot, true).await;
         replies.retain(|(_, is_stored)| *is_stored);
         if !replies.is_empty() {

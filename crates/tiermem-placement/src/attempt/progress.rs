@@ -251,9 +251,10 @@ impl Progress {
     pub fn record_copy(&mut self, task: CopyTask, added: Vec<Location>) {
         let planned_count = task.additions.holders.len() + usize::from(task.additions.upload);
         self.has_failed_copy |= added.len() < planned_count;
-        // A failed verification has planned an upload, and an upload includes a verification.
+        // A failed verification has planned an upload, and an upload includes a verification. The driver
+        // waits for a sequence marker only with `uploads_only_copy`.
         if (task.verifies_pack && !task.additions.upload)
-            || added.iter().any(|copy| copy.pack().is_some())
+            || (task.uploads_only_copy && added.iter().any(|copy| copy.pack().is_some()))
         {
             self.verified_slots.insert(task.slot);
         }

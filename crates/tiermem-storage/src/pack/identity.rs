@@ -23,7 +23,7 @@ use super::{ArchiveOperation, Claim, PackStore};
 use crate::{Result, StorageError};
 
 /// A request needs no check before it if one has succeeded this recently.
-const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
+pub(super) const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
 
 /// What the cluster map has recorded about the archive.
 #[derive(Default)]

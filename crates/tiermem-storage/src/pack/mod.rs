@@ -52,7 +52,7 @@ pub use self::identity::ExpectedArchive;
 pub use self::latency::PROBE_INTERVAL;
 pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
-pub use self::sequence::{SequenceMarkers, SequenceWriter};
+pub use self::sequence::{SequenceAdvance, SequenceMarkers, SequenceWriter};
 use self::single_flight::SingleFlight;
 pub use self::tombstone::OpenRequests;
 pub use self::verification::SentPack;
@@ -89,6 +89,8 @@ pub struct PackStore {
     identity: Option<identity::ArchiveIdentity>,
     /// The latest markers from the control leader, after their sequence number.
     received_markers: parking_lot::Mutex<(u64, SequenceMarkers)>,
+    /// The end and the result of the latest [`Self::require_recent_sequence_check`].
+    last_sequence_check: tokio::sync::Mutex<Option<(tokio::time::Instant, Result<()>)>>,
 }
 
 impl PackStore {
@@ -112,6 +114,7 @@ impl PackStore {
             single_flight: SingleFlight::default(),
             identity: None,
             received_markers: Default::default(),
+            last_sequence_check: Default::default(),
             put_options: PutOptions {
                 mode: PutMode::Create,
                 attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),

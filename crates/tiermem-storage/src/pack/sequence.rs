@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, PutOptions, path::Path};
+use tokio::time::Instant;
 
+use super::identity::MAX_CHECK_AGE;
 use super::retry::Progress;
 use super::striped::ServiceIndex;
 use super::{ArchiveOperation, PackStore};
@@ -33,6 +35,14 @@ pub struct SequenceWriter {
     position: Option<(u64, Vec<u64>)>,
     /// Its IDs among the recorded markers.
     recorded_ids: BTreeSet<u64>,
+}
+
+/// The result of [`PackStore::advance_sequence`].
+pub struct SequenceAdvance {
+    /// The markers to record.
+    pub markers: SequenceMarkers,
+    /// The error of a service that is full. `markers` does not make the copies of that service outdated.
+    pub refusal: Option<StorageError>,
 }
 
 fn parse_marker(path: &Path) -> Option<Marker> {
@@ -145,6 +155,20 @@ impl PackStore {
         result.or_else(|error| self.record_blocked_request(ArchiveOperation::Read, error))
     }
 
+    /// As [`Self::require_sequence`], but all callers share the result of a check for `MAX_CHECK_AGE`
+    /// after its end. The requests therefore do not grow with the number of packs.
+    pub async fn require_recent_sequence_check(&self) -> Result<()> {
+        let mut last_check = self.last_sequence_check.lock().await;
+        match &*last_check {
+            Some((end_time, result)) if end_time.elapsed() < MAX_CHECK_AGE => result.clone(),
+            _ => {
+                let result = self.require_sequence().await;
+                *last_check = Some((Instant::now(), result.clone()));
+                result
+            }
+        }
+    }
+
     /// Fails unless the archive has had the result of [`Self::get_recorded_markers`].
     pub async fn check_sequence(&self) -> Result<()> {
         let check_writer = |(writer_id, numbers): (u64, Vec<u64>)| async move {
@@ -170,21 +194,21 @@ impl PackStore {
         writer: &mut SequenceWriter,
         new_id: u64,
         is_adoption: bool,
-    ) -> Result<SequenceMarkers> {
+    ) -> Result<SequenceAdvance> {
         let service_count = self.get_service_count().max(1);
         // An adopted archive may lack the earlier markers of `writer`.
         let position = writer.position.take().filter(|_| !is_adoption);
         let (id, mut numbers) = position.unwrap_or((new_id, vec![0; service_count]));
         let puts =
             (0..service_count).map(|index| self.write_marker(id, (numbers[index] + 1, index)));
-        let (mut written, mut result) = (BTreeSet::new(), Ok(()));
+        let (mut written, mut refusal, mut result) = (BTreeSet::new(), None, Ok(()));
         for (index, put_result) in join_all(Vec::from_iter(puts)).await.into_iter().enumerate() {
             match put_result {
                 Ok(()) => {
                     numbers[index] += 1;
                     written.insert((numbers[index], index));
                 }
-                Err(StorageError::Full(_)) => {}
+                Err(error @ StorageError::Full(_)) => refusal = Some(error),
                 Err(error) => result = Err(error),
             }
         }
@@ -211,7 +235,7 @@ impl PackStore {
         writer.recorded_ids.insert(id);
         writer.recorded_ids.retain(|id| markers.contains_key(id));
         writer.position = Some((id, numbers));
-        Ok(markers)
+        Ok(SequenceAdvance { markers, refusal })
     }
 
     /// Deletes the markers of `writer_id` that its recorded `numbers` have made obsolete.
@@ -262,7 +286,8 @@ mod tests {
         async fn advance_sequence(&mut self, is_adoption: bool) -> Result<()> {
             static NEXT_ID: AtomicU64 = AtomicU64::new(0);
             let (packs, new_id) = (&self.packs, NEXT_ID.fetch_add(1, Ordering::Relaxed));
-            let markers = packs.advance_sequence(&mut self.writer, new_id, is_adoption).await?;
+            let markers =
+                packs.advance_sequence(&mut self.writer, new_id, is_adoption).await?.markers;
             for (id, numbers) in &markers {
                 packs.delete_markers_before(*id, numbers).await?;
             }

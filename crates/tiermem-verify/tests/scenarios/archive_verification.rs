@@ -1,5 +1,7 @@
 //! A local copy is dropped only after the right archive has returned the same bytes.
 
+mod missing_markers;
+
 use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,11 +106,7 @@ async fn move_to_free_service(scenario: &Scenario, group: usize) -> Result<()> {
 /// Copies the archive, and then moves group 0 to the original.
 async fn fork_archive_before_move(scenario: &Scenario) -> Result<InMemory> {
     let outdated_volume = scenario.cluster.archive.objects().fork();
-    if scenario.cluster.appended_archive.lock().is_some() {
-        move_to_free_service(scenario, 0).await?;
-    } else {
-        scenario.move_group(0, Tier::Archive).await?;
-    }
+    scenario.move_group(0, Tier::Archive).await?;
     // The audit requires the pack, which is no input of the check.
     let volume = scenario.cluster.archive.objects().fork();
     for path in scenario.list_referenced_packs() {
@@ -314,23 +312,6 @@ async fn check_copy_is_refused_after_demotion(scenario: &Scenario) -> Result<()>
 }
 
 #[test]
-#[should_panic(expected = "the outdated copy was accepted")]
-fn outdated_copy_of_the_archive_takes_no_pack_without_a_control_quorum() {
-    let options = ClusterOptions { node_count: 6, ..ClusterOptions::new(0) };
-    let result = run_script_with_options(options, async |scenario| {
-        scenario.write_turns().await?;
-        sleep_seconds(30).await;
-        // The control group is on the machines 0 to 4, and the data shard on 1 to 5.
-        (0..3).for_each(|index| scenario.cluster.power_off(index));
-        sleep_seconds(10).await;
-        let outdated_volume = fork_archive_before_move(scenario).await?;
-        replace_volume(scenario, &outdated_volume).await?;
-        check_refused_move(scenario, 1).await.context("the outdated copy was accepted")
-    });
-    result.unwrap();
-}
-
-#[test]
 fn outdated_copy_of_a_service_takes_no_pack_while_another_is_full() -> Result<()> {
     for restarts_nodes in [false, true] {
         run_script(async |scenario| {
@@ -341,7 +322,10 @@ fn outdated_copy_of_a_service_takes_no_pack_while_another_is_full() -> Result<()
             appended.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
             scenario.write_turns().await?;
             sleep_seconds(10).await;
-            let outdated_volume = fork_archive_before_move(scenario).await?;
+            let outdated_volume = scenario.cluster.archive.objects().fork();
+            // The attempts record markers on the first service.
+            let result = move_to_free_service(scenario, 0).await;
+            ensure!(result.is_err(), "the move needed no marker on the full service");
             let volume = scenario.cluster.archive.objects().fork();
             if restarts_nodes {
                 scenario.cluster.power_off_all();

@@ -326,11 +326,10 @@ fn data_path_works_while_the_control_group_is_down() -> Result<()> {
     check_data_path_without_control_group(0, 3)
 }
 
-/// A boot uploads only after the claim on the archive has been confirmed to it or to a peer.
+/// In some of these seeds, the control leader has not confirmed the claim on the archive to any boot.
 #[test]
-#[should_panic(expected = "the move to Archive failed")]
-fn data_path_works_if_the_control_group_stops_right_after_the_start() {
-    (0..24).try_for_each(|seed| check_data_path_without_control_group(seed, 0)).unwrap();
+fn data_path_works_if_the_control_group_stops_right_after_the_start() -> Result<()> {
+    (0..24).try_for_each(|seed| check_data_path_without_control_group(seed, 0))
 }
 
 fn check_data_path_without_control_group(seed: u64, delay_seconds: u64) -> Result<()> {
@@ -343,12 +342,16 @@ fn check_data_path_without_control_group(seed: u64, delay_seconds: u64) -> Resul
         sleep_seconds(10).await;
         ensure!(scenario.cluster.find_leader(CONTROL_SHARD).is_none(), "the control group is up");
         scenario.write_turns().await?;
-        for tier in [Tier::Archive, Tier::Nvme, Tier::Dram] {
+        ensure!(scenario.move_group(0, Tier::Archive).await.is_err(), "the move needed no marker");
+        ensure!(scenario.list_holders(0).len() >= 3, "the refused move has dropped a local copy");
+        scenario.wait_for_condition("archive_write_failing").await?;
+        for tier in [Tier::Nvme, Tier::Dram] {
             let result = scenario.move_group(0, tier).await;
             result.with_context(|| format!("the move to {tier:?} failed"))?;
             scenario.read(0).await?;
         }
-        Ok(())
+        scenario.wait_until_healthy().await?;
+        scenario.move_group(0, Tier::Archive).await
     })
 }
 

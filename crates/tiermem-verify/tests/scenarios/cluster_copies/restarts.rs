@@ -129,7 +129,7 @@ fn shard_without_the_control_group_does_not_resume_with_two_leftover_nodes() -> 
 }
 
 #[test]
-fn restarted_nodes_upload_without_a_control_quorum() -> Result<()> {
+fn restarted_nodes_upload_once_the_control_quorum_returns() -> Result<()> {
     run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
         let cluster = &scenario.cluster;
         restart_cluster(cluster).await?;
@@ -149,6 +149,11 @@ fn restarted_nodes_upload_without_a_control_quorum() -> Result<()> {
             sleep_seconds(10).await;
         }
         ensure!(cluster.find_leader(0).is_none(), "the control group has a leader");
+        ensure!(scenario.move_group(group, Tier::Archive).await.is_err(), "the move has succeeded");
+        ensure!(scenario.list_stored_packs().is_empty(), "a pack was uploaded without a claim");
+        let cause = scenario.wait_for_condition("archive_write_failing").await?.cause;
+        ensure!(cause.contains("shard 0 has no reachable leader"), "cause={cause}");
+        scenario.wait_until_healthy().await?;
         scenario.move_group(group, Tier::Archive).await
     })
 }

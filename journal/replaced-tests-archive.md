@@ -1,0 +1,8 @@
+# Tests that the rules A1 and A2 contradict
+
+| Old test | What it asserted | Rule | Replacement |
+|---|---|---|---|
+| `outdated_copy_of_the_archive_takes_no_pack_without_a_control_quorum` (expected failure) | A move succeeds without a control quorum, and an earlier copy is then refused. | A1 | The same name in `missing_markers.rs`: both moves are refused, the copy takes no pack, and a move succeeds later. |
+| `outdated_copy_of_a_service_takes_no_pack_while_another_is_full` | Its first move succeeds while the other service refuses empty objects. | A1 | That move must fail. The other assertions stay, including the report of the outdated copy. |
+| `data_path_works_while_the_control_group_is_down`, and `..._stops_right_after_the_start` (expected failure) | A move to the archive succeeds. | A1 | It is refused, keeps three copies, is reported, and succeeds once the quorum returns. The same seeds. |
+| `restarted_nodes_upload_without_a_control_quorum` (ARCHIVE-14) | A peer confirms the claim. | A1 | `restarted_nodes_upload_once_the_control_quorum_returns` |
