@@ -1,20 +1,34 @@
 """A repeated `copy_thread` after the source, the target or both have continued."""
 
-from contextlib import nullcontext, suppress
+import itertools
+import random
+from contextlib import nullcontext
+from datetime import timedelta
+from unittest import mock
 
 import pytest
-from chat_graphs import create_chat, create_state_type, read_questions, run_turn
+from chat_graphs import create_chat, create_state_type, join_texts, read_questions, run_turn
 from langchain_core.messages import HumanMessage
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
-from test_langgraph_runs import create_saver
+from test_langgraph_runs import create_saver, read_stored_bytes
 from test_langgraph_saver import RandomizedCipher, create_config
 
-from tiermem import ConflictError
+from tiermem import ConflictError, NotFoundError, Put, UnavailableError, _group
+from tiermem.langgraph import _maintenance
 from tiermem.langgraph._layout import FENCE
 
 __all__ = ["create_saver"]
+
+KINDS = ["plain", "delta", "snapshots", "transcript"]
+
+
+def read_history(graph, thread_id):
+    return {
+        state.config["configurable"]["checkpoint_id"]: join_texts(state.values)
+        for state in graph.get_state_history(create_config(thread_id))
+    }
 
 
 @pytest.mark.parametrize("has_run_ids", [False, True])
@@ -39,10 +53,12 @@ def test_repeated_copy_shows_the_interrupt_that_a_resume_answers(
     saver.copy_thread("thread", "copy")
     for thread_id in continued:
         resume_run(thread_id, thread_id)
-    target, has_diverged = client.group(namespace, "copy"), len(continued) == 2
+    target, has_diverged = client.group(namespace, "copy"), "copy" in continued
     version = target.stat().version
     for _ in range(2):
-        with pytest.raises(ConflictError, match="other lacks") if has_diverged else nullcontext():
+        with (
+            pytest.raises(ConflictError, match="unchanged copy") if has_diverged else nullcontext()
+        ):
             saver.copy_thread("thread", "copy")
     assert not has_diverged or target.stat().version == version
     (pending,) = graph.get_state(create_config("copy")).interrupts
@@ -63,27 +79,25 @@ def test_repeated_copy_hides_no_turn_of_the_target(
     run_turn(graph, "c", durability=durability)
     saver.prune(pruned)
     version = client.group(namespace, "copy").stat().version
-    with pytest.raises(ConflictError, match="other lacks"):
+    with pytest.raises(ConflictError, match="unchanged copy"):
         saver.copy_thread("thread", "copy")
     assert client.group(namespace, "copy").stat().version == version
     assert read_questions(graph, "copy") == "ab"
 
 
-@pytest.mark.parametrize("has_fence", [False, True])
+@pytest.mark.parametrize("kind", KINDS)
 @pytest.mark.parametrize("pruned", [["thread"], ["thread", "copy"]], ids="+".join)
 @pytest.mark.parametrize("durability", ["sync", "exit"])
 def test_periodic_copy_of_a_pruned_source_updates_the_target(
-    create_saver, client, namespace, durability, pruned, has_fence
+    create_saver, durability, pruned, kind
 ):
-    graph, expected = create_chat(saver := create_saver()), ""
+    graph, expected = create_chat(saver := create_saver(), kind), ""
     for questions in ("ab", "cd", "ef"):
         for question in questions:
             run_turn(graph, question, durability=durability)
         saver.prune(pruned)
         saver.copy_thread("thread", "copy")
         saver.copy_thread("copy", "second")
-        if not has_fence:  # A copy of format 2 has none.
-            client.group(namespace, "copy").commit(deletes=[FENCE])
         expected += questions
         assert read_questions(graph, "copy") == read_questions(graph, "second") == expected
 
@@ -99,13 +113,12 @@ def test_copy_of_a_pruned_source_hides_no_answer_of_the_target(create_saver):
     for thread_id, answer in [("copy", "b"), ("thread", "x"), ("thread", "y")]:
         graph.invoke(Command(resume=answer), create_config(thread_id))
     saver.prune(["thread"])
-    with pytest.raises(ConflictError, match="other lacks"):
+    with pytest.raises(ConflictError, match="unchanged copy"):
         saver.copy_thread("thread", "copy")
     graph.invoke(Command(resume="c"), create_config("copy"))
     assert read_questions(graph, "copy") == "abc"
 
 
-@pytest.mark.xfail(reason="ADAPTER-121", raises=AssertionError, strict=True)
 def test_copy_of_a_pruned_source_hides_no_turn_of_a_target_without_copy_state(
     create_saver, client, namespace
 ):
@@ -115,6 +128,136 @@ def test_copy_of_a_pruned_source_hides_no_turn_of_a_target_without_copy_state(
     client.group(namespace, "copy").commit(deletes=[FENCE])  # A thread of format 2 has none.
     run_turn(graph, "c")
     saver.prune(["thread"])
-    with suppress(ConflictError):
+    with pytest.raises(ConflictError, match="unchanged copy"):
         saver.copy_thread("thread", "copy")
     assert read_questions(graph, "copy") == "ab"
+
+
+@pytest.mark.parametrize("origin", ["other thread", "other incarnation", "earlier release"])
+def test_unchanged_copy_of_an_unproven_source_is_refused(create_saver, client, namespace, origin):
+    graph, target = create_chat(saver := create_saver()), client.group(namespace, "copy")
+    first_id = "other" if origin == "other thread" else "thread"
+    run_turn(graph, "a", thread_id=first_id)
+    saver.copy_thread(first_id, "copy")
+    if origin == "earlier release":
+        metadata = target.read([FENCE]).objects[FENCE].metadata | {"copy": "unchanged"}
+        target.commit({FENCE: Put(b"", metadata=metadata)})
+    else:
+        saver.delete_thread("thread")
+    run_turn(graph, "b")
+    with pytest.raises(ConflictError, match="overwrite=True"):
+        saver.copy_thread("thread", "copy")
+    assert read_questions(graph, "copy") == "a"
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_draft_replaces_its_original_only_with_overwrite(create_saver, client, namespace, kind):
+    run_turn(graph := create_chat(saver := create_saver(), kind), "a")
+    client.group(namespace, "thread").set_ttl(timedelta(days=1))
+    saver.copy_thread("thread", "draft")
+    run_turn(graph, "b", thread_id="draft")
+    saver.prune(["draft"])
+    with pytest.raises(ConflictError, match="overwrite=True"):
+        saver.copy_thread("draft", "thread")
+    run_turn(graph, "secret")
+    create_saver().copy_thread("draft", "thread", overwrite=True)
+    assert read_history(graph, "thread") == read_history(graph, "draft")
+    assert b"secret" not in read_stored_bytes(client, namespace)
+    assert client.group(namespace, "thread").get_overrides().ttl == timedelta(days=1)
+    run_turn(graph, "c")
+    assert read_questions(graph) == "abc"
+
+
+def test_overwrite_from_an_absent_source_deletes_nothing(create_saver):
+    run_turn(graph := create_chat(saver := create_saver()), "a")
+    with pytest.raises(NotFoundError, match="absent"):
+        saver.copy_thread("absent", "thread", overwrite=True)
+    assert read_questions(graph) == "a"
+
+
+def test_overwrite_stops_a_run_of_the_target(create_saver):
+    run_turn(graph := create_chat(saver := create_saver()), "a", thread_id="source")
+
+    def overwrite_thread(_):
+        saver.copy_thread("source", "thread", overwrite=True)
+
+    with pytest.raises(ConflictError, match="deleted during this run"):
+        run_turn(create_chat(create_saver(), "plain", overwrite_thread), "b", durability="sync")
+    assert read_history(graph, "thread") == read_history(graph, "source")
+
+
+def test_delayed_copy_does_not_revert_a_later_one(create_saver):
+    run_turn(graph := create_chat(saver := create_saver()), "a")
+    commit = _group.commit
+
+    def copy_and_commit(*arguments, **options):
+        patch.stop()
+        run_turn(graph, "b")
+        saver.copy_thread("thread", "copy")
+        return commit(*arguments, **options)
+
+    (patch := mock.patch.object(_group, "commit", copy_and_commit)).start()
+    saver.copy_thread("thread", "copy")
+    assert read_questions(graph, "copy") == "ab"
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+@pytest.mark.parametrize("kind", KINDS)
+def test_interrupted_update_of_a_copy_has_only_correct_states(
+    create_saver, monkeypatch, kind, overwrite
+):
+    monkeypatch.setattr(_maintenance, "MAX_COUNT", 3)
+    graph, commit = create_chat(saver := create_saver(), kind), _group.commit
+    for commit_count in itertools.count(1):
+        source_id, target_id = str(commit_count), f"copy{commit_count}"
+        run_turn(graph, "a", thread_id=source_id)
+        saver.copy_thread(source_id, target_id)
+        run_turn(graph, "b", thread_id=source_id)
+        expected = read_history(graph, source_id)
+        effects = [mock.DEFAULT] * commit_count + [UnavailableError("injected")]
+        with mock.patch.object(_group, "commit", wraps=commit, side_effect=effects):
+            try:
+                saver.copy_thread(source_id, target_id, overwrite=overwrite)
+                break
+            except UnavailableError:
+                pass
+        assert read_history(graph, target_id).items() <= expected.items()
+        saver.copy_thread(source_id, target_id)
+        assert read_history(graph, target_id) == expected
+    assert commit_count > 4
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("kind", KINDS)
+def test_repeated_copy_keeps_every_checkpoint_of_the_target(create_saver, kind, seed):
+    """Only a branch that the source has pruned causes a refusal."""
+    graph, generator = create_chat(saver := create_saver(), kind), random.Random(seed)
+    expected, has_fork = {}, False
+    for text in "abcdefghijkl":
+        config = None
+        ends = [s for s in graph.get_state_history(create_config()) if not s.next]
+        if ends and generator.random() < 0.2:
+            config, has_fork = generator.choice(ends).config, True
+        run_turn(graph, text, config, durability=generator.choice(["sync", "exit"]))
+        if generator.random() < 0.4:
+            saver.prune(["thread"])
+        try:
+            saver.copy_thread("thread", "copy")
+        except ConflictError:
+            assert has_fork
+            assert read_history(graph, "copy") == expected
+            saver.copy_thread("thread", "copy", overwrite=True)
+            expected = {}
+        expected |= read_history(graph, "thread")
+        assert read_history(graph, "copy") == expected
+        assert read_questions(graph, "copy") == read_questions(graph)
+
+
+def test_repeated_copy_leaves_no_garbage(create_saver, client, namespace):
+    graph = create_chat(saver := create_saver())
+    for text in "abc":
+        run_turn(graph, text)
+        saver.copy_thread("thread", "updated")
+    saver.copy_thread("thread", "created")
+    updated, created = (client.group(namespace, name).stat() for name in ("updated", "created"))
+    assert updated.logical_bytes == created.logical_bytes

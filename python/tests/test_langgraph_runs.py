@@ -289,7 +289,8 @@ def test_repeated_copy_keeps_later_turns(create_saver, kind):
         with shift_clock(-120):
             run_turn(graph, text, thread_id="copy")
     for _ in range(2):
-        saver.copy_thread("thread", "copy")
+        with pytest.raises(ConflictError, match="unchanged copy"):
+            saver.copy_thread("thread", "copy")
         assert read_questions(graph, "copy") == "abcd"
         saver.prune(["copy"])
 
@@ -300,7 +301,7 @@ def test_copy_merges_no_diverged_delta_channels(create_saver):
     saver.copy_thread("thread", "copy")
     run_turn(graph, "b", thread_id="copy")
     run_turn(graph, "c")
-    with pytest.raises(ConflictError, match="delta channel"):
+    with pytest.raises(ConflictError, match="unchanged copy"):
         saver.copy_thread("thread", "copy")
     assert read_questions(graph, "copy") == "ab"
 
@@ -484,9 +485,7 @@ def test_copy_adds_no_pending_write_to_a_delta_history(create_saver, continued, 
     (other,) = {"thread", "copy"} - {continued}
     graph.invoke(Command(resume={first: "x"}), create_config(other))
     expected = read_questions(graph, "copy")
-    # If the target has its own write for each task, a copy would not change its delta history.
-    reason = "delta channel" if continued == "thread" or not answers_both else "the other lacks"
-    with pytest.raises(ConflictError, match=reason):
+    with pytest.raises(ConflictError, match="unchanged copy"):
         saver.copy_thread("thread", "copy")
     assert read_questions(graph, "copy") == expected
 

@@ -49,7 +49,7 @@ def test_agent_edits_forks_copies_and_prunes(client: Client, namespace: str) -> 
     for turn_index, config in enumerate([CONFIG, create_config("copy")], 3):
         state = agents[1].invoke(create_input(turn_index), config)
         assert summarize_messages(state)[:-4] == expected[0]
-    with pytest.raises(ConflictError, match="different entries"):
+    with pytest.raises(ConflictError, match="unchanged copy"):
         saver.copy_thread("thread", "copy")
 
 

@@ -1,5 +1,4 @@
-"""frameworks.md: `copy_thread` "raises `ConflictError` and changes nothing if both threads have
-continued".
+"""frameworks.md: `copy_thread` updates only an unchanged copy of the same source.
 
 Trigger: two drafts are copied from a thread at different turns. Each has a turn and is copied back.
 
@@ -28,7 +27,7 @@ def check_copy(cluster: Cluster) -> bool:
     saver.copy_thread("original", "new_draft")
     thread_id = "original" if IS_CONTROL else "new_draft"
     expected = list_texts(graph.invoke(create_input("third"), create_config(thread_id)))
-    saver.copy_thread("new_draft", "original")
+    saver.copy_thread("new_draft", "original", overwrite=True)
     graph.invoke(create_input("fourth"), create_config("old_draft"))
     try:
         saver.copy_thread("old_draft", "original")

@@ -1,4 +1,4 @@
-"""frameworks.md: `copy_thread` raises `ConflictError` if both threads have continued.
+"""frameworks.md: `copy_thread` raises `ConflictError` if the target has continued.
 
 Trigger: a pruned source is copied to a continued target that has no fence, as in format 2.
 

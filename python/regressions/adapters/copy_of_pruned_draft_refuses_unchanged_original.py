@@ -1,8 +1,9 @@
-"""frameworks.md: `copy_thread` raises `ConflictError` "if both threads have continued".
+"""frameworks.md: `copy_thread` replaces an original thread only with `overwrite=True`.
 
 Trigger: a thread is copied to a draft. Only the draft has a turn. It is pruned and copied back.
 
-Expected: the original thread has the state of the draft. `--control` omits the prune.
+Expected: the plain copy is refused, and one with `overwrite=True` gives the original thread the
+state of the draft. `--control` omits the prune.
 """
 
 from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
@@ -28,8 +29,10 @@ def check_copy(cluster: Cluster) -> bool:
         saver.prune(["draft"])
     try:
         saver.copy_thread("draft", "original")
+        return False
     except tiermem.ConflictError as error:
         print(f"ConflictError: {error}")
+    saver.copy_thread("draft", "original", overwrite=True)
     actual = list_texts(graph.get_state(create_config("original")).values)
     return compare_results("messages of the original thread", expected, actual)
 

@@ -1,5 +1,4 @@
-"""Promise F1; frameworks.md: a repeated `copy_thread` keeps the later turns of the target, or raises
-`ConflictError` if both threads have continued a delta channel.
+"""frameworks.md: `copy_thread` raises `ConflictError` if the target has continued.
 
 Trigger: a thread with a delta channel waits at two parallel interrupts, and is copied. The copy
 continues with a new message. The source gets one answer, which stores no checkpoint. The copy is

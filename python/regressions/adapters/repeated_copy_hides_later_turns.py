@@ -7,6 +7,8 @@ a job queue that has missed the first result. The source is unchanged.
 Expected: the copy keeps its turns. `--control` does not repeat the copy.
 """
 
+from contextlib import suppress
+
 from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
@@ -17,6 +19,8 @@ from _graphs import (
     list_texts,
 )
 
+import tiermem
+
 
 def check_copy(cluster: Cluster) -> bool:
     job_saver = create_saver(cluster.endpoints)
@@ -26,7 +30,8 @@ def check_copy(cluster: Cluster) -> bool:
     for text in ("two", "three"):
         expected = list_texts(graph.invoke(create_input(text), create_config("target")))
     if not IS_CONTROL:
-        job_saver.copy_thread("source", "target")
+        with suppress(tiermem.ConflictError):
+            job_saver.copy_thread("source", "target")
     return compare_results(
         "messages", expected, list_texts(graph.get_state(create_config("target")).values)
     )

@@ -1,5 +1,4 @@
-"""frameworks.md: `copy_thread` "raises `ConflictError` and changes nothing if both threads have
-continued, even if one has only a pending write".
+"""frameworks.md: `copy_thread` raises `ConflictError` if the target has continued.
 
 Trigger: a thread is copied at the first of two interrupts. The target answers that interrupt. The
 source answers both differently and is pruned, and the copy is repeated.

@@ -16,7 +16,6 @@ from .._types import Object, Put
 from . import _layout as layout
 
 _INCARNATION_KEY, _IMPORT_KEY, _COPY_KEY = "incarnation", "import", "copy"
-COPY_UNCHANGED, COPY_CONTINUED = "unchanged", "continued"
 
 
 class Fence(NamedTuple):
@@ -26,15 +25,15 @@ class Fence(NamedTuple):
         incarnation: `None` for an absent thread, and empty for one created in format 1 or 2.
         object_version: 0 if the thread has no fence yet.
         is_import: Only the migration has written to the thread.
-        copy_state: `COPY_UNCHANGED` after a copy to the thread, and `COPY_CONTINUED` after a later
-            commit of a writer. Empty if no copy of format 3 has set the state of the thread.
+        copy_source: The `compute_identity` of the thread whose copy this is. A commit of a writer
+            clears it. Earlier releases stored "unchanged" or "continued", which name no source.
     """
 
     incarnation: str | None
     object_version: int
     group_version: int
     is_import: bool = False
-    copy_state: str = ""
+    copy_source: str = ""
 
     @classmethod
     def decode(cls, group_version: int, objects: Iterable[Object]) -> Fence:
@@ -45,17 +44,19 @@ class Fence(NamedTuple):
                 return cls(fields[_INCARNATION_KEY], stored.version, group_version, *origin)
         return cls("" if group_version else None, 0, group_version)
 
-    def create_successor(self, *, is_import: bool = False, copy_state: str | None = None) -> Fence:
+    def create_successor(self, *, is_import: bool = False, copy_source: str = "") -> Fence:
         """Return the content for a rewrite, with a new incarnation if the thread is absent."""
         incarnation = layout.create_random_id() if self.incarnation is None else self.incarnation
-        if copy_state is None:
-            copy_state = COPY_CONTINUED if self.copy_state else ""
-        return self._replace(incarnation=incarnation, is_import=is_import, copy_state=copy_state)
+        return self._replace(incarnation=incarnation, is_import=is_import, copy_source=copy_source)
+
+    def compute_identity(self, thread_id: str) -> str:
+        """Return a digest that is unique to this incarnation of the thread `thread_id`."""
+        return layout.compute_digest(f"{self.incarnation}/{thread_id}")
 
     def encode(self) -> dict[str, Put]:
         fields = {_INCARNATION_KEY: self.incarnation or ""}
         if self.is_import:
             fields[_IMPORT_KEY] = "true"
-        if self.copy_state:
-            fields[_COPY_KEY] = self.copy_state
+        if self.copy_source:
+            fields[_COPY_KEY] = self.copy_source
         return {layout.FENCE: layout.encode_marker(fields, layout.FORMAT_VERSION)}

@@ -1,4 +1,4 @@
-"""Copies threads, and deletes checkpoints with the objects that only they refer to.
+"""Deletes threads, and checkpoints with the objects that only they refer to.
 
 Work that exceeds one commit is ordered so that the invariants of `_layout` hold after each commit.
 """
@@ -10,7 +10,7 @@ import logging
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from typing import TypeAlias, cast
+from typing import TypeAlias
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
@@ -19,27 +19,25 @@ from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
 from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
 from .._group import GroupBase
 from .._operation import Operation
-from .._types import TAG_PREFIX, Object, Put
-from . import _divergence as divergence
+from .._types import TAG_PREFIX, NameRange, Object, Put
 from . import _layout as layout
 from . import _order as order
 from . import _pending_writes as pending_writes
 from . import _retention as retention
 from . import _tags as tags
 from . import _transcripts as transcripts
-from ._fence import COPY_CONTINUED, COPY_UNCHANGED, Fence
+from ._fence import Fence
 from ._layout import Channel, Record, Slice
-from ._lineage import Value, resolve_value
 from ._lists import append_slice
 from ._log import Log
 from ._pending_writes import WriteBatch
 
-_Change: TypeAlias = tuple[str, Put | None]
+Change: TypeAlias = tuple[str, Put | None]
 """An object name and its new value, or `None` to delete it."""
 
 
 @dataclass
-class _Thread:
+class StoredThread:
     """One version of a thread. Its records and the batches of each task are oldest first."""
 
     fence: Fence
@@ -56,14 +54,14 @@ class _Thread:
         return [record for record in self.records if record.name not in self.hidden_names]
 
 
-def _read_thread(group: GroupBase, *, is_source: bool) -> Operation[_Thread]:
+def read_thread(group: GroupBase, *, is_source: bool) -> Operation[StoredThread]:
     """Read a thread. Only for the source of a copy, read the data of its values and touch it."""
     kinds = [layout.RECORDS, layout.WRITES, layout.LOGS, layout.TRANSCRIPTS]
     ranges = list(map(select_prefix, [*kinds, layout.POINTERS, layout.HIDDEN, tags.RUN_PREFIX]))
     ranges.append(select_prefix(layout.VALUES, metadata_only=not is_source))
     version, pages = yield from read_ranges(group, ranges, touch=is_source)
     records, writes, chunks, entries, markers, hidden, run_tags, values = pages
-    return _Thread(
+    return StoredThread(
         Fence.decode(version, markers),
         order.sort_records(list(map(Record.decode, records)), markers),
         pending_writes.decode_batches(writes),
@@ -76,211 +74,22 @@ def _read_thread(group: GroupBase, *, is_source: bool) -> Operation[_Thread]:
     )
 
 
-def _collect_run_tags(records: Iterable[Record], batches: Iterable[WriteBatch]) -> set[str]:
+def collect_run_tags(records: Iterable[Record], batches: Iterable[WriteBatch]) -> set[str]:
     return tags.format_run_tags({r.run_digest for r in records} | {b.run_digest for b in batches})
 
 
-def _collect_value_names(records: Iterable[Record]) -> set[str | None]:
+def collect_channels(records: Iterable[Record], batches: Iterable[WriteBatch]) -> list[Channel]:
+    channels = [channel for record in records for channel in record.channels.values()]
+    return channels + [write.value for batch in batches for write in batch.writes]
+
+
+def collect_value_names(records: Iterable[Record]) -> set[str | None]:
     return {channel.value_name for record in records for channel in record.channels.values()}
 
 
-def _encode_hidden_markers(names: Iterable[str]) -> list[_Change]:
+def encode_hidden_markers(names: Iterable[str]) -> list[Change]:
     marker = layout.encode_marker({}, layout.FORMAT_VERSION)
     return [(layout.HIDDEN + name, marker) for name in names]
-
-
-def copy_thread(
-    source_group: GroupBase, target_group: GroupBase, serde: SerializerProtocol
-) -> Operation[None]:
-    """Add one version of `source_group` to `target_group`."""
-    source = yield from _read_thread(source_group, is_source=True)
-    if not source.records and not source.batches:
-        return
-    source = _omit_unreferenced_data(source)
-    backoff = Backoff(target_group)
-    while True:
-        target = yield from _read_thread(target_group, is_source=False)
-        if reason := _find_divergence(source, target, serde):
-            raise ConflictError(f"{source_group!r} and {target_group!r} have {reason}")
-        has_new_data, outdated_names = _compare_threads(source, target, serde)
-        if outdated_names is None:
-            raise ConflictError(
-                f"{source_group!r} and {target_group!r} each have checkpoints or pending writes "
-                "that the other lacks; copy to a new thread, or delete the target first"
-            )
-        version = target.fence.group_version
-        copy_state = COPY_UNCHANGED if has_new_data else target.fence.copy_state
-        fence = target.fence.create_successor(copy_state=copy_state)
-        changes: list[_Change] = list(fence.encode().items())
-        changes += (yield from tags.plan_thread_tags(target_group, version)).items()
-        changes += _plan_copy(source, target, outdated_names)
-        with suppress(ConflictError):
-            yield from _commit_changes(target_group, changes, version)
-            return
-        yield from backoff.wait()
-
-
-def _omit_unreferenced_data(thread: _Thread) -> _Thread:
-    """Omit the values and transcript entries that an interrupted deletion has left in `thread`."""
-    used_values = _collect_value_names(thread.records)
-    changes = dict(transcripts.plan_deletion(thread.records, thread.entries))
-    entries = [
-        replace(stored, data=cast(bytes, put.data))
-        for stored in thread.entries
-        if (put := changes.get(stored.name, Put(stored.data)))
-    ]
-    values = [stored for stored in thread.values if stored.name in used_values]
-    return replace(thread, values=values, entries=entries)
-
-
-def _find_divergence(source: _Thread, target: _Thread, serde: SerializerProtocol) -> str | None:
-    """Describe a difference because of which one thread cannot hold the states of both."""
-    existing_data = {stored.name: stored.data for stored in target.entries}
-    if any(existing_data.get(s.name, s.data) != s.data for s in source.entries):
-        return "different entries in the same transcript"
-    shared_names = {r.name for r in source.records} & {r.name for r in target.records}
-    added = [
-        [r for r in thread.records if r.name not in shared_names] for thread in (source, target)
-    ]
-    fork_names = shared_names.intersection(*(map(Record.get_parent_name, side) for side in added))
-    has_fork = any(r.delta_steps and r.get_parent_name() in fork_names for s in added for r in s)
-    if has_fork or _changes_delta_history(source, target, added, serde):
-        return "different writes to a delta channel after the same checkpoint"
-    return None
-
-
-def _changes_delta_history(
-    source: _Thread, target: _Thread, added: list[list[Record]], serde: SerializerProtocol
-) -> bool:
-    """Return whether a copy changes the writes that the `added` records of either side replay."""
-    if not target.records and not target.batches:
-        return False
-    for thread, records in zip((source, target), added, strict=True):
-        dependencies = retention.collect_dependencies(serde, thread.records, thread.batches)
-        replayed = retention.find_delta_ancestors(thread.records, records, dependencies)
-        source_writes, target_writes = (_resolve_writes(t, replayed) for t in (source, target))
-        if source_writes | target_writes != (source_writes if thread is source else target_writes):
-            return True
-    return False
-
-
-def _resolve_writes(thread: _Thread, selected: Collection[tuple[str, str]]) -> dict[object, Value]:
-    """Return the values of the valid writes whose record name and channel are in `selected`."""
-    logs = _decode_logs(thread)
-    return {
-        (name, key): resolve_value(write.value, logs, {})
-        for name, batches in pending_writes.group_by_record(thread.batches).items()
-        for key, write in pending_writes.select_winners(
-            write for batch in batches for write in batch.writes
-        ).items()
-        if (name, write.channel) in selected
-    }
-
-
-def _compare_threads(
-    source: _Thread, target: _Thread, serde: SerializerProtocol
-) -> tuple[bool, set[str] | None]:
-    """Return whether `source` has continued, and the names of records whose writes it supersedes.
-
-    The names are `None` if both threads have continued.
-    """
-    shared_names = {r.name for r in source.records} & {r.name for r in target.records}
-    source_writes, target_writes = (_index_writes(t, shared_names) for t in (source, target))
-    if not (
-        divergence.has_new_heads(source.list_visible_records(), target.records)
-        or divergence.has_new_writes(serde, source_writes, target_writes)
-    ):
-        return False, set()
-    if _has_own_heads(target, source) or divergence.has_new_writes(
-        serde, target_writes, source_writes
-    ):
-        return True, None
-    return True, {k.record_name for k, value in target_writes.items() if value != source_writes[k]}
-
-
-def _has_own_heads(target: _Thread, source: _Thread) -> bool:
-    """Return whether `target` has written to a latest record that `source` lacks."""
-    if target.fence.copy_state == COPY_UNCHANGED:
-        return False
-    records = target.list_visible_records()
-    heads = divergence.find_unknown_heads(records, source.records)
-    if target.fence.copy_state == COPY_CONTINUED:
-        # The writes of a record that `source` has pruned cannot be compared.
-        names = {r.name for r in order.select_latest(records)} - {r.name for r in source.records}
-        return bool(heads) or any(batch.get_record_name() in names for batch in target.batches)
-    if not target.fence.object_version:
-        # A run stores a record and its parent in different commits.
-        versions = {record.name: record.object_version for record in records}
-        heads = [h for h in heads if versions.get(h.get_parent_name() or "") != h.object_version]
-    elif any(head.object_version > target.fence.object_version for head in heads):
-        return True
-    return divergence.has_new_heads(heads, source.records)
-
-
-def _index_writes(
-    thread: _Thread, record_names: Collection[str]
-) -> dict[divergence.WriteKey, Value]:
-    """Return the values of all writes of `record_names` that are not hidden."""
-    logs = _decode_logs(thread) if record_names else {}
-    writes = {}
-    for name, batches in pending_writes.group_by_record(thread.batches).items():
-        for batch in pending_writes.resolve_unnumbered(batches):
-            if name in record_names and batch.name not in thread.hidden_names:
-                for write in batch.writes:
-                    fields = name, batch.name, batch.run_digest, *write.get_key(), write.channel
-                    writes[divergence.WriteKey(*fields)] = resolve_value(write.value, logs, {})
-    return writes
-
-
-def _decode_logs(thread: _Thread) -> dict[str, Log]:
-    return {key: Log(key).add_objects(part) for key, part in _group_by_log(thread.chunks).items()}
-
-
-def _group_by_log(objects: Iterable[Object]) -> dict[str, list[Object]]:
-    objects_by_log: dict[str, list[Object]] = {}
-    for stored in objects:
-        objects_by_log.setdefault(layout.parse_log_id(stored.name), []).append(stored)
-    return objects_by_log
-
-
-def _plan_copy(source: _Thread, target: _Thread, outdated_names: Collection[str]) -> list[_Change]:
-    """Add what `target` lacks, and replace only the writes of the records `outdated_names`."""
-    old_batches = {
-        batch.name: batch
-        for batch in target.batches
-        if batch.get_record_name() not in outdated_names
-    }
-    existing_names = {r.name for r in target.records} | old_batches.keys()
-    existing_names |= {stored.name for stored in target.values + target.entries}
-    old_keys = {(b.get_record_name(), w.get_key()) for b in target.batches for w in b.writes}
-    records = [record for record in source.records if record.name not in existing_names]
-    batches = []
-    for record_name, stored in pending_writes.group_by_record(source.batches).items():
-        for batch in pending_writes.resolve_unnumbered(stored):
-            writes = [w for w in batch.writes if (record_name, w.get_key()) not in old_keys]
-            if batch.name not in old_batches:
-                batches.append(batch)
-            elif writes:
-                batches.append(batch._replace(writes=writes))
-    # Both threads may append to a log, so the copy needs its own.
-    mover = _LogMover(source.chunks, records, batches, moves_all=True)
-    changes = _encode_hidden_markers(source.hidden_names - existing_names)
-    changes += order.merge_markers(source.markers, target.markers).items()
-    # The tags precede the data, so that `delete_runs` finds an interrupted copy.
-    changes += tags.encode_tags(_collect_run_tags(records, batches)).items()
-    changes += [
-        (s.name, Put(s.data))
-        for s in source.values + source.entries
-        if s.name not in existing_names
-    ]
-    changes += mover.puts.items()
-    for batch in map(mover.move_batch, batches):
-        if old := old_batches.get(batch.name):
-            batch = old._replace(writes=[*old.writes, *batch.writes])
-        changes.append((batch.name, batch.encode()))
-    changes += [(record.name, mover.move_record(record).encode()) for record in records]
-    pointers = order.encode_pointers(source.list_visible_records(), target.list_visible_records())
-    return changes + list(pointers.items())
 
 
 def delete_thread(group: GroupBase) -> Operation[None]:
@@ -327,27 +136,27 @@ def _delete_checkpoints(
     """
     backoff = Backoff(group)
     while True:
-        thread = yield from _read_thread(group, is_source=False)
+        thread = yield from read_thread(group, is_source=False)
         dependencies = retention.collect_dependencies(serde, thread.records, thread.batches)
         retained = retention.select_retained(
             thread.records, thread.batches, thread.hidden_names, run_digests, dependencies
         )
-        changes = _encode_hidden_markers(retained.hidden_names - thread.hidden_names)
+        changes = encode_hidden_markers(retained.hidden_names - thread.hidden_names)
         changes += _plan_deletion(thread, retained)
         changes += transcripts.plan_deletion(retained.records, thread.entries)
         changes += [(layout.HIDDEN + n, None) for n in thread.hidden_names - retained.hidden_names]
-        obsolete_tags = thread.run_tags - _collect_run_tags(*retained[:2])
+        obsolete_tags = thread.run_tags - collect_run_tags(*retained[:2])
         if not changes and not obsolete_tags:
             return
         pointers = dict.fromkeys(s.name for s in thread.markers if s.name.endswith("/"))
         visible = [r for r in retained.records if r.name not in retained.hidden_names]
         changes += (pointers | order.encode_pointers(visible)).items()
         changes += dict.fromkeys(obsolete_tags).items()
-        fence = thread.fence.create_successor(copy_state=thread.fence.copy_state)
+        fence = thread.fence.create_successor(copy_source=thread.fence.copy_source)
         changes[:0] = fence.encode().items()
         # Without a tag or a fence, `delete_runs` would not resume after an interruption.
         is_resumable = run_digests is None or thread.run_tags or thread.fence.object_version
-        commit = _commit_deletion if is_resumable or len(changes) < MAX_COUNT else _commit_changes
+        commit = _commit_deletion if is_resumable or len(changes) < MAX_COUNT else commit_changes
         try:
             yield from commit(group, changes, thread.fence.group_version)
             break
@@ -362,36 +171,36 @@ def _delete_checkpoints(
         )
 
 
-def _commit_deletion(group: GroupBase, changes: Sequence[_Change], version: int) -> Operation[None]:
+def _commit_deletion(group: GroupBase, changes: Sequence[Change], version: int) -> Operation[None]:
     """Store the markers last if they are refused, since only a commit without puts frees a quota.
 
     Reads are correct without the fence and the pointers, but not without a hidden marker.
     """
     try:
-        yield from _commit_changes(group, changes, version)
+        yield from commit_changes(group, changes, version)
     except (QuotaExceededError, TierFullError):
         if any(put and put.data for _, put in changes):
             raise
         markers = [change for change in changes if change[1]]
         deletions = [change for change in changes if not change[1]]
-        version = yield from _commit_changes(group, deletions, version)
+        version = yield from commit_changes(group, deletions, version)
         if any(name.startswith(layout.HIDDEN) for name, _ in markers):
-            yield from _commit_changes(group, markers, version)
+            yield from commit_changes(group, markers, version)
 
 
-def _plan_deletion(thread: _Thread, retained: retention.Retained) -> list[_Change]:
+def _plan_deletion(thread: StoredThread, retained: retention.Retained) -> list[Change]:
     retained_names = {r.name for r in retained.records} | {b.name for b in retained.batches}
     deleted_batches = pending_writes.group_by_record(
         batch for batch in reversed(thread.batches) if batch.name not in retained_names
     )
     # Descendants go first, and so do the later batches of a task.
-    changes: list[_Change] = []
+    changes: list[Change] = []
     for record in reversed(thread.records):
         changes += [(batch.name, None) for batch in deleted_batches.pop(record.name, [])]
         if record.name not in retained_names:
             changes.append((record.name, None))
     changes += [(batch.name, None) for batches in deleted_batches.values() for batch in batches]
-    mover = _LogMover(thread.chunks, retained.records, retained.batches, moves_all=False)
+    mover = LogMover(thread.chunks, retained.records, retained.batches, moves_all=False)
     changes += mover.puts.items()
     for batches in pending_writes.group_by_record(retained.batches).values():
         resolved = pending_writes.resolve_unnumbered(batches)
@@ -401,11 +210,11 @@ def _plan_deletion(thread: _Thread, retained: retention.Retained) -> list[_Chang
         if (moved := mover.move_record(record)) != record:
             changes.append((record.name, moved.encode()))
     changes += [(name, None) for name in mover.obsolete_names]
-    used_values = _collect_value_names(retained.records)
+    used_values = collect_value_names(retained.records)
     return changes + [(s.name, None) for s in thread.values if s.name not in used_values]
 
 
-class _LogMover:
+class LogMover:
     """Moves the items that `records` and `batches` use to new logs, if their log has others.
 
     Attributes:
@@ -421,9 +230,7 @@ class _LogMover:
         *,
         moves_all: bool,
     ) -> None:
-        channels = [channel for record in records for channel in record.channels.values()]
-        channels += [write.value for batch in batches for write in batch.writes]
-        used_indexes = _collect_used_indexes(channels)
+        used_indexes = _collect_used_indexes(collect_channels(records, batches))
         objects_by_log: dict[str, list[Object]] = {log_id: [] for log_id in used_indexes}
         objects_by_log |= _group_by_log(objects)
         self.puts: dict[str, Put] = {}
@@ -463,6 +270,13 @@ class _LogMover:
         return channel.replace_slices({key: old_counts.get(key, 0) for key in new_ids}, slices)
 
 
+def _group_by_log(objects: Iterable[Object]) -> dict[str, list[Object]]:
+    objects_by_log: dict[str, list[Object]] = {}
+    for stored in objects:
+        objects_by_log.setdefault(layout.parse_log_id(stored.name), []).append(stored)
+    return objects_by_log
+
+
 def _collect_used_indexes(channels: Sequence[Channel]) -> dict[str, list[int]]:
     """Return the sorted indexes of the used items for each log of `channels`."""
     used: dict[str, list[int]] = {key: [] for channel in channels for key in channel.list_log_ids()}
@@ -472,13 +286,22 @@ def _collect_used_indexes(channels: Sequence[Channel]) -> dict[str, list[int]]:
     return used
 
 
-def _commit_changes(group: GroupBase, changes: Sequence[_Change], version: int) -> Operation[int]:
-    """Apply `changes` in order, and return the new version. Any other commit is a conflict."""
+def commit_changes(
+    group: GroupBase, changes: Sequence[Change], version: int, deletes_all: bool = False
+) -> Operation[int]:
+    """Apply `changes` in order, and return the new version. Any other commit is a conflict.
+
+    With `deletes_all`, the first commit deletes all earlier objects, but keeps a TTL or a target.
+    """
     batch_length = MAX_COUNT - 1
     for start in range(0, len(changes), batch_length):
         batch = changes[start : start + batch_length]
-        puts = {name: put for name, put in batch if put}
-        deletes = [name for name, put in batch if not put]
-        result = yield from _group.commit(group, puts, deletes=deletes, if_version=version)
+        result = yield from _group.commit(
+            group,
+            {name: put for name, put in batch if put},
+            deletes=[name for name, put in batch if not put],
+            delete_ranges=[NameRange()] if deletes_all and not start else [],
+            if_version=version,
+        )
         version = result.version
     return version

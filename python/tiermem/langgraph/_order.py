@@ -97,26 +97,16 @@ def plan_pointer_move(pointer: Pointer, record: Record) -> tuple[dict[str, Put],
     return dict.fromkeys(names, _encode_rank(record.get_rank())), {name: pointer.object_version}
 
 
-def encode_pointers(*threads: Iterable[Record]) -> dict[str, Put]:
-    """Return a pointer to the latest record of each checkpoint namespace of sorted `threads`."""
-    latest: dict[str, Rank] = {}
-    for records in threads:
-        ranks_by_name: dict[str, list[Rank]] = {}
-        for record in records:
-            name = _format_pointer_name(record.checkpoint_ns)
-            ranks_by_name.setdefault(name, []).append(record.get_rank())
-        for name, ranks in ranks_by_name.items():
-            rank = max(ranks).create_successor(ranks[-1].checkpoint_id)
-            latest[name] = max(rank, latest.get(name, rank))
-    return {name: _encode_rank(rank) for name, rank in latest.items()}
-
-
-def merge_markers(source: Sequence[Object], target: Sequence[Object]) -> dict[str, Put]:
-    """Return the markers other than pointers that a copy of `source` needs in `target`."""
-    puts = {s.name: layout.encode_marker({}) for s in source if s.name == layout.SKEW_MARKER}
-    if ranks := [_decode_rank(s) for s in (*source, *target) if s.name == layout.SUBGRAPH_RANK]:
-        puts[layout.SUBGRAPH_RANK] = _encode_rank(max(ranks))
-    return puts
+def encode_pointers(records: Iterable[Record]) -> dict[str, Put]:
+    """Return a pointer to the last of the sorted `records` of each checkpoint namespace."""
+    ranks_by_name: dict[str, list[Rank]] = {}
+    for record in records:
+        name = _format_pointer_name(record.checkpoint_ns)
+        ranks_by_name.setdefault(name, []).append(record.get_rank())
+    return {
+        name: _encode_rank(max(ranks).create_successor(ranks[-1].checkpoint_id))
+        for name, ranks in ranks_by_name.items()
+    }
 
 
 def sort_records(records: Sequence[Record], markers: Iterable[Object]) -> list[Record]:

@@ -25,6 +25,7 @@ from .._client import AsyncClient, Client
 from .._errors import InvalidArgumentError
 from .._group import GroupBase
 from .._operation import Operation, make_async, make_blocking, run_async, run_blocking
+from . import _copies as copies
 from . import _layout as layout
 from . import _maintenance as maintenance
 from . import _tags as tags
@@ -114,12 +115,17 @@ def delete_for_runs(self: _SaverOperations, run_ids: Sequence[str]) -> Operation
 
 
 def copy_thread(
-    self: _SaverOperations, source_thread_id: str, target_thread_id: str
+    self: _SaverOperations, source_thread_id: str, target_thread_id: str, *, overwrite: bool = False
 ) -> Operation[None]:
-    """Add all checkpoints and writes of one thread to another."""
+    """Copy all checkpoints and writes to an empty thread, or update an unchanged earlier copy.
+
+    Raises:
+        ConflictError: The target has other data, and `overwrite` does not permit its deletion.
+        NotFoundError: `overwrite` is set, and the source is empty.
+    """
     source, target = _get_thread(self, source_thread_id), _get_thread(self, target_thread_id)
     if source.name != target.name:
-        yield from maintenance.copy_thread(source, target, self.serde)
+        yield from copies.copy_thread(source, target, overwrite)
 
 
 def prune(

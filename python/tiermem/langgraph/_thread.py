@@ -223,14 +223,8 @@ class ThreadAccess:
             )
             if layout.FENCE in puts:
                 writer.has_committed = True
-                versions = {"object_version": result.version, "group_version": result.version}
                 writer.update_fence(
-                    Fence(
-                        successor.incarnation,
-                        is_import=is_import,
-                        copy_state=successor.copy_state,
-                        **versions,
-                    )
+                    successor._replace(object_version=result.version, group_version=result.version)
                 )
             return result.version
         return None
