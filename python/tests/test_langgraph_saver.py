@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date
 from typing import Any
+from unittest import mock
 
 import pytest
 from langchain_core.messages import AIMessage, ToolMessage
@@ -15,6 +16,7 @@ from langgraph.checkpoint.base import BaseCheckpointSaver, empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
+from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 
 import tiermem
 from tiermem import Client
@@ -174,10 +176,11 @@ def test_temporary_change_during_a_put_is_not_in_the_next_checkpoint(
 
     class MutatingSerializer(EncryptedSerializer):
         def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
-            if is_racing and obj is items[0]:
+            index = obj.get("id") if isinstance(obj, dict) else None
+            if is_racing and index == 0:
                 set_status("busy")
             serialized = super().dumps_typed(obj)
-            if reverts_during_put and obj is items[1]:
+            if reverts_during_put and index == 1:
                 set_status("idle")
             return serialized
 
@@ -190,24 +193,59 @@ def test_temporary_change_during_a_put_is_not_in_the_next_checkpoint(
     assert get_values(saver, config) == {"items": items}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-117: the fingerprints match")
+class RacingSerializer(JsonPlusSerializer):
+    """Simulates a node that changes `item` in place during each serialization, and reverts it."""
+
+    item: Any = None
+
+    def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
+        if self.item is None:
+            return super().dumps_typed(obj)
+        with mock.patch.dict(self.item, status="busy"):
+            return super().dumps_typed(obj)
+
+
+class CustomEncryptedSerializer(EncryptedSerializer):
+    """Has its own `dumps_typed`, so the saver cannot encrypt in its place."""
+
+    def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
+        type_name, data = super().dumps_typed(obj)
+        return type_name, data[::-1]
+
+    def loads_typed(self, data: tuple[str, bytes]) -> Any:
+        return super().loads_typed((data[0], data[1][::-1]))
+
+
+@pytest.mark.parametrize("wrapper", [None, EncryptedSerializer, CustomEncryptedSerializer])
+@pytest.mark.parametrize("extra_value", [None, date(2020, 1, 1)])
+@pytest.mark.parametrize("is_message", [False, True])
 def test_change_reverted_within_one_serialization_is_not_in_the_next_checkpoint(
+    client: Client, namespace: str, is_message: bool, extra_value: Any, wrapper: Any
+) -> None:
+    racing = RacingSerializer()
+    racing.item = {"status": "idle", "extra": extra_value}
+    item = (
+        ToolMessage("", tool_call_id="call", artifact=[racing.item]) if is_message else racing.item
+    )
+    serde = wrapper(RandomizedCipher(), racing) if wrapper else racing
+    saver = TiermemSaver(client, namespace=namespace, serde=serde)
+    config = put_values(saver, create_config(), {"items": [item]})
+    racing.item = None
+    config = put_values(saver, config, {"items": [item]})
+    assert get_values(saver, config) == {"items": [item]}
+
+
+def test_checkpoint_whose_put_overlaps_a_change_has_it_as_in_the_in_memory_saver(
     client: Client, namespace: str
 ) -> None:
-    item, is_racing = {"status": "idle"}, True
-
-    class MutatingSerializer(EncryptedSerializer):
-        def dumps_typed(self, obj: Any) -> tuple[str, bytes]:
-            item["status"] = "busy" if is_racing else "idle"
-            serialized = super().dumps_typed(obj)
-            item["status"] = "idle"
-            return serialized
-
-    saver = TiermemSaver(client, namespace=namespace, serde=MutatingSerializer(RandomizedCipher()))
-    config = put_values(saver, create_config(), {"items": [item]})
-    is_racing = False
-    config = put_values(saver, config, {"items": [item]})
-    assert get_values(saver, config) == {"items": [{"status": "idle"}]}
+    serde = RacingSerializer()
+    serde.item = {"status": "idle"}
+    for saver in (
+        InMemorySaver(serde=serde),
+        TiermemSaver(client, namespace=namespace, serde=serde),
+    ):
+        config = put_values(saver, create_config(), {"item": serde.item})
+        assert get_values(saver, config) == {"item": {"status": "busy"}}
 
 
 def test_repeated_reads_return_equal_and_independent_messages(saver: TiermemSaver) -> None:

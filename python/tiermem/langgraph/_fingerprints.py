@@ -1,4 +1,8 @@
-"""Compares items by content and never by identity, because a node may change one in place."""
+"""Compares list items by their fingerprints, so that a put serializes only the new ones.
+
+A node may change an item in place at any time, even while a background put serializes it. The
+fingerprint of stored data therefore never comes from a second access to the live item.
+"""
 
 from __future__ import annotations
 
@@ -6,6 +10,7 @@ import functools
 import io
 import pickle
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from typing import Any
 
 import ormsgpack
@@ -24,6 +29,7 @@ _MESSAGE_TYPES: dict[str, type[BaseMessage]] = {
 }
 # Subclasses are excluded, because they may have state outside their fields.
 _MESSAGE_NAMES: dict[type, str] = {cls: name for name, cls in _MESSAGE_TYPES.items()}
+_PICKLE_TYPE = "tiermem-fingerprint"
 _UNKNOWN_FINGERPRINT: Fingerprint = ("tiermem-unknown", b"")
 # With these options `packb` fails for every value that it would not represent exactly.
 _EXACT_TYPES_ONLY = (
@@ -36,21 +42,72 @@ _EXACT_TYPES_ONLY = (
 )
 
 
-def serialize_item(serde: SerializerProtocol, item: Any) -> Serialized:
-    return (item.value, b"") if type(item) is Bracket else serialize_value(serde, item)
-
-
 def serialize_new_item(
     serde: SerializerProtocol, item: Any, fingerprint: Fingerprint
 ) -> tuple[Serialized, Fingerprint]:
-    """Return the data of `item` and their fingerprint, although a node may be changing `item`.
+    """Return the data of `item`, whose fingerprint was `fingerprint`, and that of those data."""
+    if isinstance(fingerprint, bytes):
+        item = _copy_plain_value(item)
+        (fingerprint,) = compute_fingerprints(serde, [item])
+    if isinstance(fingerprint, bytes):
+        return serialize_value(serde, item), fingerprint
+    if type(item) is Bracket:
+        return fingerprint, fingerprint
+    if _is_deterministic(inner := _strip_encryption(serde)):
+        return fingerprint if inner is serde else _encrypt_data(serde, fingerprint), fingerprint
+    serialized = serialize_value(serde, item)
+    is_verified = _matches_pickle(serde, serialized, fingerprint)
+    return serialized, fingerprint if is_verified else _UNKNOWN_FINGERPRINT
 
-    No put reuses the data if `item` differs from `fingerprint` before or after `serde` runs.
-    """
-    was_equal = compute_fingerprints(serde, [item]) == [fingerprint]
-    serialized = serialize_item(serde, item)
-    is_unchanged = was_equal and compute_fingerprints(serde, [item]) == [fingerprint]
-    return serialized, fingerprint if is_unchanged else _UNKNOWN_FINGERPRINT
+
+def _copy_plain_value(value: Any) -> Any:
+    """Copy the mutable types that a fingerprint in MessagePack can have, and no user's type."""
+    if type(value) is dict:
+        return {key: _copy_plain_value(child) for key, child in value.copy().items()}
+    if type(value) is list:
+        return list(map(_copy_plain_value, value.copy()))
+    if type(value) in _MESSAGE_NAMES:
+        message = object.__new__(type(value))
+        message.__setstate__(_copy_plain_value(value.__getstate__()))
+        return message
+    return type(value)(bytes(value)) if type(value) in (bytearray, memoryview) else value
+
+
+def _is_deterministic(serde: SerializerProtocol) -> bool:
+    return serde.dumps_typed("") == serde.dumps_typed("")
+
+
+def _strip_encryption(serde: SerializerProtocol) -> SerializerProtocol:
+    """Return the serializer whose unchanged output `serde` encrypts, or else `serde`."""
+    method = getattr(serde.dumps_typed, "__func__", None)
+    if isinstance(serde, EncryptedSerializer) and method is EncryptedSerializer.dumps_typed:
+        return serde.serde
+    return serde
+
+
+class _IdentitySerializer:
+    """Passes data that is already serialized to the cipher of an `EncryptedSerializer`."""
+
+    def dumps_typed(self, obj: Serialized) -> Serialized:
+        return obj
+
+    def loads_typed(self, data: Serialized) -> Serialized:
+        return data
+
+
+def _encrypt_data(serde: SerializerProtocol, plaintext: Serialized) -> Serialized:
+    assert isinstance(serde, EncryptedSerializer)
+    return serialize_value(EncryptedSerializer(serde.cipher, _IdentitySerializer()), plaintext)
+
+
+def _matches_pickle(serde: SerializerProtocol, serialized: Serialized, pickled: Serialized) -> bool:
+    """Return whether `serialized` decodes like the data of the item that this put has `pickled`."""
+    if pickled[0] == _PICKLE_TYPE:
+        with suppress(Exception):  # The code of a user's type may raise any exception.
+            expected = serialize_value(serde, pickle.loads(pickled[1]))
+            items = [deserialize_value(serde, data) for data in (serialized, expected)]
+            return len(set(compute_fingerprints(serde, items))) == 1
+    return False
 
 
 def compute_fingerprints(serde: SerializerProtocol, items: Iterable[Any]) -> list[Fingerprint]:
@@ -68,15 +125,14 @@ def compute_fingerprints(serde: SerializerProtocol, items: Iterable[Any]) -> lis
         except ormsgpack.MsgpackEncodeError:
             serialize = serialize or _select_deterministic_serializer(serde)
             is_bracket = type(item) is Bracket
-            fingerprints.append(serialize_item(serde, item) if is_bracket else serialize(item))
+            fingerprints.append((item.value, b"") if is_bracket else serialize(item))
     return fingerprints
 
 
 def _select_deterministic_serializer(serde: SerializerProtocol) -> Callable[[Any], Serialized]:
-    """Avoid the random nonce of a cipher. The results are only compared, and never stored."""
-    while isinstance(serde, EncryptedSerializer):
-        serde = serde.serde
-    if serde.dumps_typed("") == serde.dumps_typed(""):
+    """Avoid the random nonce of a cipher, with `pickle` if `serde` hides its plaintext."""
+    serde = _strip_encryption(serde)
+    if _is_deterministic(serde):
         return functools.partial(serialize_value, serde)
 
     def pickle_item(item: Any) -> Serialized:
@@ -86,7 +142,7 @@ def _select_deterministic_serializer(serde: SerializerProtocol) -> Callable[[Any
             pickler.dump(item)
         except Exception:  # The `__reduce__` method of a user's type may raise any exception.
             return serde.dumps_typed(item)
-        return "fingerprint", buffer.getvalue()
+        return _PICKLE_TYPE, buffer.getvalue()
 
     return pickle_item
 
