@@ -143,9 +143,10 @@ def _run_migration(arguments: argparse.Namespace) -> int:
                 )
             if deletions := plan_deletions(source, ledger):
                 failure_count += _run_tasks(kind, "deleted", deletions, arguments.jobs)
+            unrecorded = list_unrecorded(source, ledger)
             if is_failure := ledger.read_unrecorded_state() == "found":
                 reported.append(ledger)
-            failure_count += _report_unrecorded(kind, list_unrecorded(source, ledger), is_failure)
+            failure_count += _report_unrecorded(kind, unrecorded, is_failure)
         for ledger in reported:
             ledger.mark_unrecorded_as_reported()
         return failure_count

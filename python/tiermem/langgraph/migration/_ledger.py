@@ -35,6 +35,9 @@ _PREFIX, _LINK_PREFIX, _UNRECORDED_PREFIX = "m/", "r/", "u/"
 _REPORTED_KEY = "reported"
 _RESTORE_VERSION_STEP = 1 << 40
 """The least difference between a version from before a restore and one from after it."""
+_LOSS_VERSION_STEP = 1 << 32
+"""The same for an accepted loss, which affects only the shards that have lost their quorum."""
+_MAX_PROBE_PREFIX_BYTES = 1000
 
 
 class Entry(NamedTuple):
@@ -59,7 +62,7 @@ class Entry(NamedTuple):
 
 
 def describe_restore_conflict(subject: str) -> str:
-    return f"a restore of the cluster may have lost {subject}; {RECOPY_INSTRUCTIONS}"
+    return f"a restore or an accepted data loss may have dropped {subject}; {RECOPY_INSTRUCTIONS}"
 
 
 def format_entry_name(group_name: str, item_name: str = "") -> str:
@@ -98,6 +101,7 @@ class Ledger:
         self._has_own_ttl = False
         self._entry_versions: dict[str, int] = {}
         self._current_version = 0
+        self._shard_versions: dict[str, int] = {}
         self._unrecorded_name, self._has_marked_unrecorded = _UNRECORDED_PREFIX + location, False
         self.absent_copy_names: set[str] = set()
         self.deferred: dict[str, Callable[[], bool]] = {}
@@ -167,6 +171,37 @@ class Ledger:
             # No quota refuses a commit that only deletes.
             self._current_version = self._group.commit(deletes=["absent"]).version
         return self._current_version - self._entry_versions[name] >= _RESTORE_VERSION_STEP
+
+    def may_have_lost_copy(self, name: str, group_name: str, stored_version: int = 0) -> bool:
+        """Return whether the entry `name` may have outlived its copy in the group `group_name`.
+
+        Args:
+            name: An entry that was read.
+            group_name: The group of the thread or the item.
+            stored_version: The version of what that group has instead of the copy, if anything.
+        """
+        if self.precedes_restore(name):
+            return True
+        version = self._probe_shard_version(group_name)
+        return min(version % _RESTORE_VERSION_STEP, version - stored_version) >= _LOSS_VERSION_STEP
+
+    def has_dropped_writes(self, group_name: str) -> bool:
+        """Return whether the shard of `group_name` has ever had a restore or an accepted loss."""
+        return self._probe_shard_version(group_name) >= _LOSS_VERSION_STEP
+
+    def _probe_shard_version(self, group_name: str) -> int:
+        """Return a new version from the shard of `group_name`, or 0 if the quota is exceeded.
+
+        A commit would create that group or extend its TTL, so it goes to an adjacent temporary one.
+        """
+        if group_name not in self._shard_versions:
+            prefix = group_name.encode()[:_MAX_PROBE_PREFIX_BYTES].decode(errors="ignore")
+            probe = self.client.group(self.namespace, f"{prefix}\0{GROUP_NAME}")
+            with suppress(QuotaExceededError):
+                result = probe.commit(tags.encode_tags([tags.MARKER]))
+                self._shard_versions[group_name] = result.version
+                probe.commit(delete_group=True)
+        return self._shard_versions.get(group_name, 0)
 
     def detect_restore(self) -> None:
         """Call `mark_unrecorded` once after each restore, which can separate a copy from its entry.

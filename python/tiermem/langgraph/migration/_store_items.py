@@ -19,6 +19,7 @@ from ..._types import Object, Put
 from .. import _items as items
 from .._store_writes import Changes, update_items
 from ._ledger import (
+    GROUP_NAME,
     RECOPY_INSTRUCTIONS,
     Entry,
     Ledger,
@@ -179,7 +180,9 @@ def _import_page(
                 and old_entry
                 and old_entry.content == version.content != stored.content
                 and old_entry.pending not in (version.content, stored.content)
-                and not ledger.precedes_restore(entry_names[name])
+                and not ledger.may_have_lost_copy(
+                    entry_names[name], group.name, found[name].version
+                )
             ):
                 # Only tiermem has changed since `old_entry`, so the two clocks do not matter.
                 is_outdated = False
@@ -192,7 +195,7 @@ def _import_page(
         elif items.has_expired(version.expires, now):
             continue
         elif old_entry and old_entry.content:
-            if ledger.precedes_restore(entry_names[name]):
+            if ledger.may_have_lost_copy(entry_names[name], group.name):
                 skipped.lost.append(key)
             elif entry.content not in (old_entry.content, old_entry.pending):
                 skipped.deleted.append(key)
@@ -258,10 +261,9 @@ def _list_source_names(source: Source) -> set[str]:
 def list_unrecorded_items(source: Source, ledger: Ledger) -> dict[str, str]:
     """Describe for each store namespace the items that have no entry and that the source lacks.
 
-    The application may have put them, so they matter only if the source has had unrecorded copies.
+    The application may have put them, so they matter only if the source has had unrecorded copies,
+    or if the cluster may have dropped an entry or a deletion.
     """
-    if ledger.read_unrecorded_state() == "none":
-        return {}
     names, descriptions = ledger.read_entries().keys() | _list_source_names(source), {}
     now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
     for group_name in ledger.client.list_groups(ledger.namespace):
@@ -273,6 +275,11 @@ def list_unrecorded_items(source: Source, ledger: Ledger) -> dict[str, str]:
             and items.is_live(stored, now)
         ]:
             descriptions[group_name[:-1]] = f"the items {keys}, which a run may have copied"
+    if descriptions and ledger.read_unrecorded_state() == "none":
+        group_names = [GROUP_NAME, *(f"{prefix}." for prefix in descriptions)]
+        if not any(map(ledger.has_dropped_writes, group_names)):
+            return {}
+        ledger.mark_unrecorded()
     return descriptions
 
 

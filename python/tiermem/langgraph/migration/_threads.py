@@ -183,7 +183,7 @@ class ThreadImport:
         matched = old_entry if old_entry and old_entry.identity in identities else None
         entry = self._ledger.create_entry(matched, identities[-1], digest)
         fence, marker = _read_import_state(self._group, self._has_own_data)
-        if old_entry and not marker and self._ledger.precedes_restore(name):
+        if old_entry and not marker and self._ledger.may_have_lost_copy(name, self._thread_id):
             raise ConflictError(describe_restore_conflict("its copy"))
         if old_entry and not fence.group_version:
             if not old_entry.content:
@@ -201,7 +201,9 @@ class ThreadImport:
         is_copied = copied_digest == digest
         if marker and copied_digest == key_digest and not fence.is_import:
             is_compared = old_entry is not None and old_entry.content == digest
-            is_copied = is_compared and not self._ledger.precedes_restore(name)
+            is_copied = is_compared and not self._ledger.may_have_lost_copy(
+                name, self._thread_id, marker.version
+            )
             is_copied = is_copied or self._compare_checkpoints(marker, entry)
         # The verification of format 2 was weaker, so such a copy is verified again.
         if is_copied and (fence.object_version or not fence.is_import):

@@ -1,0 +1,90 @@
+"""Reruns of a migration after the cluster has dropped writes without a trace in the entries."""
+
+from unittest import mock
+
+import pytest
+from chat_graphs import create_chat, read_questions, run_turn
+from test_langgraph_migration import backend
+from test_langgraph_migration_ledger import LEDGER_NAME, put_old_item
+from test_langgraph_migration_reruns import list_values, only_sqlite, saver, store
+from test_langgraph_recovery import read_objects, restore_objects
+
+from tiermem import NameRange, _group
+from tiermem.langgraph.migration.__main__ import main
+
+__all__ = ["backend", "saver", "store"]
+
+pytestmark = only_sqlite
+
+LOSS_STEP, RESTORE_STEP = 2**32, 2**40
+
+
+def raise_versions(step, group_prefix):
+    """Simulate a shard with the groups `group_prefix` that has skipped `step` versions."""
+    commit = _group.Group.commit
+
+    def commit_with_step(group, *arguments, **options):
+        version = commit(group, *arguments, **options).version
+        is_raised = version and group.name.startswith(group_prefix)
+        return mock.Mock(version=version + step if is_raised else version)
+
+    return mock.patch.object(_group.Group, "commit", commit_with_step)
+
+
+def test_copy_that_a_loss_in_another_shard_has_dropped_is_a_failure(
+    backend, saver, store, client, namespace, capsys
+):
+    for name in ("deleted", "lost"):
+        run_turn(create_chat(backend.saver), "a", thread_id=name)
+        backend.store.put((name,), name, {"n": 1})
+    assert main(backend.arguments) == 0
+    for name in ("deleted", "lost"):
+        saver.delete_thread(name)
+        store.delete((name,), name)
+    with raise_versions(LOSS_STEP, "lost"):
+        assert main(backend.arguments) == 1
+    lines = capsys.readouterr().err.splitlines()
+    names = [line.split(": ")[1] for line in lines if line.startswith("error")]
+    assert names == ["thread 'lost'", "store namespace 'lost'"]
+    assert list(client.list_groups(namespace)) == [LEDGER_NAME]
+
+
+def test_item_that_a_loss_has_reverted_is_copied_again(backend, store, client, namespace):
+    put_old_item(backend.store, 1)
+    assert main(backend.arguments) == 0
+    objects = read_objects(group := client.group(f"{namespace}-store", "user."))
+    backend.store.put(("user",), "key", {"n": 2})
+    assert main(backend.arguments) == 0
+    restore_objects(group, objects)
+    with raise_versions(LOSS_STEP, "user."):
+        assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
+
+
+@pytest.mark.parametrize(
+    ("step", "group_prefix"),
+    [(RESTORE_STEP, ""), (LOSS_STEP, LEDGER_NAME), (LOSS_STEP, "user.")],
+)
+def test_deleted_item_is_named_although_no_entry_remains(
+    backend, client, namespace, capsys, step, group_prefix
+):
+    backend.store.put(("user",), "deleted", {"n": 1})
+    assert main(backend.arguments) == 0
+    backend.store.delete(("user",), "deleted")
+    client.group(f"{namespace}-store", LEDGER_NAME).commit(delete_ranges=[NameRange("m/")])
+    with raise_versions(step, group_prefix):
+        assert main(backend.arguments) == 1
+    assert "the source lacks the items ['deleted']" in capsys.readouterr().err
+
+
+def test_pruned_source_without_a_copied_checkpoint_is_refused(backend, saver, capsys):
+    run_turn(source := create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    run_turn(source, "b")
+    latest_id = "(SELECT max(checkpoint_id) FROM checkpoints)"
+    for table in ("writes", "checkpoints"):
+        backend.saver.conn.execute(f"DELETE FROM {table} WHERE checkpoint_id < {latest_id}")
+    backend.saver.conn.commit()
+    assert (main(backend.arguments), read_questions(create_chat(saver))) == (1, "a")
+    assert "delete it there to replace it" in capsys.readouterr().err
+    saver.delete_thread("thread")
+    assert (main(backend.arguments), read_questions(create_chat(saver))) == (0, "ab")
