@@ -2,6 +2,7 @@
 
 import operator
 import pickle
+import re
 import shutil
 import time
 from typing import Annotated, TypedDict
@@ -17,7 +18,7 @@ from langgraph.types import Command, interrupt
 from test_langgraph_migration import OLD_TIME, backend
 from test_langgraph_saver import create_config, put_values
 
-from tiermem import NameRange, Put, RangeRead, UnavailableError
+from tiermem import ConflictError, InvalidArgumentError, NameRange, Put, RangeRead, UnavailableError
 from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.langgraph.migration import _store_items
 from tiermem.langgraph.migration.__main__ import main
@@ -365,7 +366,8 @@ def test_large_floats_are_copied_and_no_integer_is_rounded(backend, saver, capsy
 
 
 @only_sqlite
-def test_answers_without_a_run_id_are_reported(backend, saver, capsys, caplog):
+@pytest.mark.parametrize("choice", ["keep", "delete"])
+def test_answers_without_a_run_id_are_reported(backend, saver, client, namespace, capsys, choice):
     def run_form(checkpointer, thread_id, run_ids):
         for run_id in run_ids:
             config = {"configurable": {"thread_id": thread_id}, "metadata": {"run_id": run_id}}
@@ -379,14 +381,52 @@ def test_answers_without_a_run_id_are_reported(backend, saver, capsys, caplog):
     (line,) = [line for line in capsys.readouterr().err.splitlines() if "no run ID" in line]
     assert "'pending'" in line
     saver.delete_for_runs(["4"])
-    assert not caplog.messages
-    saver.delete_for_runs(["3"])
-    (message,) = caplog.messages
-    assert ("complete" in message, "no run ID" in message) == (True, True)
+    saver.copy_thread("complete", "copy")
+    version = client.group(namespace, "complete").stat().version
+    with pytest.raises(InvalidArgumentError, match="unattributed_writes is 'ignore'"):
+        saver.delete_for_runs(["3"], unattributed_writes="ignore")
+    with pytest.raises(ConflictError, match="no run ID") as raised:
+        saver.delete_for_runs(["3"])
+    assert sorted(re.findall(r"thread '(\w+)'", str(raised.value))) == ["complete", "copy"]
+    assert client.group(namespace, "complete").stat().version == version
+    remaining = saver.list(None, filter={"run_id": "3"})
+    assert [saved.config["configurable"]["thread_id"] for saved in remaining] == [
+        "complete",
+        "copy",
+    ]
+    saver.delete_for_runs(["3"], unattributed_writes=choice)
+    assert list(saver.list(None, filter={"run_id": "3"})) == []
+    config = {"configurable": {"thread_id": "complete"}}
+    state = create_form(saver).invoke(None, config)
+    if choice == "keep":
+        assert state["answers"] == list("123")
+    else:
+        assert [pending.value for pending in state["__interrupt__"]] == ["1"]
 
 
 @only_sqlite
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-39: the write has no run ID")
+def test_run_that_resumed_a_migrated_thread_is_deleted_exactly(backend, saver):
+    source, target = create_form(backend.saver), create_form(saver)
+    for command in ({"notes": []}, Command(resume="a"), Command(resume="b")):
+        source.invoke(command, CONFIG)
+    assert main(backend.arguments) == 0
+    target.invoke(Command(resume="withdrawn"), CONFIG | {"metadata": {"run_id": "answer"}})
+    saver.delete_for_runs(["answer"])
+    assert target.invoke(Command(resume="c"), CONFIG)["answers"] == list("abc")
+
+
+@only_sqlite
+def test_source_has_no_trace_of_a_run_that_only_answered(backend):
+    source, run_id = create_form(backend.saver), "0f3a-unique-run-id"
+    source.invoke({"notes": []}, CONFIG | {"metadata": {"run_id": "first-run-id"}})
+    source.invoke(Command(resume="answer"), CONFIG | {"metadata": {"run_id": run_id}})
+    queries = [f"SELECT * FROM {table}" for table in ("checkpoints", "writes")]
+    rows = repr([tuple(row) for query in queries for row in backend.saver.conn.execute(query)])
+    assert ("first-run-id" in rows, run_id in rows) == (True, False)
+
+
+@only_sqlite
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit in docs/guarantees.md")
 def test_deletion_of_a_migrated_run_restores_the_interrupt_that_it_answered(backend, saver):
     source = create_form(backend.saver)
     source.invoke({"notes": []}, CONFIG)

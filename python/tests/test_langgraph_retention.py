@@ -49,7 +49,7 @@ def test_deletions_keep_a_delta_channel_without_counters(
     expected = ["question", "answer"] * has_snapshot + notes * 2
     for _ in range(4):
         assert graph.get_state(CONFIG).values["notes"] == expected
-        create_saver().delete_for_runs(deleted_runs)
+        create_saver().delete_for_runs(deleted_runs, unattributed_writes="keep")
         create_saver().prune(["thread"])
     assert len(list(saver.list(CONFIG))) == 3 - len(deleted_runs)
 

@@ -39,6 +39,7 @@ def copy_thread(
             if overwrite:
                 raise NotFoundError(f"{source_group!r} is empty, so {target_group!r} is unchanged")
             return
+        order.check_latest(source_group.name, source.list_visible_records(), source.markers)
         source = _omit_unreferenced_data(source)
         identity = source.fence.compute_identity(source_group.name)
         version = target.fence.group_version

@@ -17,7 +17,7 @@ from .._types import ObjectRead, RangeRead
 from . import _layout as layout
 from ._layout import Rank, Record
 from ._lineage import Lineage
-from ._order import ThreadState
+from ._order import ThreadState, has_legacy_order
 from ._reads import Reader, RecordChangedError, read_sorted_records
 from ._values import deserialize_value
 
@@ -49,6 +49,7 @@ class Listing:
         self._thread_ids = deque([str(fields["thread_id"])]) if "thread_id" in fields else None
         # A listing of all threads is a scan, which must not keep them on the faster tiers.
         self._touch = self._thread_ids is not None
+        self._needs_latest = "thread_id" in fields and not (self._checkpoint_id or self._before_id)
         self._reader: Reader | None = None
         self._cursor: str | None = None
         self._group_version = 0
@@ -96,10 +97,12 @@ class Listing:
         state = ThreadState.decode(self._checkpoint_ns, snapshot)
         before = snapshot.objects.get(before_name)
         self._before_rank = Rank.decode(before) if before else None
+        records = list(map(Record.decode, page.objects))
         needs_all_records = (
             hidden_page.objects
             or layout.SKEW_MARKER in snapshot.objects
             or state.pointer.rank.epoch
+            or (self._needs_latest and records and has_legacy_order(records[0], snapshot))
             or (self._before_rank and self._before_rank.epoch)
             or any(Rank.decode(s).checkpoint_id != state.latest_id for s in greatest_page.objects)
         )
@@ -110,13 +113,14 @@ class Listing:
             reader.logs = {}
         self._group_version = snapshot.version
         self._cursor = page.next_cursor
-        records = self._select_earlier(list(map(Record.decode, page.objects)))
-        self._records.extend(filter(self._is_selected, records))
+        self._records.extend(filter(self._is_selected, self._select_earlier(records)))
 
     def _read_all_records(self, reader: Reader, prefix: str) -> Operation[None]:
         """Read the records with `prefix` at once, because their names do not give their order."""
-        records = (yield from read_sorted_records(reader.group, prefix, touch=self._touch))[::-1]
-        self._records.extend(filter(self._is_selected, self._select_earlier(records)))
+        records = yield from read_sorted_records(
+            reader.group, prefix, touch=self._touch, needs_latest=self._needs_latest
+        )
+        self._records.extend(filter(self._is_selected, self._select_earlier(records[::-1])))
 
     def _select_earlier(self, records: list[Record]) -> list[Record]:
         """Apply the argument `before` to `records`, which are newest first."""

@@ -1,4 +1,4 @@
-"""Deletes threads, and checkpoints with the objects that only they refer to.
+"""Rewrites whole threads, mainly to delete checkpoints with the objects that only they refer to.
 
 Work that exceeds one commit is ordered so that the invariants of `_layout` hold after each commit.
 """
@@ -6,17 +6,22 @@ Work that exceeds one commit is ordered so that the invariants of `_layout` hold
 from __future__ import annotations
 
 import bisect
-import logging
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .. import _group
 from .._adapter import MAX_COUNT, Backoff, read_ranges, select_prefix
-from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
+from .._errors import (
+    ConflictError,
+    InvalidArgumentError,
+    QuotaExceededError,
+    TierFullError,
+    TiermemError,
+)
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import TAG_PREFIX, NameRange, Object, Put
@@ -34,6 +39,9 @@ from ._pending_writes import WriteBatch
 
 Change: TypeAlias = tuple[str, Put | None]
 """An object name and its new value, or `None` to delete it."""
+
+UnattributedWrites: TypeAlias = Literal["raise", "keep", "delete"]
+"""What a deletion of runs does with the writes without a run ID that those runs may have stored."""
 
 
 @dataclass
@@ -92,6 +100,26 @@ def encode_hidden_markers(names: Iterable[str]) -> list[Change]:
     return [(layout.HIDDEN + name, marker) for name in names]
 
 
+def set_latest_record(group: GroupBase, checkpoint_ns: str, checkpoint_id: str) -> Operation[None]:
+    """Store the pointer that a thread of format 1 or 2 lacks."""
+    name, backoff = layout.format_record_name(checkpoint_ns, checkpoint_id), Backoff(group)
+    while True:
+        thread = yield from read_thread(group, is_source=False)
+        records = [r for r in thread.list_visible_records() if r.checkpoint_ns == checkpoint_ns]
+        ids = order.list_latest_candidates(records, thread.markers).get(checkpoint_ns, [])
+        if checkpoint_id not in ids:
+            raise InvalidArgumentError(
+                f"checkpoint_id is {checkpoint_id!r}, but the latest checkpoint of thread "
+                f"{group.name!r} is one of {ids}"
+            )
+        puts = order.encode_pointers(sorted(records, key=lambda record: record.name == name))
+        with suppress(ConflictError):
+            if len(ids) > 1:
+                yield from _group.commit(group, puts, if_version=thread.fence.group_version)
+            return
+        yield from backoff.wait()
+
+
 def delete_thread(group: GroupBase) -> Operation[None]:
     backoff = Backoff(group)
     while (snapshot := (yield from _group.read(group, [layout.FENCE], touch=False))).version:
@@ -104,7 +132,10 @@ def delete_thread(group: GroupBase) -> Operation[None]:
 
 
 def delete_runs(
-    group: GroupBase, serde: SerializerProtocol, run_digests: Collection[str]
+    group: GroupBase,
+    serde: SerializerProtocol,
+    run_digests: Collection[str],
+    unattributed_writes: UnattributedWrites,
 ) -> Operation[None]:
     """Delete the checkpoints and the writes of the runs. A thread without any is not touched."""
     prefixes = layout.RECORDS, layout.WRITES, TAG_PREFIX, layout.FENCE
@@ -118,21 +149,25 @@ def delete_runs(
         or tag_names & tags.format_run_tags(run_digests)
         or (fences and tags.MARKER not in tag_names)
     ):
-        yield from _delete_checkpoints(group, serde, run_digests)
+        yield from _delete_checkpoints(group, serde, run_digests, unattributed_writes)
 
 
 def prune_thread(group: GroupBase, serde: SerializerProtocol) -> Operation[None]:
     """Delete all but the latest checkpoints and the ancestors that their delta channels need."""
-    return _delete_checkpoints(group, serde, None)
+    return _delete_checkpoints(group, serde, None, "keep")
 
 
 def _delete_checkpoints(
-    group: GroupBase, serde: SerializerProtocol, run_digests: Collection[str] | None
+    group: GroupBase,
+    serde: SerializerProtocol,
+    run_digests: Collection[str] | None,
+    unattributed_writes: UnattributedWrites,
 ) -> Operation[None]:
     """Delete the runs `run_digests`, or prune the thread if that is `None`.
 
     Raises:
-        ConflictError: Other commits to the thread preceded every attempt.
+        ConflictError: Other commits to the thread preceded every attempt, or the result depends
+            on a run ID or an order that was never recorded.
     """
     backoff = Backoff(group)
     while True:
@@ -141,6 +176,21 @@ def _delete_checkpoints(
         retained = retention.select_retained(
             thread.records, thread.batches, thread.hidden_names, run_digests, dependencies
         )
+        visible = [r for r in retained.records if r.name not in retained.hidden_names]
+        candidates = thread.list_visible_records() if run_digests is None else visible
+        order.check_latest(group.name, candidates, thread.markers)
+        batch_names = retention.find_unattributed_batches(
+            thread.records, thread.batches, retained, run_digests or ()
+        )
+        if batch_names and unattributed_writes == "raise":
+            raise _create_attribution_error(group, batch_names)
+        if batch_names and unattributed_writes == "delete":
+            # The markers outlast an interruption that follows the deletion of the runs' records.
+            with suppress(ConflictError):
+                markers = encode_hidden_markers(batch_names)
+                yield from commit_changes(group, markers, thread.fence.group_version)
+            yield from backoff.wait()
+            continue
         changes = encode_hidden_markers(retained.hidden_names - thread.hidden_names)
         changes += _plan_deletion(thread, retained)
         changes += transcripts.plan_deletion(retained.records, thread.entries)
@@ -149,7 +199,6 @@ def _delete_checkpoints(
         if not changes and not obsolete_tags:
             return
         pointers = dict.fromkeys(s.name for s in thread.markers if s.name.endswith("/"))
-        visible = [r for r in retained.records if r.name not in retained.hidden_names]
         changes += (pointers | order.encode_pointers(visible)).items()
         changes += dict.fromkeys(obsolete_tags).items()
         fence = thread.fence.create_successor(copy_source=thread.fence.copy_source)
@@ -159,16 +208,17 @@ def _delete_checkpoints(
         commit = _commit_deletion if is_resumable or len(changes) < MAX_COUNT else commit_changes
         try:
             yield from commit(group, changes, thread.fence.group_version)
-            break
+            return
         except ConflictError:
             yield from backoff.wait()
-    for name in retention.find_unattributed_writes(thread.records, retained, run_digests or ()):
-        logging.getLogger("tiermem").warning(
-            "delete_for_runs kept pending writes of checkpoint %r in %r that have no run ID and "
-            "may come from a deleted run",
-            layout.parse_checkpoint_id(name),
-            group,
-        )
+
+
+def _create_attribution_error(group: GroupBase, batch_names: Iterable[str]) -> ConflictError:
+    ids = {layout.parse_checkpoint_id(layout.parse_record_name(name)) for name in batch_names}
+    return ConflictError(
+        f"the runs continued the checkpoints {sorted(ids)} of thread {group.name!r}, whose pending "
+        "writes have no run ID; pass unattributed_writes='delete' or 'keep'"
+    )
 
 
 def _commit_deletion(group: GroupBase, changes: Sequence[Change], version: int) -> Operation[None]:

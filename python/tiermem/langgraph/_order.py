@@ -7,15 +7,17 @@ its version. A direct call of `put` starts no epoch, because a program that copi
 store its checkpoints in any order.
 
 Formats 1 and 2 have only the epoch 0. Their latest checkpoint is that with the greatest ID, unless
-a pointer was stored after it and names none of its ancestors.
+a pointer was stored after it and names none of its ancestors. `check_latest` refuses that choice if
+the stored data admits another one.
 """
 
 from __future__ import annotations
 
-import logging
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from .._errors import ConflictError
 from .._types import Object, ObjectRead, Put, RangeRead, Snapshot
 from . import _layout as layout
 from ._fence import Fence
@@ -83,7 +85,7 @@ def _encode_rank(rank: Rank) -> Put:
 
 
 def _find_latest_id(greatest_name: str, greatest_version: int, pointer: Object | None) -> str:
-    if pointer and (layout.EPOCH_KEY in pointer.metadata or pointer.version >= greatest_version):
+    if pointer and (_has_epoch(pointer) or pointer.version >= greatest_version):
         return _decode_rank(pointer).checkpoint_id
     return layout.parse_checkpoint_id(greatest_name)
 
@@ -124,32 +126,79 @@ def sort_records(records: Sequence[Record], markers: Iterable[Object]) -> list[R
         pointer = markers_by_name.get(_format_pointer_name(checkpoint_ns))
         latest_id = _find_latest_id(greatest.name, greatest.object_version, pointer)
         name = layout.format_record_name(checkpoint_ns, latest_id)
-        if name != greatest.name and pointer and layout.EPOCH_KEY not in pointer.metadata:
-            name = _resolve_legacy_pointer(records, greatest, name, pointer.version)
+        # An import renews the version of an outdated pointer.
+        if name != greatest.name and not _has_epoch(pointer):
+            name = greatest.name if _is_ancestor(records, name, greatest.name) else name
         keys[name] = max(_decode_rank(pointer), greatest.get_rank()), len(records)
     return sorted(records, key=lambda record: keys[record.name])
 
 
-def has_legacy_pointer(checkpoint_ns: str, snapshot: Snapshot) -> bool:
-    """Return whether the pointer has format 2, so that only `sort_records` can validate it."""
-    pointer = snapshot.objects.get(_format_pointer_name(checkpoint_ns))
-    return pointer is not None and layout.EPOCH_KEY not in pointer.metadata
+def _has_epoch(pointer: Object | None) -> bool:
+    return pointer is not None and layout.EPOCH_KEY in pointer.metadata
 
 
-def _resolve_legacy_pointer(
-    records: Sequence[Record], greatest: Record, target_name: str, pointer_version: int
-) -> str:
-    """Return the name of the latest record. An import renews the version of an outdated pointer."""
-    if _is_ancestor(records, target_name, greatest.name):
-        return greatest.name
-    is_imported = pointer_version == greatest.object_version
-    if is_imported and not _is_ancestor(records, greatest.name, target_name):
-        logging.getLogger("tiermem").warning(
-            "the imported checkpoints %r and %r are on branches whose order is unknown; the first "
-            "is that of the last run, and counts as the latest",
-            *map(layout.parse_checkpoint_id, (target_name, greatest.name)),
+def has_legacy_order(greatest: Record, snapshot: Snapshot) -> bool:
+    """Return whether only `check_latest` can determine the latest record beside `greatest`."""
+    pointer = snapshot.objects.get(_format_pointer_name(greatest.checkpoint_ns))
+    if pointer is None:
+        return greatest.format_version < layout.FORMAT_VERSION
+    return not _has_epoch(pointer) and _decode_rank(pointer) != greatest.get_rank()
+
+
+def list_latest_candidates(
+    records: Sequence[Record], markers: Iterable[Object]
+) -> dict[str, list[str]]:
+    """Return by checkpoint namespace the IDs of those sorted `records` that may be the latest."""
+    markers_by_name = {stored.name: stored for stored in markers}
+    records_by_ns: dict[str, list[Record]] = {}
+    for record in records:
+        records_by_ns.setdefault(record.checkpoint_ns, []).append(record)
+    ids_by_ns = {}
+    for checkpoint_ns, ns_records in records_by_ns.items():
+        pointer = markers_by_name.get(_format_pointer_name(checkpoint_ns))
+        candidates = [ns_records[-1], *_find_alternatives(ns_records, pointer)]
+        ids_by_ns[checkpoint_ns] = [layout.parse_checkpoint_id(r.name) for r in candidates]
+    return ids_by_ns
+
+
+def check_latest(thread_id: str, records: Sequence[Record], markers: Iterable[Object]) -> None:
+    """Raise `ConflictError` if a checkpoint namespace has several candidates for its latest."""
+    for checkpoint_ns, ids in list_latest_candidates(records, markers).items():
+        if len(ids) > 1:
+            raise ConflictError(
+                f"an earlier release did not record which of the checkpoints {ids} is the latest "
+                f"of thread {thread_id!r} with checkpoint_ns={checkpoint_ns!r}; pass the config "
+                "of the correct one to set_latest_checkpoint"
+            )
+
+
+def _find_alternatives(records: Sequence[Record], pointer: Object | None) -> list[Record]:
+    """Return the `records` of one checkpoint namespace that may be later than the last one."""
+    latest = records[-1]
+    if latest.format_version == layout.FORMAT_VERSION:
+        return []
+    target_name = layout.format_record_name(
+        latest.checkpoint_ns, _decode_rank(pointer).checkpoint_id
+    )
+    if pointer and any(record.name == target_name for record in records):
+        # With equal versions, a direct put of `greatest` may have followed the last run.
+        greatest = max(records, key=lambda record: record.name)
+        is_unordered = not _has_epoch(pointer) and pointer.version == greatest.object_version
+        return [greatest] * (is_unordered and not _is_ancestor(records, greatest.name, latest.name))
+    # A later record with a lower ID may come from a run with a slow clock, or from a direct put.
+    # A version that several records share comes from a rewrite, and gives no order.
+    parent_names = {record.get_parent_name() for record in records}
+    version_counts = Counter(record.object_version for record in records)
+    return [
+        record
+        for record in records[:-1]
+        if record.name not in parent_names
+        if (
+            record.object_version > latest.object_version
+            and version_counts[record.object_version] == 1
         )
-    return target_name
+        or (latest.name in parent_names and _is_ancestor(records, latest.name, record.name))
+    ]
 
 
 def _is_ancestor(records: Sequence[Record], ancestor_name: str, name: str | None) -> bool:

@@ -46,6 +46,10 @@ class WriteBatch(NamedTuple):
     def get_record_name(self) -> str:
         return layout.parse_record_name(self.name)
 
+    def has_unknown_run(self) -> bool:
+        """Return whether an earlier format, a migration or a direct call has omitted the run ID."""
+        return not self.run_digest and (self.may_precede_record or not self.get_next_name())
+
     def get_next_name(self) -> str | None:
         """Return the name of the next object of the task, or `None` in formats 1 and 2."""
         prefix, separator, number = self.name.rpartition("/")

@@ -46,7 +46,9 @@ def create_config(thread_id: str, checkpoint_ns: str, checkpoint_id: str) -> Run
     return {"configurable": {**fields, "checkpoint_id": checkpoint_id}}
 
 
-def read_sorted_records(group: GroupBase, prefix: str, *, touch: bool) -> Operation[list[Record]]:
+def read_sorted_records(
+    group: GroupBase, prefix: str, *, touch: bool, needs_latest: bool = True
+) -> Operation[list[Record]]:
     """Read all records with `prefix` that are not hidden, from the oldest to the latest."""
     ranges = [
         select_prefix(p, metadata_only=True) for p in (layout.POINTERS, layout.HIDDEN + prefix)
@@ -56,7 +58,10 @@ def read_sorted_records(group: GroupBase, prefix: str, *, touch: bool) -> Operat
     )
     hidden_names = {stored.name.removeprefix(layout.HIDDEN) for stored in hidden}
     records = order.sort_records(list(map(Record.decode, objects)), markers)
-    return [record for record in records if record.name not in hidden_names]
+    visible = [record for record in records if record.name not in hidden_names]
+    if needs_latest:
+        order.check_latest(group.name, visible, markers)
+    return visible
 
 
 @dataclass
@@ -129,10 +134,12 @@ class Reader:
 
         record, snapshot = yield from read_record(checkpoint_id)
         latest_id = ThreadState.decode(checkpoint_ns, snapshot).latest_id
-        if checkpoint_id or not record or record.get_rank().checkpoint_id == latest_id:
+        if checkpoint_id or not record:
+            return record, snapshot
+        is_validated = not order.has_legacy_order(record, snapshot)
+        if is_validated and record.get_rank().checkpoint_id == latest_id:
             return record, snapshot
         backoff = Backoff(self.group)
-        is_validated = not order.has_legacy_pointer(checkpoint_ns, snapshot)
         while True:
             if is_validated:
                 record, snapshot = yield from read_record(latest_id)

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT
 
 from . import _order as order
 from ._layout import Record
@@ -66,13 +67,29 @@ def select_retained(
     return retained
 
 
-def find_unattributed_writes(
-    records: Iterable[Record], retained: Retained, run_digests: Collection[str]
-) -> list[str]:
-    """Name the parents of the records of `run_digests` that keep writes without a run ID."""
-    continued = {record.get_parent_name() for record in records if record.run_digest in run_digests}
-    names = {batch.get_record_name() for batch in retained.batches if not batch.run_digest}
-    return sorted((names & continued) - retained.hidden_names)
+def find_unattributed_batches(
+    records: Iterable[Record],
+    batches: Iterable[WriteBatch],
+    retained: Retained,
+    run_digests: Collection[str],
+) -> set[str]:
+    """Name the retained batches that the runs may have stored on a checkpoint that they continued.
+
+    If one batch of a checkpoint has the ID of a run, so have all that the run stored there.
+    Unanswered interrupts alone come from another run, since an interrupted run stores no child.
+    """
+    continued = {
+        (r.get_parent_name(), r.run_digest) for r in records if r.run_digest in run_digests
+    }
+    continued -= {(batch.get_record_name(), batch.run_digest) for batch in batches}
+    record_names = {name for name, _ in continued} - retained.hidden_names
+    unknown = [
+        b for b in retained.batches if b.has_unknown_run() and b.name not in retained.hidden_names
+    ]
+    record_names &= {
+        b.get_record_name() for b in unknown for w in b.writes if w.channel != INTERRUPT
+    }
+    return {batch.name for batch in unknown if batch.get_record_name() in record_names}
 
 
 def collect_dependencies(

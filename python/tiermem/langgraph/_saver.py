@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, get_args
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
@@ -22,7 +22,7 @@ from langgraph.checkpoint.serde.types import _Transcript, _TranscriptRef
 from .._adapter import Namespace
 from .._arguments import check_integer, check_list
 from .._client import AsyncClient, Client
-from .._errors import InvalidArgumentError
+from .._errors import ConflictError, InvalidArgumentError
 from .._group import GroupBase
 from .._operation import Operation, make_async, make_blocking, run_async, run_blocking
 from . import _copies as copies
@@ -99,19 +99,43 @@ def delete_thread(self: _SaverOperations, thread_id: str) -> Operation[None]:
     self._cache.remove_thread(str(thread_id))
 
 
-def delete_for_runs(self: _SaverOperations, run_ids: Sequence[str]) -> Operation[None]:
-    """Delete the checkpoints and writes of the runs, or hide those that another run needs."""
+def delete_for_runs(
+    self: _SaverOperations,
+    run_ids: Sequence[str],
+    *,
+    unattributed_writes: maintenance.UnattributedWrites = "raise",
+) -> Operation[None]:
+    """Delete the checkpoints and writes of the runs, or hide those that another run needs.
+
+    Args:
+        run_ids: The values of `run_id` in the metadata of the runs.
+        unattributed_writes: Whether to "keep" or "delete" the pending writes without a run ID on
+            a checkpoint that one of the runs has continued. By default, they are an error.
+
+    Raises:
+        ConflictError: It names each thread that still has the runs. All other threads are done.
+    """
+    if unattributed_writes not in (choices := get_args(maintenance.UnattributedWrites)):
+        raise InvalidArgumentError(
+            f"unattributed_writes is {unattributed_writes!r}, but must be one of {choices}"
+        )
+    conflicts: list[str] = []
     digests = {layout.compute_digest(str(run_id)) for run_id in check_list("run_ids", run_ids)}
     digests.discard("")  # It would select the checkpoints that have no run ID.
 
     def delete_in_thread(group: GroupBase, is_unmarked: bool) -> Operation[int]:
-        yield from maintenance.delete_runs(group, self.serde, digests)
+        try:
+            yield from maintenance.delete_runs(group, self.serde, digests, unattributed_writes)
+        except ConflictError as error:
+            conflicts.append(str(error))
         if is_unmarked:
             yield from tags.backfill_tags(group, tags.write_run_tags)
         return 1
 
     if bounds := [(tag, tag) for tag in tags.format_run_tags(digests)]:
         yield from tags.visit_groups(self._namespace, bounds, delete_in_thread)
+    if conflicts:
+        raise ConflictError("\n".join(conflicts))
 
 
 def copy_thread(
@@ -126,6 +150,14 @@ def copy_thread(
     source, target = _get_thread(self, source_thread_id), _get_thread(self, target_thread_id)
     if source.name != target.name:
         yield from copies.copy_thread(source, target, overwrite)
+
+
+def set_latest_checkpoint(self: _SaverOperations, config: RunnableConfig) -> Operation[None]:
+    """Choose the latest checkpoint among those whose order an earlier release did not record."""
+    thread = _resolve_config(self, config)
+    return maintenance.set_latest_record(
+        thread.group, thread.checkpoint_ns, thread.checkpoint_id or ""
+    )
 
 
 def prune(
@@ -159,6 +191,7 @@ class _SaverOperations:
     adelete_thread = make_async(delete_thread)
     adelete_for_runs = make_async(delete_for_runs)
     acopy_thread = make_async(copy_thread)
+    aset_latest_checkpoint = make_async(set_latest_checkpoint)
     aprune = make_async(prune)
 
     get_tuple = make_blocking(get_tuple)
@@ -169,6 +202,7 @@ class _SaverOperations:
     delete_thread = make_blocking(delete_thread)
     delete_for_runs = make_blocking(delete_for_runs)
     copy_thread = make_blocking(copy_thread)
+    set_latest_checkpoint = make_blocking(set_latest_checkpoint)
     prune = make_blocking(prune)
 
 
