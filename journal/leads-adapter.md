@@ -16,3 +16,11 @@ Two leads of a later model tester:
   `test_sdk_session_with_the_same_id_keeps_its_rollback`, seen to fail without the fix.
 - **The address of a session omitted the tenant.** It now includes the client's credential arguments. Test:
   `test_sessions_of_different_tenants_have_different_addresses`. No cluster with two tenants was run.
+
+The leads about LangGraph in `open-leads.md`:
+
+- **A migration may miss a restore or an accepted loss.** It did; see `bug-migration-misses-dropped-writes.md`.
+- **A rerun refuses a source whose only thread has been continued and pruned.** It does, and loses nothing: no checkpoint shows that the source is the same.
+  It exits with 1 and names the remedy, which works (`test_pruned_source_without_a_copied_checkpoint_is_refused`).
+- **Do the adapters patch LangGraph?** No; `test_adapters_patch_no_module_or_class` compares all attributes. They do read private names: the config keys `__pregel_*`
+  and the types of delta and transcript channels.

@@ -18,13 +18,12 @@ Model testers and the authors of the fixes reported these from reading the code,
 | TIME | Holds that count monotonic time end early after a jump of that clock. `check_request_age` uses the time of one node. Restarted nodes may adopt the past time of two paused machines. |
 | ERASE | A new process that has seen no version ID, and may neither read the versioning state nor list versions, deletes without a probe. With suspended versioning, a version may stay. |
 | ERASE | Twice, `status` reported an overdue erasure, with a deadline of 15 s, after `erase` had succeeded. |
-| ADAPTER | A migration may miss a restore if a sweep has removed all its ledger entries, and an accepted loss in any case. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
 | CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
 | TIME | A rerun of the store migration deletes an outdated item whose source row has expired, without the bound of TIME-23. |
 | TIME | In one run with a tie of four clocks and a hung fifth node, a forwarded client made 165 store puts in 12 s, against 3,073 before the fix of TIME-16. |
 | ARCHIVE | In a model tester's runs, a damaged duplicate of a pack on another service made up to half of its reads `UNAVAILABLE`. |
-| ADAPTER | A rerun of the migration refuses a source whose only thread has been continued and pruned. Sessions with cancelled streams or a limit differed from `SQLiteSession`, without a loss. |
+| ADAPTER | Sessions with cancelled streams or a limit differed from `SQLiteSession`, without a loss. |
 | PLACEMENT | Continuous reads may delay the placement of a group. After a split, a commit replaces stale copies on the holders of the parent. |
 | EXPORT | A resumed export does not name the incomplete groups of earlier runs again. |
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |
