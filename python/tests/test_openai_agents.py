@@ -2,13 +2,15 @@
 
 import asyncio
 import random
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
 from agents import SessionSettings, SQLiteSession
+from session_classes import Base64Codec
 from traffic import measure_traffic
 
-from tiermem import Client, Group, TiermemError
+from tiermem import Client, ConflictError, Group, LimitExceededError, TiermemError
 from tiermem.openai_agents import TiermemSession
 
 
@@ -115,3 +117,58 @@ def test_concurrent_appends_of_many_clients_back_off(client: Client, namespace: 
     assert len(asyncio.run(sessions[0].get_items())) == 100
     # Without delays, each round has one winner, which takes 5,050 commits.
     assert traffic.commit_count < 2500
+
+
+def test_replace_items_is_conditional_on_the_snapshot(client: Client, namespace: str) -> None:
+    session = TiermemSession("session", client, namespace=namespace, session_settings={"limit": 1})
+    first, second, summary = map(create_item, ("first", "second", "summary"))
+
+    async def check_replacements() -> None:
+        assert await session.get_snapshot() == ([], 0)
+        version = await session.replace_items([], if_version=0)
+        version = await session.replace_items([first], if_version=version)
+        assert await session.get_snapshot() == ([first], version)
+        await session.add_items([second])
+        for outdated_version in (0, version):
+            with pytest.raises(ConflictError):
+                await session.replace_items([summary], if_version=outdated_version)
+        with pytest.raises(LimitExceededError):
+            await session.replace_items([summary] * 10_000)
+        snapshot = await session.get_snapshot()
+        assert snapshot.items == [first, second]
+        version = await session.replace_items([summary] * 9999, if_version=snapshot.version)
+        assert await session.get_snapshot() == ([summary] * 9999, version)
+        await session.replace_items([])
+        assert await session.get_items() == []
+
+    asyncio.run(check_replacements())
+
+
+def test_codec_converts_every_stored_item(client: Client, namespace: str) -> None:
+    codec, items = Base64Codec(), [create_item(text) for text in "abc"]
+    session = TiermemSession("session", client, namespace=namespace, codec=codec)
+    asyncio.run(session.replace_items(items[:1]))
+    asyncio.run(session.add_items(item for item in items[1:]))
+    stored_values = asyncio.run(TiermemSession("session", client, namespace=namespace).get_items())
+    assert stored_values == list(map(codec.encode, items))
+    assert asyncio.run(session.pop_item()) == items[2]
+    assert asyncio.run(session.get_items(1)) == items[1:2]
+    assert asyncio.run(session.get_snapshot()).items == items[:2]
+
+
+@pytest.mark.parametrize("convert_item", [int, lambda item: None], ids=["exception", "None"])
+def test_failing_codec_changes_nothing(client: Client, namespace: str, convert_item: Any) -> None:
+    session, items = TiermemSession("session", client, namespace=namespace), [create_item("a")]
+    version = asyncio.run(session.replace_items(items))
+    codec = SimpleNamespace(encode=convert_item, decode=convert_item)
+    failing = TiermemSession("session", client, namespace=namespace, codec=codec)
+    reads = [failing.get_items(), failing.pop_item()]
+    for call in (*reads, failing.add_items(items), failing.replace_items(items)):
+        with pytest.raises(TypeError):
+            asyncio.run(call)
+    assert asyncio.run(session.get_snapshot()) == (items, version)
+
+
+def test_codec_without_its_methods_is_refused(client: Client) -> None:
+    with pytest.raises(TypeError, match="codec must be"):
+        TiermemSession("session", client, codec="utf-8")

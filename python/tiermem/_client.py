@@ -18,7 +18,7 @@ from ._arguments import (
     convert_timeout,
     create_type_error,
 )
-from ._group import AsyncGroup, Group, deletion_observers
+from ._group import AsyncGroup, Group
 from ._operation import Operation, make_async, make_blocking, run_async, run_call
 from ._types import NameRange, Overrides, Tier
 
@@ -100,8 +100,6 @@ def delete_namespace(
     """
     if request_id is not None:
         check_string("request_id", request_id)
-    for observer in deletion_observers:
-        observer(namespace, None, [("", "", "")])
     yield self._native.delete_namespace(check_string("namespace", namespace), request_id)
 
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import errno
 import io
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 
 from . import _arguments as arguments
@@ -47,9 +47,6 @@ from ._types import (
 )
 
 _UPLOAD_CHUNK_BYTES = 1 << 20
-
-deletion_observers: list[Callable[[str, str | None, list[_native.NameRange]], None]] = []
-"""Called before a deletion is sent, with its namespace, group name (`None` for all) and ranges."""
 
 
 class GroupBase:
@@ -155,11 +152,6 @@ def commit(
         if request_id is None
         else arguments.check_string("request_id", request_id),
     }
-    if delete_group or request["deletes"] or request["delete_ranges"]:
-        for observer in deletion_observers:
-            ranges = [("", name, f"{name}\0") for name in request["deletes"]]
-            ranges += [("", "", "")] if delete_group else request["delete_ranges"]
-            observer(self.namespace, self.name, ranges)
     call = self._client.commit(self._address, request)
     try:
         if uploads:

@@ -15,7 +15,7 @@ import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple
 
 from . import _group
 from ._adapter import (
@@ -30,22 +30,19 @@ from ._adapter import (
 from ._errors import ConflictError
 from ._group import GroupBase
 from ._operation import Operation
-from ._types import CommitResult, NameRange, Object, ObjectRead, RangeRead
+from ._types import NameRange, Object, ObjectRead, RangeRead
 
 _FORMAT_VERSION = 1
 _INDEX_PATTERN = re.compile("[0-9]{12}")
 _ITEM_RANGE = RangeRead(start=f"{0:012}", end=f"{10**10:012}")
 _SCAN_PAGE_LENGTH = 100
 
-Commit: TypeAlias = Callable[..., Operation[CommitResult]]
-
 
 class StoredItem(NamedTuple):
-    """The object of an item. The sort order is that of the session."""
+    """The object of an item."""
 
     version: int
     name: str
-    data: bytes
 
 
 class Tail(NamedTuple):
@@ -74,13 +71,6 @@ def _decode_item(stored: Object) -> Any:
     return None
 
 
-def overlaps_items(prefix: str, start: str, end: str) -> bool:
-    """Return whether the `NameRange` with these fields may contain the name of an item."""
-    first_name = max(prefix, start, _ITEM_RANGE.start)
-    is_before_end = first_name < _ITEM_RANGE.end and (not end or first_name < end)
-    return is_before_end and first_name.startswith(prefix)
-
-
 def _assign_names(values: list[bytes], first_index: int) -> dict[str, bytes]:
     return {f"{index:012}": value for index, value in enumerate(values, first_index)}
 
@@ -107,7 +97,7 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
         (page,) = snapshot.ranges
         for stored in page.objects:
             if (item := _decode_item(stored)) is not None:
-                items.append((StoredItem(stored.version, stored.name, stored.data), item))
+                items.append((StoredItem(stored.version, stored.name), item))
         if not page.next_cursor or (item_count and len(items) >= item_count):
             pairs = items[:item_count][::-1]
             is_complete = not page.next_cursor and len(pairs) == len(items)
@@ -123,29 +113,15 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
             return None
 
 
-def append_values(
-    group: GroupBase, values: list[bytes], commit: Commit | None = None
-) -> Operation[None]:
+def append_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
     backoff = Backoff(group)
     while True:
         version, next_index = yield from _read_next_index(group)
         with suppress(ConflictError):
             puts = _assign_names(values, next_index)
-            yield from (commit or _group.commit)(group, puts, if_version=version)
+            yield from _group.commit(group, puts, if_version=version)
             return
         yield from backoff.wait()
-
-
-def swap_items(
-    group: GroupBase, tail: Tail, names: list[str], values: list[bytes], commit: Commit
-) -> Operation[bool]:
-    """Delete `names` and append `values`. Return false if `tail` is outdated."""
-    _, next_index = yield from _read_next_index(group)
-    with suppress(ConflictError):
-        puts = _assign_names(values, next_index)
-        yield from commit(group, puts, deletes=names, if_version=tail.version)
-        return True
-    return False
 
 
 def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
@@ -162,21 +138,16 @@ def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
         selection = replace(selection, cursor=page.next_cursor, limit=_SCAN_PAGE_LENGTH)
 
 
-def pop_item(
-    group: GroupBase,
-    validate: Callable[[Any], None] | None,
-    prepare_commit: Callable[[Tail], Commit] | None = None,
-) -> Operation[Any | None]:
+def pop_item(group: GroupBase, decode: Callable[[Any], Any]) -> Operation[Any | None]:
+    """Remove the newest item and return the result of `decode`, which runs before the commit."""
     backoff = Backoff(group)
     while True:
         tail = yield from read_tail(group, 1)
-        commit = prepare_commit(tail) if prepare_commit else None
         if not tail.items:
             return None
-        if validate:
-            validate(tail.items[0])
-        if (yield from replace_suffix(group, tail, 0, [], None, commit)):
-            return tail.items[0]
+        item = decode(tail.items[0])
+        if (yield from replace_suffix(group, tail, 0, [], None)):
+            return item
         yield from backoff.wait()
 
 
@@ -186,7 +157,6 @@ def replace_suffix(
     start: int,
     values: list[bytes],
     is_expired: Callable[[Any], bool] | None,
-    commit: Commit | None = None,
 ) -> Operation[bool]:
     """Replace `tail.items[start:]`, and delete the oldest items as long as `is_expired` holds.
 
@@ -200,9 +170,7 @@ def replace_suffix(
         ranges.append(NameRange(start=_ITEM_RANGE.start, end=f"{name}\0"))
     puts = _assign_names(values, int(first_name))
     try:
-        yield from (commit or _group.commit)(
-            group, puts, delete_ranges=ranges, if_version=tail.version
-        )
+        yield from _group.commit(group, puts, delete_ranges=ranges, if_version=tail.version)
     except ConflictError:
         return False
     return True
@@ -224,24 +192,25 @@ def _find_last_expired(
         selection = replace(selection, cursor=page.next_cursor)
 
 
-def replace_values(
-    group: GroupBase, values: list[bytes], tail: list[StoredItem] | None, keeps_other_objects: bool
-) -> Operation[None]:
-    """Replace the items up to the end of `tail`, or all, and keep those that were added since.
+def replace_all(group: GroupBase, values: list[bytes], if_version: int | None) -> Operation[int]:
+    """Replace all items, keep the other objects, and return the new version."""
+    ranges = [NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)]
+    puts = _assign_names(values, 0)
+    result = yield from _group.commit(group, puts, delete_ranges=ranges, if_version=if_version)
+    return result.version
+
+
+def replace_prefix(group: GroupBase, tail: Tail, values: list[bytes]) -> Operation[None]:
+    """Replace the items up to the end of `tail`, and keep those that were added since.
 
     Raises:
         ConflictError: The last item of `tail` was removed or replaced, so `values` are outdated.
     """
-    item_range = NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)
-    ranges = [item_range if keeps_other_objects else NameRange()]
     backoff = Backoff(group)
     while True:
-        version, added = (
-            (None, []) if tail is None else (yield from _read_added_values(group, tail))
-        )
+        version, added_values = yield from _read_added_values(group, tail.objects)
         with suppress(ConflictError):
-            puts = _assign_names(values + added, 0)
-            yield from _group.commit(group, puts, delete_ranges=ranges, if_version=version)
+            yield from replace_all(group, values + added_values, version)
             return
         yield from backoff.wait()
 
@@ -263,26 +232,11 @@ def _read_added_values(
 def clear_items(group: GroupBase) -> Operation[None]:
     """Delete the items conditionally, so that a delayed commit cannot delete later ones."""
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
-    while True:
-        version = (yield from _group.stat(group)).version
+    ranges = [NameRange()] if keeps_group else []
+    while version := (yield from _group.stat(group)).version:
         with suppress(ConflictError):
-            return (yield from clear_version(group, version, keeps_group, _group.commit))
+            yield from _group.commit(
+                group, delete_ranges=ranges, delete_group=not keeps_group, if_version=version
+            )
+            return
         yield from backoff.wait()
-
-
-def clear_version(
-    group: GroupBase, version: int, keeps_group: bool, commit: Commit
-) -> Operation[None]:
-    """Delete `group`, or only its objects, if it exists and has `version`."""
-    if version:
-        ranges = [NameRange()] * keeps_group
-        yield from commit(
-            group, {}, delete_ranges=ranges, delete_group=not keeps_group, if_version=version
-        )
-
-
-def increase_version(group: GroupBase) -> Operation[None]:
-    """Make each delayed conditional commit fail, by deleting an index that is not in use."""
-    version, next_index = yield from _read_next_index(group)
-    with suppress(ConflictError):
-        yield from _group.commit(group, deletes=[f"{next_index:012}"], if_version=version)

@@ -9,30 +9,62 @@ from __future__ import annotations
 import asyncio
 import weakref
 from collections.abc import Callable
-from types import MethodType
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
-from agents.memory.session import _CompactionSnapshot, await_session_mutation
+from agents.memory.session import _compaction_tail, _CompactionSnapshot, await_session_mutation
 from agents.memory.session_settings import coerce_session_settings, resolve_session_limit
 
 from . import _session_callers as callers
-from . import _session_compaction as compactions
 from . import _session_items as session_items
-from ._adapter import Namespace
+from ._adapter import MAX_ATTEMPT_COUNT, Namespace
+from ._arguments import create_type_error
 from ._client import AsyncClient, Client
+from ._errors import ConflictError
 from ._operation import Operation, run_async
+from ._session_callers import CompactionRefusedError
 
-__all__ = ["TiermemSession"]
+__all__ = ["CompactionRefusedError", "ItemCodec", "SessionSnapshot", "TiermemSession"]
 
 _Result = TypeVar("_Result")
 
 _mutation_locks: weakref.WeakValueDictionary[tuple[object, ...], asyncio.Lock]
 _mutation_locks = weakref.WeakValueDictionary()
 
+_TAIL_ID = 1
+"""The SDK compacts automatically only if the append and the snapshot report one positive tail ID.
+
+The ID distinguishes branches. A session has one branch, and its version detects other writers.
+"""
+
+_SESSION_MODULES = {__name__, callers.COMPACTION_MODULE, callers.ENCRYPTION_MODULE}
+
+
+class ItemCodec(Protocol):
+    """Converts each item of a session to its stored form and back, for example to encrypt it.
+
+    An exception of either method fails the call of the session, and changes no stored item.
+    """
+
+    def encode(self, item: TResponseInputItem, /) -> Any:
+        """Return the value to store: anything but `None` that `json.dumps` accepts."""
+
+    def decode(self, value: Any, /) -> TResponseInputItem:
+        """Return the item for a stored `value`, which may have been stored without this codec."""
+
+
+class SessionSnapshot(NamedTuple):
+    """All items of a session at `version`, which is 0 if its group does not exist."""
+
+    items: list[TResponseInputItem]
+    version: int
+
 
 class TiermemSession(SessionABC):
     """The history of one conversation, in the group `session_id` of `namespace`."""
+
+    # If this hook is a tuple, the SDK compacts only through `_get_compaction_snapshot`.
+    _compaction_scope = ("tiermem",)
 
     def __init__(
         self,
@@ -41,39 +73,36 @@ class TiermemSession(SessionABC):
         *,
         namespace: str = "openai-agents",
         session_settings: SessionSettings | dict[str, Any] | None = None,
+        codec: ItemCodec | None = None,
     ) -> None:
+        if codec is not None and not (hasattr(codec, "encode") and hasattr(codec, "decode")):
+            raise create_type_error("codec", "an object with the methods encode and decode", codec)
         self.session_id = session_id
         self.session_settings = coerce_session_settings(session_settings or {})
         self._group = Namespace(client, namespace).get_group(session_id)
         self._client = client
+        self._item_codec = codec
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         """Return the newest `limit` items, oldest first. A negative `limit` returns all."""
+        callers.check_read(self._group, limit)
         limit = resolve_session_limit(limit, self.session_settings)
         # The runner needs the applied limit to drop a tool output whose call was cut off.
         if history_window := self._take_history_window():
             history_window.limit = limit
+        _report_tail_id()
         if limit == 0:
             return []
         item_count = None if limit is None or limit < 0 else limit
-        readers = compactions.find_compactions(self)
         tail = await run_async(session_items.read_tail(self._group, item_count))
-        for compaction in readers:
-            compaction.record_read(self, tail)
-        return tail.items
+        return _decode_items(self._item_codec, tail.items)
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
-        items = compactions.drop_restored_items(self, list(items))
-        if not (values := session_items.encode_items(items)):
-            return
-        with compactions.track_write(self, items) as compaction:
-            if not compaction:
-                await self._run_mutation(session_items.append_values(self._group, values))
-            elif compaction.is_atomic:
-                await self._atomic_replace_items(items)
-            else:
-                await self._run_mutation(compaction.append_items(self, items, values))
+        callers.check_append(self._group)
+        _report_tail_id()
+        if values := _encode_items(self._item_codec, items):
+            await self._run_mutation(session_items.append_values(self._group, values))
 
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
@@ -81,21 +110,27 @@ class TiermemSession(SessionABC):
 
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
-        with compactions.track_write(self) as compaction:
-            if compaction and compaction.is_atomic:
-                # The `add_items` that follows replaces the items in one commit.
-                if not compaction.output_items:
-                    await self._atomic_replace_items([])
-            elif compaction and (caller := compaction.attribute_deletion(self, "clear")):
-                has_output = bool(compaction.output_items)
-                await self._run_mutation(compaction.get_log(self).clear_items(caller, has_output))
-            else:
-                await self._run_mutation(session_items.clear_items(self._group))
+        callers.check_deletion(self._group)
+        await self._run_mutation(session_items.clear_items(self._group))
 
-    def _get_address(self) -> tuple[object, ...]:
-        """Identify the stored session, for which a wrapper may create an instance in each call."""
-        client = self._client
-        return client._endpoints, client._credentials, self._group.namespace, self._group.name
+    async def get_snapshot(self) -> SessionSnapshot:
+        """Return all items, whatever the default limit, and the version for `replace_items`."""
+        callers.check_read(self._group, None)
+        tail = await run_async(session_items.read_tail(self._group, None))
+        return SessionSnapshot(_decode_items(self._item_codec, tail.items), tail.version)
+
+    async def replace_items(
+        self, items: list[TResponseInputItem], *, if_version: int | None = None
+    ) -> int:
+        """Replace all items in one commit, and return the new version.
+
+        Raises:
+            ConflictError: The version of the session is not `if_version`. Nothing has changed.
+        """
+        if if_version is None:
+            callers.check_deletion(self._group)
+        values = _encode_items(self._item_codec, items)
+        return await self._run_mutation(session_items.replace_all(self._group, values, if_version))
 
     # The SDK compares these with the methods of a subclass before it uses the matching hook.
     _windowed_get_items = get_items
@@ -104,67 +139,72 @@ class TiermemSession(SessionABC):
     async def _pop_item_with_validation(
         self, validate: Callable[[TResponseInputItem], None] | None = None
     ) -> TResponseInputItem | None:
-        """Pop the newest item, unless `validate` raises an exception for it."""
-        with compactions.track_write(self) as compaction:
-            if compaction and (caller := compaction.attribute_deletion(self, "pop")):
-                return await self._run_mutation(compaction.get_log(self).pop_item(caller, validate))
-            return await self._run_mutation(session_items.pop_item(self._group, validate))
+        """Pop the newest item, unless the codec or `validate` raises an exception for it."""
+        callers.check_deletion(self._group)
+
+        def decode_item(value: Any) -> TResponseInputItem:
+            item = _decode_items(self._item_codec, [value])[0]
+            if validate:
+                validate(item)
+            return item
+
+        return await self._run_mutation(session_items.pop_item(self._group, decode_item))
 
     async def _get_compaction_snapshot(
         self, limit: int, *, prune_prefix: Callable[[TResponseInputItem], bool] | None = None
-    ) -> _CompactionSnapshot | None:
-        """Read the newest `limit` items, with a replacement that fails after any other write."""
-        if self._has_custom_storage():
-            return None
-        tail = await run_async(session_items.read_tail(self._group, limit))
+    ) -> _CompactionSnapshot:
+        """Read the newest `limit` items, with a function that replaces them in one commit."""
+        compaction = callers.find_compaction()
+        self._check_bypassed_methods(compaction.wrapper.underlying_session if compaction else self)
+        if _is_custom_method(self, "get_items"):
+            tail = await self._read_verified_tail(limit)
+        else:
+            tail = await run_async(session_items.read_tail(self._group, limit))
+        items = _decode_items(self._item_codec, tail.items)
+
+        def is_expired(value: Any) -> bool:
+            return prune_prefix is not None and prune_prefix(
+                _decode_items(self._item_codec, [value])[0]
+            )
 
         async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
-            values = session_items.encode_items(output)
+            values = _encode_items(self._item_codec, output)
+            if compaction and not compaction.is_automatic:
+                await self._run_mutation(session_items.replace_prefix(self._group, tail, values))
+                return True
             return await self._run_mutation(
-                session_items.replace_suffix(self._group, tail, start, values, prune_prefix)
+                session_items.replace_suffix(
+                    self._group, tail, start, values, is_expired if prune_prefix else None
+                )
             )
 
-        return _CompactionSnapshot(tail.items, tail.is_complete, replace_suffix)
+        return _CompactionSnapshot(items, tail.is_complete, replace_suffix, tail_id=_TAIL_ID)
 
-    async def _read_compaction_items(
-        self, limit: int | None
-    ) -> tuple[list[TResponseInputItem], bool]:
-        """Return the items and whether they are all. A compaction then uses no cached ones."""
-        items = await self.get_items(limit)
-        readers = [c for c in compactions.find_compactions(self) if c.get_context_phase() == "read"]
-        if readers and not any(log.inputs for log in readers[0].logs.copy().values()):
-            # A subclass has answered from its cache, but the compaction needs the newest item.
-            await TiermemSession.get_items(self, 1)
-        return items, limit is not None and len(items) < limit
+    def _check_bypassed_methods(self, session: Any) -> None:
+        """Refuse a compaction whose commit would bypass a custom method of `session` or below."""
+        names = ["add_items", "clear_session"] + ([] if session is self else ["get_items"])
+        for name in names:
+            if _is_custom_method(session, name):
+                reason = f"{type(session).__name__} has its own {name}"
+                raise callers.create_refusal(self._group, reason)
+        # A proxy with `__getattr__` returns the bound methods of its target.
+        if not isinstance(session.add_items.__self__, TiermemSession):
+            self._check_bypassed_methods(session.underlying_session)
 
-    async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
-        """Replace the items that the compaction has read in one commit, and keep later ones."""
-        logs = [c.get_log(self) for c in compactions.find_compactions(self) if c.is_atomic]
-        if (is_custom := self._has_custom_storage()) and not compactions.is_atomic_target(self):
-            return False
-        values = session_items.encode_items(items)
-        tail = next((log.inputs[-1] for log in logs if log.inputs), None)
-        # `get_items` of a subclass may keep state in the group that `clear_session` would delete.
-        await self._run_mutation(
-            session_items.replace_values(
-                self._group, values, tail, keeps_other_objects=not is_custom
-            )
-        )
-        return True
-
-    def _has_custom_storage(self) -> bool:
-        """Return whether a subclass overrides a method that a compaction hook would bypass."""
-        return any(
-            getattr(type(self), name) is not getattr(TiermemSession, name)
-            for name in ("get_items", "add_items", "clear_session")
-        )
-
-    def _has_custom_writes(self) -> bool:
-        """Return whether code of the application runs in the clear or append of a compaction."""
-        return any(
-            getattr(self, name) != MethodType(getattr(TiermemSession, name), self)
-            for name in ("add_items", "clear_session")
-        )
+    async def _read_verified_tail(self, limit: int) -> session_items.Tail:
+        """Refuse a compaction if a custom `get_items` hides or changes items that it replaces."""
+        tail = await run_async(session_items.read_tail(self._group, limit))
+        for _ in range(MAX_ATTEMPT_COUNT):
+            expected = [await TiermemSession.get_items(self, count) for count in (None, limit)]
+            actual = [await self.get_items(count) for count in (None, limit)]
+            previous_tail, tail = tail, await run_async(session_items.read_tail(self._group, limit))
+            if tail.objects != previous_tail.objects:
+                continue
+            if actual != expected:
+                reason = f"{type(self).__name__}.get_items does not return the stored items"
+                raise callers.create_refusal(self._group, reason)
+            return tail
+        raise ConflictError(f"{self._group!r} changed during all {MAX_ATTEMPT_COUNT} reads")
 
     async def _run_mutation(self, operation: Operation[_Result]) -> _Result:
         """Run the mutations of one session and event loop in turn, so that they do not conflict."""
@@ -184,3 +224,30 @@ class TiermemSession(SessionABC):
                 lock.release()
 
         return await await_session_mutation(run_with_lock())
+
+
+def _report_tail_id() -> None:
+    if compaction_tail := _compaction_tail.get():
+        compaction_tail.row_id = _TAIL_ID
+
+
+def _is_custom_method(session: object, name: str) -> bool:
+    """Return whether the application defines the method. `functools.wraps` does not hide that."""
+    module = getattr(getattr(session, name), "__globals__", {}).get("__name__")
+    return module not in _SESSION_MODULES
+
+
+def _encode_items(codec: ItemCodec | None, items: list[TResponseInputItem]) -> list[bytes]:
+    return session_items.encode_items(items if codec is None else _apply_codec(codec.encode, items))
+
+
+def _decode_items(codec: ItemCodec | None, values: list[Any]) -> list[TResponseInputItem]:
+    return values if codec is None else _apply_codec(codec.decode, values)
+
+
+def _apply_codec(method: Callable[[Any], Any], values: list[Any]) -> list[Any]:
+    results = list(map(method, values))
+    # Reads skip a stored `None`, so the item would be lost without an error.
+    if None in results:
+        raise create_type_error("the result of a codec method", "an item or its stored form", None)
+    return results
