@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use crate::{
     DEVELOPMENT_EXTRAS, build_artifacts, create_cargo_command, create_command,
     create_install_command, create_python_command, create_virtual_environment,
+    get_python_directory,
 };
 
 /// Each suite runs its own tests in parallel too, so a machine with fewer cores runs one at a time.
@@ -23,6 +24,10 @@ const SCRIPTS_PER_SUITE: usize = 4;
 /// Each of their tests starts a cluster without a permit, so the thread count is the limit.
 const UNLIMITED_CLUSTER_SUITES: [&str; 2] =
     ["tiermem/tests/benchmarks.rs", "tiermem/tests/chaos.rs"];
+/// Selects the tests that also run with the oldest frameworks. The excluded files, on reruns of the
+/// migration and on stored sizes, would double the duration.
+const ADAPTER_TEST_FILTER: &str = "(test_adapter_ or test_langgraph_ or test_openai_agents) \
+    and not test_langgraph_migration_ and not test_langgraph_storage";
 
 /// Commands that run in order, up to the first failure.
 struct Suite {
@@ -62,10 +67,15 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
         artifacts.into_iter().partition(|artifact| artifact.profile.test);
     let binary = programs.iter().find(|program| program.executable.ends_with("tiermem"));
     let binary = binary.context("cargo test reported no executable named tiermem")?;
-    let mut pytest = create_python_command("pytest");
-    pytest.args(["--dist=loadfile", &format!("--numprocesses={job_count}")]);
-    pytest.env("TIERMEM_BINARY", &binary.executable);
-    let commands = vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), pytest];
+    let create_pytest_command = || {
+        let mut pytest = create_python_command("pytest");
+        pytest.args(["--dist=loadfile", &format!("--numprocesses={job_count}")]);
+        pytest.env("TIERMEM_BINARY", &binary.executable);
+        pytest
+    };
+    let mut commands =
+        vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), create_pytest_command()];
+    commands.extend(create_oldest_framework_commands(create_pytest_command()));
     let mut suites = vec![Suite { name: "python/tests".to_owned(), commands }];
     let mut pytest = create_python_command("pytest");
     pytest.args(["regressions", "-rsX", "--maxschedchunk=1"]);
@@ -89,6 +99,23 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
     command.args(["test", "--workspace", "--doc", "--no-fail-fast"]);
     suites.push(Suite { name: "documentation tests".to_owned(), commands: vec![command] });
     Ok((suites, known_issues))
+}
+
+/// Installs the oldest supported frameworks in a directory that precedes the virtual environment in
+/// Python's module search path, and runs the adapter tests with `pytest` against them.
+fn create_oldest_framework_commands(mut pytest: Command) -> [Command; 2] {
+    let overlay_directory = get_python_directory().join(".venv/oldest-frameworks");
+    let mut pip = create_python_command("pip");
+    pip.args([
+        "install",
+        "--quiet",
+        "--no-deps",
+        "--upgrade",
+        "--requirement=oldest-frameworks.txt",
+    ]);
+    pip.arg("--target").arg(&overlay_directory).env_remove("PIP_CONSTRAINT");
+    pytest.args(["-k", ADAPTER_TEST_FILTER]).env("PYTHONPATH", &overlay_directory);
+    [pip, pytest]
 }
 
 /// Prints the output of `suite` in one piece after its end, and returns the cause of a failure.
