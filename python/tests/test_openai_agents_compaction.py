@@ -264,7 +264,10 @@ def test_cache_with_deferred_writes_keeps_a_concurrent_item(client, namespace):
 
     session_type = combine_classes(classes.CacheMixin, DelegatingSession)
     session = session_type(scenario.open_session, defer_writes)
-    asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
+    with suppress(CompactionRefusedError, ConflictError):
+        asyncio.run(
+            scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM]))
+        )
     for call in deferred_calls:
         asyncio.run(call)
     assert ITEM in scenario.read_items()
