@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::AgingTime;
+use tiermem_proto::{AgingTime, TtlTime};
 
 use crate::ClusterMap;
 
@@ -26,10 +26,10 @@ pub struct ClockOffsets {
 
 impl ClusterMap {
     /// Converts the cluster time `time_us` to the time on which TTLs start and end.
-    pub fn convert_to_ttl_time(&self, time_us: u64) -> AgingTime {
+    pub fn convert_to_ttl_time(&self, time_us: u64) -> TtlTime {
         match self.extension.clock_offsets.ttl_offset_us {
-            Some(offset_us) => AgingTime(time_us.saturating_add_signed(offset_us)),
-            None => self.clock.convert(time_us),
+            Some(offset_us) => TtlTime(time_us.saturating_add_signed(offset_us)),
+            None => TtlTime::from_format_3(self.clock.convert(time_us)),
         }
     }
 

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tiermem_config::Config;
 use tiermem_control::{ArchiveOwnership, ClusterMap, NodeInfo};
-use tiermem_proto::{AgingTime, BootId, Error, NodeId, Result, fault};
+use tiermem_proto::{AgingTime, BootId, Error, NodeId, Result, TtlTime, fault};
 use tiermem_storage::segment::SegmentStore;
 use tiermem_storage::{StorageError, Tasks};
 use tiermem_transport::{CallRouter, PeerLatencies, PeerState};
@@ -125,7 +125,7 @@ impl Member {
 
     /// The time from which the TTL of a new write counts. It is too early only if the machine has resumed
     /// since the latest messages of a quorum.
-    pub async fn get_ttl_start_time(&self) -> Result<AgingTime> {
+    pub async fn get_ttl_start_time(&self) -> Result<TtlTime> {
         let time_us = self.clock.wait_for_upper_bound_us().await?;
         Ok(self.get_map().convert_to_ttl_time(time_us))
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{AgingTime, GroupKey, Result};
+use tiermem_proto::{GroupKey, Result, TtlTime};
 use tiermem_shard::{Command, OverrideAddress, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
@@ -45,7 +45,7 @@ impl Engine {
                 }
                 let delay = self.find_next_delay(|| {
                     let rows = self.shard.take_snapshot().rows;
-                    let next = query::list_expired_groups(&rows, AgingTime::NEVER, 1)?;
+                    let next = query::list_expired_groups(&rows, TtlTime::NEVER, 1)?;
                     Ok(next.first().map(|(expiry_time, _)| expiry_time.duration_since(time)))
                 })?;
                 return Ok(TaskReport::DONE.run_after(delay));
@@ -55,7 +55,7 @@ impl Engine {
     }
 
     /// The time up to which TTLs have ended, according to this node alone.
-    fn estimate_expiry_time(&self) -> Option<AgingTime> {
+    fn estimate_expiry_time(&self) -> Option<TtlTime> {
         let (map, time_us) = (self.member.get_map(), self.member.clock.get_confirmed_time_us()?);
         // A node that has missed the upgrade of the map must not expire by a fast aging clock.
         (map.has_ttl_clock() || map.clock.scale <= 1.0).then(|| map.convert_to_ttl_time(time_us))
@@ -65,7 +65,7 @@ impl Engine {
     /// namespace in `unconfirmed`. Adds each namespace whose TTL cannot be confirmed to that list.
     async fn confirm_ttls(
         &self,
-        page: &[(AgingTime, GroupKey)],
+        page: &[(TtlTime, GroupKey)],
         unconfirmed: &mut Vec<OverrideAddress>,
     ) -> Result<Vec<(GroupKey, u64)>> {
         let (mut groups, mut confirmed) = (Vec::new(), None);
@@ -93,8 +93,8 @@ impl Engine {
     /// `time` precedes the confirmations, so a TTL that ends by then was in force until its end.
     async fn expire_page(
         &self,
-        page: &[(AgingTime, GroupKey)],
-        time: AgingTime,
+        page: &[(TtlTime, GroupKey)],
+        time: TtlTime,
         unconfirmed: &mut Vec<OverrideAddress>,
     ) -> Result<()> {
         let groups = self.confirm_ttls(page, unconfirmed).await?;

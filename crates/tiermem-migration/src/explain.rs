@@ -3,7 +3,7 @@
 use tiermem_placement::cost::compute_monthly_rent;
 use tiermem_placement::explain_group;
 use tiermem_proto::api::explain_response::{Part, PlannedMove};
-use tiermem_proto::{AgingTime, GroupKey, Result, api};
+use tiermem_proto::{AgingTime, GroupKey, Result, TtlTime, api};
 
 use crate::description::{create_absent_group_error, describe_group};
 use crate::leadership::Leadership;
@@ -31,7 +31,7 @@ impl Leadership {
         let map = migrator.member.get_map();
         let ttl_time = map.convert_to_ttl_time(migrator.member.clock.get_lower_bound_us()?);
         let expiry_delay_us = Some(record.get_expiry_time())
-            .filter(|time| *time != AgingTime::NEVER)
+            .filter(|time| *time != TtlTime::NEVER)
             .map(|time| time.0.saturating_sub(ttl_time.0));
         let precedes_expiry = |time: &AgingTime| {
             let delay_us = compute_delay_us(*time) as f64 / map.clock.scale.max(1.0);

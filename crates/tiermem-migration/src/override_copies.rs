@@ -18,7 +18,7 @@ use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::boundary::resolve_in_namespace;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{AgingTime, Error, Result};
+use tiermem_proto::{Error, Result, TtlTime};
 use tiermem_shard::{
     Command, Outcome, OverrideAddress, OverrideChange, Overrides, RequestKey, Target, Ttl,
     TtlExtension, WriteGuard, WriteOutcome, query,
@@ -223,7 +223,7 @@ impl Engine {
     }
 
     /// The TTL time of the newest backup from which the cluster was restored.
-    fn get_restored_backup_time(&self) -> Option<AgingTime> {
+    fn get_restored_backup_time(&self) -> Option<TtlTime> {
         let map = self.member.get_map();
         Some(map.convert_to_ttl_time(map.extension.restore_origin.as_ref()?.backup_time_us))
     }

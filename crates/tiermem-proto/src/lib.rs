@@ -31,7 +31,7 @@ pub use error::{Error, Result};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};
 pub use membership::{Member, Membership, VOTER_COUNT};
-pub use time::{AgingClock, AgingTime};
+pub use time::{AgingClock, AgingTime, TtlTime};
 pub use time_bounds::TimeBounds;
 
 /// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.

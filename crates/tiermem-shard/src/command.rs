@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{
     AgingTime, BootId, Epoch, Error, FileId, GroupKey, KeyRange, Location, NodeId, PackId,
-    PayloadId, SegmentId,
+    PayloadId, SegmentId, TtlTime,
 };
 
 use crate::{DurableTier, KindTargets, ObjectKind, Requirement, SegmentFence, Slot, Target};
@@ -121,7 +121,7 @@ pub enum Command {
         /// The groups, with the versions that the leader observed.
         groups: Vec<(GroupKey, u64)>,
         /// The time of the observation, on the TTL clock.
-        time: AgingTime,
+        time: TtlTime,
     },
     /// Records which packs may still appear in the archive.
     Upload(crate::uploads::UploadStep),
@@ -130,7 +130,7 @@ pub enum Command {
         /// The change.
         change: OverrideChange,
         /// A time on the TTL clock.
-        ttl_time: AgingTime,
+        ttl_time: TtlTime,
         /// The checks before the write.
         guard: tiermem_proto::codec::Extension<crate::WriteGuard>,
     },
@@ -139,7 +139,7 @@ pub enum Command {
         /// The limit for access times.
         aging_time: AgingTime,
         /// The limit for the starts of TTLs.
-        ttl_time: AgingTime,
+        ttl_time: TtlTime,
     },
     /// Refuses the writes of `tenant` from older maps, and deletes a bounded number of its
     /// namespaces. Yields [`Outcome::DeletedNamespaces`].
@@ -162,7 +162,7 @@ pub enum Command {
     TouchPayloads(Vec<crate::parts::PayloadTouch>),
     /// Records that later entries may store access times up to this time on the TTL clock, so that a
     /// leader proposes [`Command::ClampTimes`] if it is in the future.
-    RecordTimeBound(AgingTime),
+    RecordTimeBound(TtlTime),
     /// Refuses the writes of `tenant` from older maps, and deletes nothing.
     FenceTenant {
         /// The name of the tenant.
@@ -192,7 +192,7 @@ pub enum Command {
         /// A group that is absent is skipped.
         group: GroupKey,
         /// A time on the TTL clock.
-        time: AgingTime,
+        time: TtlTime,
     },
 }
 
@@ -290,9 +290,9 @@ pub enum Operation {
     /// An append to an object that is not a trace is refused.
     Append { name: String, record_sizes: Vec<u32>, payloads: Vec<NewPayload> },
     /// Makes a TTL count from `time` at the earliest. Only format 3 wrote it, for imports.
-    RestartTtl { time: AgingTime },
+    RestartTtl { time: TtlTime },
     /// Makes a TTL count from `time` on the TTL clock, instead of from the time of the commit.
-    SetTtlStart { time: AgingTime },
+    SetTtlStart { time: TtlTime },
     /// Removes the oldest records of a trace, if it exists. A trim of a value is refused.
     Trim { name: String, bound: crate::TrimBound },
     /// If the next append creates its trace, the first record gets `offset`.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, MAX_TRACE_LENGTH, check_limit, validate_bound};
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, codec};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, TtlTime, codec};
 use tiermem_storage::Result;
 
 use crate::copies::{LOCAL_COPY_COUNT, has_local_copy_count};
@@ -92,7 +92,7 @@ impl Writer<'_> {
             group: &group,
             record,
             time,
-            ttl_time: time,
+            ttl_time: TtlTime::from_format_3(time),
             is_out_of_order,
             ignores_load,
             next_ordinal: 0,
@@ -185,7 +185,7 @@ fn create_group(version: u64, inherited: Overrides) -> GroupRecord {
         logical_bytes: 0,
         usage: Usage::default(),
         placement: Placement { due_time: AgingTime::NEVER, ..Placement::default() },
-        ttl_start_time: AgingTime::default(),
+        ttl_start_time: TtlTime::default(),
         overrides: GroupOverrides { inherited, ..GroupOverrides::default() },
         range_deletions: Vec::new(),
         extension: Default::default(),
@@ -199,7 +199,7 @@ struct GroupEditor<'w, 'a> {
     /// Already has the version of the commit.
     record: GroupRecord,
     time: AgingTime,
-    ttl_time: AgingTime,
+    ttl_time: TtlTime,
     /// Earlier payloads may be much younger, and would keep the cursor from reaching the new ones.
     is_out_of_order: bool,
     /// The commit imports payloads whose last access precedes the latest load of the group.

@@ -3,7 +3,7 @@
 //! The shard row has the latest start of any TTL, so a leader notices such times without a scan.
 //! The rows are then visited through the garbage queue, in bounded steps.
 
-use tiermem_proto::{AgingTime, GroupKey};
+use tiermem_proto::{AgingTime, GroupKey, TtlTime};
 use tiermem_storage::Result;
 
 use crate::keys::{self, Key, RowRange, Table};
@@ -13,7 +13,7 @@ use crate::writer::Writer;
 use crate::{Overrides, PayloadRecord, Slot};
 
 impl Overrides {
-    fn clamp_ttl_start(&mut self, limit: AgingTime) {
+    fn clamp_ttl_start(&mut self, limit: TtlTime) {
         if let Some(ttl) = &mut self.ttl {
             ttl.start_time = ttl.start_time.min(limit);
         }
@@ -22,14 +22,14 @@ impl Overrides {
 
 impl Writer<'_> {
     /// Records that a TTL may count from `time`.
-    pub fn record_ttl_start(&mut self, time: AgingTime) {
+    pub fn record_ttl_start(&mut self, time: TtlTime) {
         if let Some(latest) = &mut self.extension.max_ttl_start {
             *latest = time.max(*latest);
         }
     }
 
     /// Applies [`crate::Command::ClampTimes`].
-    pub fn clamp_times(&mut self, aging_time: AgingTime, ttl_time: AgingTime) -> Result<()> {
+    pub fn clamp_times(&mut self, aging_time: AgingTime, ttl_time: TtlTime) -> Result<()> {
         self.extension.max_ttl_start = Some(ttl_time);
         // The namespaces are first, because a new group inherits the TTL of its namespace.
         for (table, kind) in [
@@ -42,8 +42,8 @@ impl Writer<'_> {
     }
 
     /// Writes after `ClampTimes` raise this limit, so none of their TTLs is shortened.
-    fn get_ttl_start_limit(&self) -> AgingTime {
-        self.extension.max_ttl_start.unwrap_or(AgingTime::NEVER)
+    fn get_ttl_start_limit(&self) -> TtlTime {
+        self.extension.max_ttl_start.unwrap_or(TtlTime::NEVER)
     }
 
     pub fn clamp_namespace_times(&mut self, key: &Key, stored: NamespaceRow) {

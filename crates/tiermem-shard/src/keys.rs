@@ -35,9 +35,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{
-    AgingTime, BootId, Epoch, FileId, GroupKey, NodeId, PackId, SegmentId, ShardId,
-};
+use tiermem_proto::{BootId, Epoch, FileId, GroupKey, NodeId, PackId, SegmentId, ShardId};
 use tiermem_storage::index::{Direction, IndexRead, Rows, compute_prefix_end};
 use tiermem_storage::{Result, StorageError};
 
@@ -221,8 +219,8 @@ pub(crate) fn encode_payload(group: &GroupKey, slot: Slot) -> Key {
 }
 
 /// The key in `Table::DueTimes` or `Table::ExpiryTimes`.
-pub(crate) fn encode_time(table: Table, time: AgingTime, group: &GroupKey) -> Key {
-    Key::new(table).with_integer(time.0).with_bytes(group.as_bytes())
+pub(crate) fn encode_time(table: Table, time_us: u64, group: &GroupKey) -> Key {
+    Key::new(table).with_integer(time_us).with_bytes(group.as_bytes())
 }
 
 /// Keeps the order of [`FileId`].

@@ -4,7 +4,7 @@
 //! others to the queue of `CollectGarbage`. It therefore completes across a change of leader.
 
 use tiermem_proto::limits::{MAX_OBJECT_TARGET_COUNT, check_limit, validate_bound};
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, TtlTime};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
@@ -18,7 +18,7 @@ use crate::{
 };
 
 impl Overrides {
-    fn apply_change(&mut self, change: &OverrideChange, ttl_time: AgingTime) {
+    fn apply_change(&mut self, change: &OverrideChange, ttl_time: TtlTime) {
         self.target = change.target.unwrap_or(self.target);
         // Setting the same TTL again must not postpone the expiry.
         if let Some(duration) = change.ttl
@@ -86,10 +86,11 @@ impl Writer<'_> {
     pub fn set_overrides(
         &mut self,
         change: OverrideChange,
-        ttl_time: Option<AgingTime>,
+        ttl_time: Option<TtlTime>,
         guard: WriteGuard,
     ) -> Result<WriteOutcome> {
-        let (copies_targets, ttl_time) = (ttl_time.is_some(), ttl_time.unwrap_or(change.time));
+        let (copies_targets, ttl_time) =
+            (ttl_time.is_some(), ttl_time.unwrap_or(TtlTime::from_format_3(change.time)));
         if let Err(error) = change.address.validate_names() {
             return Ok(WriteOutcome::Refused(error));
         }
@@ -124,7 +125,7 @@ impl Writer<'_> {
         &mut self,
         prefix: &[u8],
         change: &OverrideChange,
-        ttl_time: AgingTime,
+        ttl_time: TtlTime,
         restore_id: Option<u64>,
     ) -> Result<()> {
         let key = keys::encode_namespace(prefix);
@@ -145,7 +146,7 @@ impl Writer<'_> {
     }
 
     /// Applies [`crate::Command::RaiseTtlStart`].
-    pub fn raise_ttl_start(&mut self, group: &GroupKey, time: AgingTime) -> Result<WriteOutcome> {
+    pub fn raise_ttl_start(&mut self, group: &GroupKey, time: TtlTime) -> Result<WriteOutcome> {
         if !self.shard.range.contains(group.as_bytes()) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
@@ -184,7 +185,7 @@ impl Writer<'_> {
         group: &GroupKey,
         object: Option<&str>,
         change: &OverrideChange,
-        ttl_time: AgingTime,
+        ttl_time: TtlTime,
         copies_targets: bool,
     ) -> Result<Result<(), Error>> {
         let Some(mut record) = self.get_group(group)? else {

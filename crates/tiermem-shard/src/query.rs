@@ -1,7 +1,9 @@
 //! Reads of one snapshot of a shard. An error means that the index is damaged.
 
 use tiermem_proto::boundary::{compute_namespace_end, get_divided_scope};
-use tiermem_proto::{AgingTime, BootId, FileId, GroupKey, NodeId, PackId, SegmentId, api, codec};
+use tiermem_proto::{
+    AgingTime, BootId, FileId, GroupKey, NodeId, PackId, SegmentId, TtlTime, api, codec,
+};
 use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Rows};
 
@@ -138,36 +140,37 @@ pub fn list_due_groups(
     limit: usize,
 ) -> Result<Vec<(AgingTime, GroupKey)>> {
     let collector = get_shard_row(index)?.collector;
-    let after = after.map(|(due_time, group)| keys::encode_time(Table::DueTimes, *due_time, group));
+    let after =
+        after.map(|(due_time, group)| keys::encode_time(Table::DueTimes, due_time.0, group));
     let end = Key::new(Table::DueTimes).with_integer(now.0).into_prefix_range().end;
     let range = collector.select_due_times().starting_after(after).ending_before(end);
-    list_time_entries(index, &collector, &range, limit)
+    list_time_entries(index, &collector, &range, limit, AgingTime)
 }
 
 /// Reads up to `limit` groups whose TTL has ended before `now`, with their expiry times.
 pub fn list_expired_groups(
     index: &dyn IndexRead,
-    now: AgingTime,
+    now: TtlTime,
     limit: usize,
-) -> Result<Vec<(AgingTime, GroupKey)>> {
+) -> Result<Vec<(TtlTime, GroupKey)>> {
     list_expired_groups_after(index, None, now, limit)
 }
 
 /// As [`list_expired_groups`], for the entries above `after`.
 pub fn list_expired_groups_after(
     index: &dyn IndexRead,
-    after: Option<&(AgingTime, GroupKey)>,
-    now: AgingTime,
+    after: Option<&(TtlTime, GroupKey)>,
+    now: TtlTime,
     limit: usize,
-) -> Result<Vec<(AgingTime, GroupKey)>> {
+) -> Result<Vec<(TtlTime, GroupKey)>> {
     let collector = get_shard_row(index)?.collector;
-    if collector.expiry_cursor.time >= now {
+    if collector.expiry_cursor.time_us >= now.0 {
         return Ok(Vec::new());
     }
     let end = Key::new(Table::ExpiryTimes).with_integer(now.0);
-    let after = after.map(|(time, group)| keys::encode_time(Table::ExpiryTimes, *time, group));
+    let after = after.map(|(time, group)| keys::encode_time(Table::ExpiryTimes, time.0, group));
     let range = collector.select_expiry_times().starting_after(after).ending_before(end);
-    list_time_entries(index, &collector, &range, limit)
+    list_time_entries(index, &collector, &range, limit, TtlTime)
 }
 
 /// Lists the namespaces that begin in an earlier shard and have a group row in this one. There are
@@ -223,18 +226,19 @@ pub fn get_overrides(
     }
 }
 
-fn list_time_entries(
+fn list_time_entries<Time>(
     index: &dyn IndexRead,
     collector: &Collector,
     range: &RowRange,
     limit: usize,
-) -> Result<Vec<(AgingTime, GroupKey)>> {
+    convert_time: fn(u64) -> Time,
+) -> Result<Vec<(Time, GroupKey)>> {
     let groups = range.scan(index).map(|row| {
         let (key, value) = row?;
         let mut reader = KeyReader::new(&key);
-        let (due_time, group) = (AgingTime(reader.read_integer()?), reader.read_group()?);
+        let (time, group) = (convert_time(reader.read_integer()?), reader.read_group()?);
         let is_hidden = collector.is_hidden(index, &group, codec::decode(&value)?)?;
-        Ok((!is_hidden).then_some((due_time, group)))
+        Ok((!is_hidden).then_some((time, group)))
     });
     groups.filter_map(Result::transpose).take(limit).collect()
 }

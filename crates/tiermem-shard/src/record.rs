@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{AgingTime, BootId, Epoch, KeyRange, Kind, Location, NodeId, PayloadId};
+use tiermem_proto::{
+    AgingTime, BootId, Epoch, KeyRange, Kind, Location, NodeId, PayloadId, TtlTime,
+};
 
 use crate::{DramEntries, GroupOverrides, KindTargets, RangeDeletion, Requirement};
 
@@ -140,7 +142,7 @@ pub struct GroupRecord {
     /// Where it is.
     pub placement: Placement,
     /// The time of its latest commit, or of the removal of its own TTL. A TTL counts from it.
-    pub ttl_start_time: AgingTime,
+    pub ttl_start_time: TtlTime,
     /// The inputs of `placement.requirement`, and the TTL.
     pub overrides: GroupOverrides,
     /// Their objects count in the totals above until they are collected. The oldest is first.

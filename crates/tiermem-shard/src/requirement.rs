@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{AgingTime, Tier, api};
+use tiermem_proto::{AgingTime, Tier, TtlTime, api};
 
 use crate::counter::Counter;
 use crate::{GroupRecord, ObjectKind};
@@ -94,7 +94,7 @@ pub struct Ttl {
     /// `u64::MAX` microseconds never end. TTLs use the TTL clock, which `time_scale` does not affect.
     pub duration: Duration,
     /// When it was set. Earlier commits count as made then, so setting it deletes nothing at once.
-    pub start_time: AgingTime,
+    pub start_time: TtlTime,
 }
 
 /// What is set for one namespace, group or object.
@@ -197,13 +197,13 @@ impl Requirement {
 }
 
 impl GroupRecord {
-    /// When its TTL ends on the TTL clock; [`AgingTime::NEVER`] without one.
-    pub fn get_expiry_time(&self) -> AgingTime {
+    /// When its TTL ends on the TTL clock; [`TtlTime::NEVER`] without one.
+    pub fn get_expiry_time(&self) -> TtlTime {
         let ttl = self.overrides.own.ttl.or(self.overrides.inherited.ttl);
-        ttl.map_or(AgingTime::NEVER, |ttl| self.ttl_start_time.max(ttl.start_time) + ttl.duration)
+        ttl.map_or(TtlTime::NEVER, |ttl| self.ttl_start_time.max(ttl.start_time) + ttl.duration)
     }
 
-    pub(crate) fn restart_ttl(&mut self, time: AgingTime) {
+    pub(crate) fn restart_ttl(&mut self, time: TtlTime) {
         self.ttl_start_time = self.ttl_start_time.max(time);
     }
 

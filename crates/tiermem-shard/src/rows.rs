@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tiermem_proto::codec::version::check_readable;
 use tiermem_proto::fault::{Bug, is_planted};
-use tiermem_proto::{AgingTime, GroupKey, codec};
+use tiermem_proto::{AgingTime, GroupKey, TtlTime, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
 
 use crate::keys::{self, Key, RowRange, Table};
@@ -49,21 +49,22 @@ pub(crate) struct Collector {
 /// and each scan would otherwise step over the tombstones of all that have left it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TimeCursor {
-    pub time: AgingTime,
+    /// On the clock of the index.
+    pub time_us: u64,
     /// A group key, or empty.
     pub group: Bytes,
 }
 
 impl TimeCursor {
-    /// Moves back, if that is necessary to include the entry of `group` at `time`.
-    pub fn include_entry(&mut self, time: AgingTime, group: &GroupKey) {
-        if (time, group.as_bytes()) < (self.time, &self.group[..]) {
-            *self = Self { time, group: Bytes::copy_from_slice(group.as_bytes()) };
+    /// Moves back, if that is necessary to include the entry of `group` at `time_us`.
+    pub fn include_entry(&mut self, time_us: u64, group: &GroupKey) {
+        if (time_us, group.as_bytes()) < (self.time_us, &self.group[..]) {
+            *self = Self { time_us, group: Bytes::copy_from_slice(group.as_bytes()) };
         }
     }
 
     fn select_entries(&self, table: Table) -> RowRange {
-        let start = Key::new(table).with_integer(self.time.0).with_bytes(&self.group);
+        let start = Key::new(table).with_integer(self.time_us).with_bytes(&self.group);
         RowRange::of_table(table).starting_at(start)
     }
 }
@@ -94,17 +95,17 @@ impl NamespaceRow {
     }
 }
 
-/// The entries of a group in the secondary indexes. [`AgingTime::NEVER`] has no entry.
+/// The entries of a group in the secondary indexes. The time `NEVER` has no entry.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct IndexEntries {
     pub due_time: AgingTime,
-    pub expiry_time: AgingTime,
+    pub expiry_time: TtlTime,
     pub needs_dram: bool,
 }
 
 impl IndexEntries {
     pub const NONE: Self =
-        Self { due_time: AgingTime::NEVER, expiry_time: AgingTime::NEVER, needs_dram: false };
+        Self { due_time: AgingTime::NEVER, expiry_time: TtlTime::NEVER, needs_dram: false };
 }
 
 impl GroupRecord {

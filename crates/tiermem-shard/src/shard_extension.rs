@@ -12,7 +12,7 @@ pub struct ShardExtension {
     pub tenant_fence_version: u64,
     /// No TTL of the shard starts later. `None` until the rows of format 3 have been checked.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
-    pub max_ttl_start: Option<tiermem_proto::AgingTime>,
+    pub max_ttl_start: Option<tiermem_proto::TtlTime>,
     /// Whether the shard has changed since its latest backup began.
     #[serde(rename = "b", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub backup_state: crate::backup::BackupState,

@@ -5,7 +5,7 @@ pub(crate) mod rebuild;
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
 
-use tiermem_proto::{AgingTime, FileId, GroupKey, Membership, codec};
+use tiermem_proto::{AgingTime, FileId, GroupKey, Membership, TtlTime, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
 
 use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders, is_reachable, measure_redundancy};
@@ -271,19 +271,27 @@ fn verify_group_indexes(
     }
     check_equal("the namespace table", stored_counts, group_counts)?;
 
-    let list_times = |get_time: fn(&GroupRecord) -> AgingTime| {
-        let entries = groups.iter().map(|(group, record)| (get_time(record), group.clone()));
-        let mut entries: Vec<_> = entries.filter(|(time, _)| *time != AgingTime::NEVER).collect();
-        entries.sort();
-        entries
-    };
     let stored = query::list_due_groups(index, None, AgingTime::NEVER, usize::MAX)?;
-    check_equal("the due-time index", stored, list_times(|record| record.placement.due_time))?;
-    let stored = query::list_expired_groups(index, AgingTime::NEVER, usize::MAX)?;
-    check_equal("the expiry index", stored, list_times(GroupRecord::get_expiry_time))?;
+    let expected = sort_by_time(groups, AgingTime::NEVER, |record| record.placement.due_time);
+    check_equal("the due-time index", stored, expected)?;
+    let stored = query::list_expired_groups(index, TtlTime::NEVER, usize::MAX)?;
+    let expected = sort_by_time(groups, TtlTime::NEVER, GroupRecord::get_expiry_time);
+    check_equal("the expiry index", stored, expected)?;
     let in_dram = groups.iter().filter(|(_, record)| record.placement.needs_dram());
     let stored = query::list_dram_groups(index, None, usize::MAX)?;
     check_equal("the DRAM index", stored, in_dram.map(|(group, _)| group.clone()).collect())
+}
+
+/// Computes the entries of an index by time, which omits the groups whose time is `never`.
+fn sort_by_time<Time: Ord>(
+    groups: &[(GroupKey, GroupRecord)],
+    never: Time,
+    get_time: fn(&GroupRecord) -> Time,
+) -> Vec<(Time, GroupKey)> {
+    let entries = groups.iter().map(|(group, record)| (get_time(record), group.clone()));
+    let mut entries: Vec<_> = entries.filter(|(time, _)| *time != never).collect();
+    entries.sort();
+    entries
 }
 
 /// Checks all payload rows against the file rows, and returns their number.

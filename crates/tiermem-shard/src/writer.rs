@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use serde::Serialize;
-use tiermem_proto::{AgingTime, GroupKey, Membership, PayloadId, codec};
+use tiermem_proto::{GroupKey, Membership, PayloadId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Changes, Savepoint, Transaction};
 
@@ -150,19 +150,19 @@ impl<'a> Writer<'a> {
         old: IndexEntries,
         new: IndexEntries,
     ) {
-        for (table, old_time, new_time) in [
-            (Table::DueTimes, old.due_time, new.due_time),
-            (Table::ExpiryTimes, old.expiry_time, new.expiry_time),
+        for (table, old_time_us, new_time_us) in [
+            (Table::DueTimes, old.due_time.0, new.due_time.0),
+            (Table::ExpiryTimes, old.expiry_time.0, new.expiry_time.0),
         ] {
-            if old_time != new_time && old_time != AgingTime::NEVER {
-                self.delete(&keys::encode_time(table, old_time, group));
+            if old_time_us != new_time_us && old_time_us != u64::MAX {
+                self.delete(&keys::encode_time(table, old_time_us, group));
             }
-            if old_time != new_time && new_time != AgingTime::NEVER {
-                self.put(&keys::encode_time(table, new_time, group), &created_version);
+            if old_time_us != new_time_us && new_time_us != u64::MAX {
+                self.put(&keys::encode_time(table, new_time_us, group), &created_version);
             }
         }
-        self.collector.due_cursor.include_entry(new.due_time, group);
-        self.collector.expiry_cursor.include_entry(new.expiry_time, group);
+        self.collector.due_cursor.include_entry(new.due_time.0, group);
+        self.collector.expiry_cursor.include_entry(new.expiry_time.0, group);
         match (old.needs_dram, new.needs_dram) {
             (false, true) => {
                 self.put(&keys::encode_group(Table::DramGroups, group), &created_version)
@@ -196,11 +196,11 @@ impl<'a> Writer<'a> {
 
     fn find_first_entry(&self, entries: &RowRange) -> Result<TimeCursor> {
         let Some((key, _)) = self.read_rows(entries, 1)?.pop() else {
-            return Ok(TimeCursor { time: AgingTime::NEVER, group: Bytes::new() });
+            return Ok(TimeCursor { time_us: u64::MAX, group: Bytes::new() });
         };
         let mut reader = KeyReader::new(&key);
-        let time = AgingTime(reader.read_integer()?);
-        Ok(TimeCursor { time, group: Bytes::copy_from_slice(reader.read_group()?.as_bytes()) })
+        let time_us = reader.read_integer()?;
+        Ok(TimeCursor { time_us, group: Bytes::copy_from_slice(reader.read_group()?.as_bytes()) })
     }
 
     /// Changes a live group. An absent one is skipped.

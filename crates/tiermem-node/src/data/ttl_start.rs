@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::codec::version::ClusterVersion;
-use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, api};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Result, TtlTime, api};
 use tiermem_replica::Shard;
 use tiermem_shard::{Command, Operation, Outcome, OverrideAddress, WriteOutcome, query};
 use tokio::time::Instant;
@@ -35,7 +35,7 @@ pub(super) struct TtlStart<'a> {
     shard: &'a Shard,
     group: &'a GroupKey,
     request: api::RequestId,
-    pub time: AgingTime,
+    pub time: TtlTime,
     /// The monotonic time at which `time` was read.
     read_time: Instant,
     /// The group had a TTL at `read_time`.
@@ -147,14 +147,14 @@ impl<'a> TtlStart<'a> {
     }
 
     /// The commit has had its effect, so each error is `OutcomeUnknown`.
-    async fn raise_start(&self, time: AgingTime) -> Result<()> {
+    async fn raise_start(&self, time: TtlTime) -> Result<()> {
         self.propose_start(time).await.map_err(|error| {
             let message = format!("cannot raise the TTL start of the commit: {error}");
             Error::new(ErrorKind::OutcomeUnknown, message).with_request_id(self.request)
         })
     }
 
-    async fn propose_start(&self, time: AgingTime) -> Result<()> {
+    async fn propose_start(&self, time: TtlTime) -> Result<()> {
         let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
         if self.node.member.check_index(extension)?.cluster_version < ClusterVersion::V5 {
             return Ok(());

@@ -107,7 +107,7 @@ impl Fixture {
     }
 
     fn set_target(&mut self, object: Option<&String>, target: Option<Target>) {
-        let (change, ttl_time) = (self.build_change(object, target), self.shard.now);
+        let (change, ttl_time) = (self.build_change(object, target), Default::default());
         self.shard.apply_command(Command::SetOverridesAt {
             change,
             ttl_time,

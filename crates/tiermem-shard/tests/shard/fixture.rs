@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use tiermem_proto::{
     AgingTime, BootId, Epoch, Error, ErrorKind, FileId, GroupKey, KeyRange, Location, Member,
-    Membership, NodeId, PackId, PayloadId, SegmentId, ShardId, api, codec,
+    Membership, NodeId, PackId, PayloadId, SegmentId, ShardId, TtlTime, api, codec,
 };
 pub use tiermem_shard::*;
 use tiermem_storage::index::{Direction, Index, IndexRead, MemoryIndex, Transaction};

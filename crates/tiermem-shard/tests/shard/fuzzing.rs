@@ -84,12 +84,12 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
         Command::SetExcludedHolders([node].into()),
         Command::SetPolicyFingerprint(1),
         Command::EnablePromptScheduling,
-        Command::RaiseTtlStart { group: group.clone(), time },
+        Command::RaiseTtlStart { group: group.clone(), time: TtlTime(time.0) },
         Command::CollectGarbage { request_floor_us: 2 },
         Command::Erasure(ErasureStep::ConfirmNode { node, count: 1 }),
         Command::KeepHalf { half: Half::Lower, key: encode_after_group(&group) },
         Command::SetKindTargets { targets: KindTargets::default(), time },
-        Command::Expire { groups: vec![(group, record.version)], time: AgingTime(1 << 40) },
+        Command::Expire { groups: vec![(group, record.version)], time: TtlTime(1 << 40) },
     ];
     commands.extend(commits);
     (shard, commands)
@@ -113,7 +113,7 @@ fn run_queries(index: &dyn IndexRead) -> bool {
         query::list_groups(index, "t", "n", "", "", 100).is_ok(),
         query::list_namespaces(index, "t", "", "", 100).is_ok(),
         query::list_due_groups(index, None, end_time, 100).is_ok(),
-        query::list_expired_groups(index, end_time, 100).is_ok(),
+        query::list_expired_groups(index, TtlTime::NEVER, 100).is_ok(),
         query::list_dram_groups(index, None, 100).is_ok(),
         query::list_files(index, None, 100).is_ok(),
         query::has_garbage(index, 0).is_ok(),

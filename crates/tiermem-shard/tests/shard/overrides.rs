@@ -53,7 +53,7 @@ fn create_groups(shard: &mut Shard, count: usize) -> Vec<GroupKey> {
 /// Proposes the expiry of `group` at its current version, and returns whether it was deleted.
 fn expire_group(shard: &mut Shard, group: &GroupKey, time: u64) -> bool {
     let groups = vec![(group.clone(), shard.get_group(group).unwrap().version)];
-    shard.apply(Command::Expire { groups, time: AgingTime(time) });
+    shard.apply(Command::Expire { groups, time: TtlTime(time) });
     shard.get_group(group).is_none()
 }
 
@@ -165,7 +165,7 @@ fn commit_beats_concurrent_expiry_whatever_the_clock() {
     let version = shard.commit(&group, vec![build_put("a", vec![create_payload(1, 10)])]).version;
     assert!(!expire_group(&mut shard, &group, 1099));
     shard.commit(&group, vec![build_append("b", vec![create_payload(2, 10)])]);
-    shard.apply(Command::Expire { groups: vec![(group.clone(), version)], time: AgingTime(9000) });
+    shard.apply(Command::Expire { groups: vec![(group.clone(), version)], time: TtlTime(9000) });
     assert_eq!(shard.get_group(&group).unwrap().object_count, 2);
     assert!(expire_group(&mut shard, &group, 1101));
     assert_eq!(shard.get_record().usage, Usage::default());
@@ -187,7 +187,7 @@ fn ttl_counts_from_later_of_commit_and_change() {
     ] {
         set_ttl(&mut shard, address, ttl_us, time);
         let expiry_time = shard.get_group(group).unwrap().get_expiry_time();
-        assert_eq!(expiry_time, AgingTime(expected), "case: {case_name}");
+        assert_eq!(expiry_time, TtlTime(expected), "case: {case_name}");
     }
 }
 
@@ -195,7 +195,7 @@ fn ttl_counts_from_later_of_commit_and_change() {
 fn ttl_of_an_imported_group_counts_from_the_import() {
     let (mut shard, group) = (Shard::new(), create_key("n", "g"));
     set_ttl(&mut shard, &create_namespace_address(), Some(1000), 0);
-    shard.commit(&group, vec![Operation::RestartTtl { time: AgingTime(5000) }]);
+    shard.commit(&group, vec![Operation::RestartTtl { time: TtlTime(5000) }]);
     assert_eq!(shard.get_group(&group).unwrap().placement.last_access_time, AgingTime(100));
     assert!(!expire_group(&mut shard, &group, 5999));
     assert!(expire_group(&mut shard, &group, 6001));
@@ -207,7 +207,7 @@ fn removed_namespace_ttl_deletes_no_group_that_awaits_its_refresh() {
     set_ttl(&mut shard, &address, Some(1000), 0);
     let groups = create_groups(&mut shard, 300);
     set_ttl(&mut shard, &address, None, 500);
-    assert_eq!(shard.get_group(&groups[299]).unwrap().get_expiry_time(), AgingTime(1100));
+    assert_eq!(shard.get_group(&groups[299]).unwrap().get_expiry_time(), TtlTime(1100));
     assert!(!expire_group(&mut shard, &groups[299], 9000));
 }
 
@@ -216,11 +216,11 @@ fn clamp_lowers_future_ttl_starts_except_those_of_later_commits() {
     let (mut shard, address) = (Shard::new(), create_namespace_address());
     set_ttl(&mut shard, &address, Some(1000), 90_000);
     let groups = create_groups(&mut shard, 140);
-    shard.apply(Command::ClampTimes { aging_time: AgingTime(50), ttl_time: AgingTime(200) });
+    shard.apply(Command::ClampTimes { aging_time: AgingTime(50), ttl_time: TtlTime(200) });
     let get_expiry_time =
         |shard: &Shard, index: usize| shard.get_group(&groups[index]).unwrap().get_expiry_time().0;
     assert_eq!(get_expiry_time(&shard, 139), 91_000, "the pass must still be queued");
-    shard.commit(&groups[139], vec![Operation::SetTtlStart { time: AgingTime(700) }]);
+    shard.commit(&groups[139], vec![Operation::SetTtlStart { time: TtlTime(700) }]);
     shard.apply(Command::CollectGarbage { request_floor_us: 0 });
     assert_eq!([0, 138, 139].map(|index| get_expiry_time(&shard, index)), [1200, 1200, 1700]);
     assert_eq!(shard.get_group(&groups[0]).unwrap().placement.last_access_time, AgingTime(50));
@@ -283,15 +283,15 @@ fn random_changes_keep_counts_and_indexes_consistent() {
 #[test]
 fn ttl_is_extended_only_if_no_client_has_set_it_since_the_restore() {
     let address = OverrideAddress::of_namespace(&create_key("n", "g"));
-    let restored = Ttl { duration: std::time::Duration::from_secs(1), start_time: AgingTime(5) };
-    let (mut shard, time) = (Shard::new(), restored.start_time);
+    let restored = Ttl { duration: std::time::Duration::from_secs(1), start_time: TtlTime(5) };
+    let (mut shard, time) = (Shard::new(), AgingTime(5));
     // The client repeats the restored TTL, which keeps its start time.
     for restore_id in [None, Some(1)] {
         let (request, address) = (shard.create_request(), address.clone());
         let ttl = Some(Some(restored.duration));
         let change = OverrideChange { request, address, target: None, ttl, time };
         let guard = WriteGuard { restore_id, ..Default::default() }.into();
-        shard.apply(Command::SetOverridesAt { change, ttl_time: time, guard });
+        shard.apply(Command::SetOverridesAt { change, ttl_time: restored.start_time, guard });
     }
     for (restore_id, expected) in [(1, Some(restored)), (2, None)] {
         let extension =

@@ -13,7 +13,7 @@ fn build_change(shard: &mut Shard, name: &str, target: Option<Target>) -> Overri
 fn set_target(shard: &mut Shard, name: &str, target: Option<Target>) {
     let change = build_change(shard, name, target);
     shard.apply(Command::SetOverridesAt {
-        ttl_time: change.time,
+        ttl_time: TtlTime(change.time.0),
         change,
         guard: Default::default(),
     });

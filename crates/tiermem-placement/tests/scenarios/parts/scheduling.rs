@@ -139,7 +139,7 @@ fn shared_target_ends_a_hold_although_an_object_has_a_faster_one() {
             if is_namespace_target {
                 change.address = OverrideAddress::of_namespace(&fixture.group);
             }
-            let (ttl_time, guard) = (fixture.shard.now, Default::default());
+            let (ttl_time, guard) = Default::default();
             fixture.shard.apply_command(Command::SetOverridesAt { change, ttl_time, guard });
             fixture.advance_time(SECOND);
         }
