@@ -12,7 +12,7 @@ use tiermem_shard::{Command, OverrideAddress, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
 
-/// The time between two attempts while a peer has not reached the end of a TTL.
+/// The longest time between two attempts while a peer has not reached the end of a TTL.
 const CLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Engine {
@@ -25,17 +25,17 @@ impl Engine {
             drop(rows);
             let page = self.member.check_index(page)?;
             if !page.is_empty() {
-                // The responses to this round of heartbeats carry the times of a quorum.
-                self.shard.take_linearizable_snapshot().await?;
-                let quorum_time_us = self.member.clock.wait_for_expiry_time_us().await?;
-                if self.member.clock.has_recent_forward_step() {
-                    return Ok(TaskReport::DONE.run_after(Some(CLOCK_RETRY_INTERVAL)));
+                let bounds = self.member.clock.fetch_recent_bounds().await?;
+                // Without stamps, the commits in flight may still have to raise their TTL starts.
+                if self.member.clock.has_recent_forward_step() && !self.has_ttl_stamps()? {
+                    return Ok(TaskReport::DONE.run_after(CLOCK_RETRY_INTERVAL));
                 }
-                let time = time.min(self.member.get_map().convert_to_ttl_time(quorum_time_us));
-                let due_count = page.partition_point(|(expiry_time, _)| *expiry_time <= time);
+                let time = time.min(self.member.get_map().convert_to_ttl_time(bounds.earliest_us));
+                let due_count = page.partition_point(|(expiry_time, _)| *expiry_time < time);
                 self.expire_page(&page[..due_count], time, &mut unconfirmed).await?;
-                if due_count < page.len() {
-                    return Ok(TaskReport::DONE.run_after(Some(CLOCK_RETRY_INTERVAL)));
+                if let Some((expiry_time, _)) = page.get(due_count) {
+                    let delay = expiry_time.duration_since(time).min(CLOCK_RETRY_INTERVAL);
+                    return Ok(TaskReport::DONE.run_after(delay));
                 }
             }
             cursor = page.last().filter(|_| !unconfirmed.is_empty()).cloned();
@@ -56,7 +56,7 @@ impl Engine {
 
     /// The time up to which TTLs have ended, according to this node alone.
     fn estimate_expiry_time(&self) -> Option<TtlTime> {
-        let (map, time_us) = (self.member.get_map(), self.member.clock.get_confirmed_time_us()?);
+        let (map, time_us) = (self.member.get_map(), self.member.get_confirmed_time_us()?);
         // A node that has missed the upgrade of the map must not expire by a fast aging clock.
         (map.has_ttl_clock() || map.clock.scale <= 1.0).then(|| map.convert_to_ttl_time(time_us))
     }

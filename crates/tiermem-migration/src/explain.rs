@@ -29,8 +29,9 @@ impl Leadership {
         let explanation = migrator.member.check_index(explanation)?;
         let compute_delay_us = |time: AgingTime| time.0.saturating_sub(view.now.0);
         let map = migrator.member.get_map();
-        let ttl_time = map.convert_to_ttl_time(migrator.member.clock.get_lower_bound_us()?);
-        let expiry_delay_us = Some(record.get_expiry_time())
+        let ttl_time =
+            map.convert_to_ttl_time(migrator.member.clock.estimate_bounds()?.earliest_us);
+        let expiry_delay_us = Some(record.estimate_expiry_time(ttl_time))
             .filter(|time| *time != TtlTime::NEVER)
             .map(|time| time.0.saturating_sub(ttl_time.0));
         let precedes_expiry = |time: &AgingTime| {

@@ -76,6 +76,7 @@ mod shared_packs;
 mod time_repair;
 mod touches;
 mod trimmed_payloads;
+mod ttl_stamps;
 mod upload;
 mod view;
 

@@ -19,6 +19,7 @@ use tiermem_proto::boundary::resolve_in_namespace;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Result, TtlTime};
+use tiermem_shard::backup::import::get_restore_version;
 use tiermem_shard::{
     Command, Outcome, OverrideAddress, OverrideChange, Overrides, RequestKey, Target, Ttl,
     TtlExtension, WriteGuard, WriteOutcome, query,
@@ -212,7 +213,9 @@ impl Engine {
         if self.shard.get_view().term != term {
             return Err(Error::not_leader(None));
         }
-        for step in plan_copy(self.get_stored_overrides(address)?, overrides) {
+        for step in
+            plan_copy(self.get_stored_overrides(address)?, overrides, self.has_ttl_stamps()?)
+        {
             copies.has_pending_entry = true;
             self.store_overrides(address, Some(step.target), step.ttl, guard).await?;
         }
@@ -239,8 +242,15 @@ impl Engine {
         }
         let mut has_restored_group = false;
         let prefix = address.encode_prefix();
+        let restore_version = get_restore_version(&self.shard.take_snapshot().rows);
+        let restore_version = self.member.check_index(restore_version)?;
         self.visit_groups(&prefix, |_, record| {
-            has_restored_group |= record.ttl_start_time <= backup_time
+            // A restored group may have been stamped since, so its time decides only in a cluster that
+            // cluster version 4 has restored, which did not store its counter.
+            has_restored_group |= match restore_version {
+                Some(version) => record.version <= version,
+                None => record.ttl_start_time <= backup_time,
+            }
         })
         .await?;
         Ok(has_restored_group)
@@ -280,11 +290,17 @@ impl Engine {
 }
 
 /// The values to set in turn, so that a copy that is `stored` becomes `authoritative`.
-fn plan_copy(stored: Overrides, authoritative: Overrides) -> Vec<Overrides> {
+fn plan_copy(stored: Overrides, authoritative: Overrides, has_ttl_stamps: bool) -> Vec<Overrides> {
+    // After a pause of its leader, a newer setting can have an earlier time. Without stamps, the groups
+    // would count from that time.
+    let is_new_setting = |old: Ttl, new: Ttl| match has_ttl_stamps {
+        true => old.start_time != new.start_time,
+        false => old.start_time < new.start_time,
+    };
     let get_settings = |value: Overrides| (value.target, value.ttl.map(|ttl| ttl.duration));
     match stored.ttl.zip(authoritative.ttl) {
         // Setting an equal duration keeps the start time, so another duration is set first.
-        Some((old, new)) if old.duration == new.duration && old.start_time < new.start_time => {
+        Some((old, new)) if old.duration == new.duration && is_new_setting(old, new) => {
             let duration = new.duration.saturating_sub(Duration::from_nanos(1));
             vec![Overrides { ttl: Some(Ttl { duration, ..new }), ..authoritative }, authoritative]
         }

@@ -27,7 +27,8 @@ impl Engine {
 async fn repair_request_clock(migrator: &Arc<Migrator>, shard: &Shard) -> Result<()> {
     let record = migrator.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
     let floor_us = record.request_floor_us;
-    if let Some(time_us) = migrator.member.clock.get_verified_time_us()
+    let time_us = migrator.member.get_unix_time_us();
+    if migrator.member.clock.is_undisputed()
         && migrator.member.get_map().convert_to_request_time(time_us) < floor_us
     {
         tracing::warn!(shard = %shard.id, floor_us, time_us, "the request floor is in the future");
@@ -40,15 +41,21 @@ async fn repair_request_clock(migrator: &Arc<Migrator>, shard: &Shard) -> Result
 async fn repair_stored_times(migrator: &Migrator, shard: &Shard) -> Result<()> {
     let extension =
         migrator.member.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?;
-    let (map, Some(time_us)) =
-        (migrator.member.get_map(), migrator.member.clock.get_stable_time_us())
-    else {
-        return Ok(());
-    };
+    let (map, clock) = (migrator.member.get_map(), &migrator.member.clock);
     // The margin covers the commits that overtake this entry on their way into the log.
-    let ttl_time = map.convert_to_ttl_time(time_us) + MAX_STORED_TIME_LEAD;
-    if map.has_ttl_clock() && extension.max_ttl_start.is_none_or(|start| start > ttl_time) {
-        let aging_time = map.clock.convert(time_us);
+    let compute_limit = |time_us| map.convert_to_ttl_time(time_us) + MAX_STORED_TIME_LEAD;
+    let needs_repair = |time_us| {
+        extension.max_ttl_start.is_none_or(|start| start > compute_limit(time_us))
+            && map.has_ttl_clock()
+            && clock.is_stable()
+    };
+    if !needs_repair(migrator.member.get_unix_time_us()) {
+        return Ok(());
+    }
+    // The time of this node is in the past if its machine has just been paused.
+    let time_us = clock.sample_bounds().await?.latest_us;
+    if needs_repair(time_us) {
+        let (aging_time, ttl_time) = (map.clock.convert(time_us), compute_limit(time_us));
         shard.propose(&Command::ClampTimes { aging_time, ttl_time }).await?;
     }
     Ok(())

@@ -45,6 +45,9 @@ pub struct GroupExtension {
     /// The number of trimmed payloads that have been replaced.
     #[serde(rename = "r", skip_serializing_if = "is_default")]
     pub(crate) replacement_count: u64,
+    /// Present if the group has a TTL that has restarted at cluster version 6 or later.
+    #[serde(rename = "t", skip_serializing_if = "is_default")]
+    pub(crate) ttl_mark: Option<crate::ttl_stamps::TtlMark>,
 }
 
 /// The charge for a namespace, without its groups.

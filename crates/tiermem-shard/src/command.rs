@@ -116,7 +116,8 @@ pub enum Command {
         /// The due time of the groups whose requirement changes.
         time: AgingTime,
     },
-    /// Deletes each group that still has the given version, and whose TTL has ended at `time`.
+    /// Deletes each group that still has the given version, and whose TTL has ended at `time`. That
+    /// of an unstamped group has not.
     Expire {
         /// The groups, with the versions that the leader observed.
         groups: Vec<(GroupKey, u64)>,
@@ -186,12 +187,20 @@ pub enum Command {
         /// The due time of the changed groups.
         time: AgingTime,
     },
-    /// Makes the TTL of `group` count from `time` at the earliest. It needs cluster version 5, and yields
-    /// [`Outcome::Write`].
+    /// Makes the TTL of `group` count from `time` at the earliest. Only cluster version 5 needs it.
+    /// Yields [`Outcome::Write`].
     RaiseTtlStart {
         /// A group that is absent is skipped.
         group: GroupKey,
         /// A time on the TTL clock.
+        time: TtlTime,
+    },
+    /// Starts the TTLs of a bounded number of unstamped groups, the oldest first. It needs cluster
+    /// version 6.
+    StampTtls {
+        /// The counter of the shard that the leader has observed. Later marks are skipped.
+        counter: u64,
+        /// An upper bound of the time, from clocks that were read after `counter`.
         time: TtlTime,
     },
 }
@@ -291,7 +300,8 @@ pub enum Operation {
     Append { name: String, record_sizes: Vec<u32>, payloads: Vec<NewPayload> },
     /// Makes a TTL count from `time` at the earliest. Only format 3 wrote it, for imports.
     RestartTtl { time: TtlTime },
-    /// Makes a TTL count from `time` on the TTL clock, instead of from the time of the commit.
+    /// Makes a TTL count from `time` on the TTL clock, instead of from the time of the commit. From
+    /// cluster version 6 on, [`Command::StampTtls`] replaces that time.
     SetTtlStart { time: TtlTime },
     /// Removes the oldest records of a trace, if it exists. A trim of a value is refused.
     Trim { name: String, bound: crate::TrimBound },

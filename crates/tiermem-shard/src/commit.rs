@@ -124,8 +124,9 @@ impl Writer<'_> {
         if has_deleted_objects {
             self.record_group_deletion(&group)?;
         }
-        record.restart_ttl(ttl_time);
+        record.raise_ttl_start(ttl_time);
         self.record_ttl_start(record.ttl_start_time);
+        self.mark_committed_group(&mut record);
         record.update_requirement(&self.shard.kind_targets, time);
         let is_archived = record.placement.tier == DurableTier::Archive;
         let ends_hold = record.placement.hold_time.is_some_and(|hold_time| hold_time < time);
@@ -252,7 +253,7 @@ impl GroupEditor<'_, '_> {
             Operation::Append { name, record_sizes, payloads } => {
                 return self.append_records(&name, record_sizes, payloads);
             }
-            Operation::RestartTtl { time } => self.record.restart_ttl(time),
+            Operation::RestartTtl { time } => self.record.raise_ttl_start(time),
             Operation::SetTtlStart { time } => self.ttl_time = time,
             Operation::Trim { name, bound } => return self.trim_trace(&name, bound),
             Operation::SetInitialOffset { offset } => self.initial_offset = offset,

@@ -55,8 +55,18 @@ impl Writer<'_> {
     }
 
     pub fn clamp_group_times(&mut self, group: &GroupKey, aging_time: AgingTime) -> Result<()> {
-        self.refresh_group(group, aging_time)?;
         let ttl_limit = self.get_ttl_start_limit();
+        // The limit was read before the proposal of `ClampTimes`, so only a stamp may lower a start.
+        if let Some(mut record) = self.get_group(group)?.filter(|_| self.has_ttl_stamps())
+            && record
+                .get_ttl()
+                .is_some_and(|ttl| record.get_expiry_time() > ttl_limit + ttl.duration)
+        {
+            let indexed = record.get_index_entries();
+            self.mark_group(&mut record);
+            self.put_group(group, &record, indexed);
+        }
+        self.refresh_group(group, aging_time)?;
         let mut payload_rows = None;
         self.update_group(group, |record| {
             record.ttl_start_time = record.ttl_start_time.min(ttl_limit);

@@ -18,6 +18,7 @@
 //! | `DramGroups` | group that needs DRAM at every idle time | `created_version` |
 //! | `PayloadDueTimes` | group, due time, version, ordinal | `true` |
 //! | `PayloadTargets` | group, latency target in microseconds, version, ordinal | `true` |
+//! | `UnstampedGroups` | counter of the TTL mark | group |
 //! | `Erasure` | | `ErasureRecord` |
 //! | `Deletions` | sequence number | hash of a deleted group or namespace |
 //! | `Uploads` | | the packs of the open uploads |
@@ -66,6 +67,7 @@ pub(crate) enum Table {
     DramGroups = 13,
     PayloadDueTimes = 14,
     PayloadTargets = 15,
+    UnstampedGroups = 16,
     Erasure = 20,
     Deletions = 21,
     Uploads = 22,
@@ -221,6 +223,10 @@ pub(crate) fn encode_payload(group: &GroupKey, slot: Slot) -> Key {
 /// The key in `Table::DueTimes` or `Table::ExpiryTimes`.
 pub(crate) fn encode_time(table: Table, time_us: u64, group: &GroupKey) -> Key {
     Key::new(table).with_integer(time_us).with_bytes(group.as_bytes())
+}
+
+pub(crate) fn encode_unstamped(counter: u64) -> Key {
+    Key::new(Table::UnstampedGroups).with_integer(counter)
 }
 
 /// Keeps the order of [`FileId`].

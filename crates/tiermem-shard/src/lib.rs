@@ -49,6 +49,7 @@ pub mod tags;
 mod tenant_deletion;
 mod trace_trimming;
 pub mod trimmed_payloads;
+mod ttl_stamps;
 pub mod uploads;
 mod verify;
 mod writer;
@@ -194,6 +195,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::RaiseTtlStart { group, time } => {
             return writer.raise_ttl_start(&group, time).map(Outcome::Write);
         }
+        Command::StampTtls { counter, time } => writer.stamp_ttls(counter, time)?,
         Command::RecordTimeBound(time) => writer.record_ttl_start(time),
         Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,
         Command::SetKindTargets { targets, time } => writer.set_kind_targets(targets, time)?,

@@ -135,6 +135,9 @@ impl Writer<'_> {
         };
         let previous = row;
         row.overrides.apply_change(change, ttl_time);
+        if row.overrides.ttl != previous.overrides.ttl {
+            self.record_ttl_change(&mut row);
+        }
         row.extension.ttl_restore_id = restore_id.or(row.extension.ttl_restore_id);
         if row != previous {
             self.put_namespace(&key, &row);
@@ -145,13 +148,20 @@ impl Writer<'_> {
         self.refresh_groups(prefix, change.time)
     }
 
+    /// Makes each group that inherits the TTL of `namespace` restart it at its next refresh.
+    fn record_ttl_change(&mut self, namespace: &mut NamespaceRow) {
+        if self.has_ttl_stamps() {
+            namespace.extension.ttl_change_counter = self.advance_counter();
+        }
+    }
+
     /// Applies [`crate::Command::RaiseTtlStart`].
     pub fn raise_ttl_start(&mut self, group: &GroupKey, time: TtlTime) -> Result<WriteOutcome> {
         if !self.shard.range.contains(group.as_bytes()) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
         self.record_ttl_start(time);
-        self.update_group(group, |record| record.restart_ttl(time))?;
+        self.update_group(group, |record| record.raise_ttl_start(time))?;
         let (receipt, dropped_payloads) = Default::default();
         Ok(WriteOutcome::Applied { receipt, is_new_group: false, dropped_payloads })
     }
@@ -174,6 +184,7 @@ impl Writer<'_> {
             return Ok(());
         };
         row.overrides.ttl = extension.longer;
+        self.record_ttl_change(&mut row);
         self.record_ttl_start(extension.longer.map(|ttl| ttl.start_time).unwrap_or_default());
         self.put_namespace(&key, &row);
         self.refresh_groups(&prefix, extension.time)
@@ -209,11 +220,15 @@ impl Writer<'_> {
             }
             self.put(&key, &row);
         } else {
+            let previous_ttl = record.overrides.own.ttl;
             // The TTL of the namespace may have ended long ago, and would delete the group at once.
-            if change.ttl == Some(None) && record.overrides.own.ttl.is_some() {
-                record.restart_ttl(ttl_time);
+            if change.ttl == Some(None) && previous_ttl.is_some() {
+                record.raise_ttl_start(ttl_time);
             }
             record.overrides.own.apply_change(change, ttl_time);
+            if record.overrides.own.ttl != previous_ttl {
+                self.mark_group(&mut record);
+            }
         }
         record.update_requirement(&self.shard.kind_targets, change.time);
         record.check_shared_target(
@@ -245,13 +260,21 @@ impl Writer<'_> {
     pub fn refresh_group(&mut self, group: &GroupKey, time: AgingTime) -> Result<()> {
         let key = keys::encode_namespace(group.as_bytes());
         let Some(namespace) = get_row::<NamespaceRow>(&self.rows, &key)? else { return Ok(()) };
-        let (kind_targets, ends_hold) =
-            (self.shard.kind_targets, self.extension.has_prompt_scheduling);
-        self.update_group(group, |record| {
-            let shared_target = record.get_shared_target();
-            record.overrides.inherited = namespace.overrides;
-            record.check_shared_target(shared_target, time, ends_hold);
-            record.update_requirement(&kind_targets, time);
-        })
+        let Some(stored) = self.get_group(group)? else { return Ok(()) };
+        let mut record = stored.clone();
+        record.overrides.inherited = namespace.overrides;
+        let inherits_ttl_change = record.overrides.own.ttl.is_none()
+            && record.get_mark_counter() < namespace.extension.ttl_change_counter;
+        // A change that precedes cluster version 6 has no counter, but its refresh may follow it.
+        if inherits_ttl_change || record.get_ttl().is_some() != stored.get_ttl().is_some() {
+            self.mark_group(&mut record);
+        }
+        let ends_hold = self.extension.has_prompt_scheduling;
+        record.check_shared_target(stored.get_shared_target(), time, ends_hold);
+        record.update_requirement(&self.shard.kind_targets, time);
+        if record != stored {
+            self.put_group(group, &record, stored.get_index_entries());
+        }
+        Ok(())
     }
 }

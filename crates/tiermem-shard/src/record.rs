@@ -141,7 +141,8 @@ pub struct GroupRecord {
     pub usage: Usage,
     /// Where it is.
     pub placement: Placement,
-    /// The time of its latest commit, or of the removal of its own TTL. A TTL counts from it.
+    /// A TTL counts from this time, which a stamp sets. Without a stamp, it is the time in the latest
+    /// commit, or in the removal of the own TTL of the group.
     pub ttl_start_time: TtlTime,
     /// The inputs of `placement.requirement`, and the TTL.
     pub overrides: GroupOverrides,

@@ -93,7 +93,8 @@ impl TargetScope {
 pub struct Ttl {
     /// `u64::MAX` microseconds never end. TTLs use the TTL clock, which `time_scale` does not affect.
     pub duration: Duration,
-    /// When it was set. Earlier commits count as made then, so setting it deletes nothing at once.
+    /// When it was set, according to the leader alone. It identifies the setting across shards and
+    /// restores. Only a group without a stamp counts from it, if its latest commit is earlier.
     pub start_time: TtlTime,
 }
 
@@ -197,13 +198,7 @@ impl Requirement {
 }
 
 impl GroupRecord {
-    /// When its TTL ends on the TTL clock; [`TtlTime::NEVER`] without one.
-    pub fn get_expiry_time(&self) -> TtlTime {
-        let ttl = self.overrides.own.ttl.or(self.overrides.inherited.ttl);
-        ttl.map_or(TtlTime::NEVER, |ttl| self.ttl_start_time.max(ttl.start_time) + ttl.duration)
-    }
-
-    pub(crate) fn restart_ttl(&mut self, time: TtlTime) {
+    pub(crate) fn raise_ttl_start(&mut self, time: TtlTime) {
         self.ttl_start_time = self.ttl_start_time.max(time);
     }
 

@@ -86,6 +86,10 @@ pub(crate) struct NamespaceExtension {
     /// The ID of the latest restore after which a client has set the TTL.
     #[serde(rename = "r")]
     pub ttl_restore_id: Option<u64>,
+    /// The counter at the latest change of the TTL, from cluster version 6 on. A group whose mark is
+    /// older restarts its TTL when it inherits the change.
+    #[serde(rename = "t", skip_serializing_if = "codec::is_default")]
+    pub ttl_change_counter: u64,
 }
 
 impl NamespaceRow {
@@ -101,11 +105,16 @@ pub(crate) struct IndexEntries {
     pub due_time: AgingTime,
     pub expiry_time: TtlTime,
     pub needs_dram: bool,
+    pub unstamped_counter: Option<u64>,
 }
 
 impl IndexEntries {
-    pub const NONE: Self =
-        Self { due_time: AgingTime::NEVER, expiry_time: TtlTime::NEVER, needs_dram: false };
+    pub const NONE: Self = Self {
+        due_time: AgingTime::NEVER,
+        expiry_time: TtlTime::NEVER,
+        needs_dram: false,
+        unstamped_counter: None,
+    };
 }
 
 impl GroupRecord {
@@ -114,6 +123,7 @@ impl GroupRecord {
             due_time: self.placement.due_time,
             expiry_time: self.get_expiry_time(),
             needs_dram: self.placement.needs_dram(),
+            unstamped_counter: self.get_unstamped_counter(),
         }
     }
 }

@@ -32,4 +32,7 @@ pub struct ShardExtension {
     /// due times, and each change of a shared target ends a hold.
     #[serde(rename = "p", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub has_prompt_scheduling: bool,
+    /// No unstamped group has a mark with a lower counter. `None` proves that no group is unstamped.
+    #[serde(rename = "s", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub stamp_cursor: Option<u64>,
 }

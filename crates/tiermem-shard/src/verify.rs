@@ -11,6 +11,7 @@ use tiermem_storage::{Result, StorageError, index::IndexRead};
 use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders, is_reachable, measure_redundancy};
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, ChunkRow, Garbage, GarbageKind, NamespaceRow, ObjectRow, ShardRow};
+use crate::ttl_stamps::list_unstamped_groups;
 use crate::{
     FileRecord, GroupOverrides, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, Usage,
     query,
@@ -48,6 +49,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
     let payload_count = verify_references(index, shard, &files)?;
     let groups = query::list_group_records(index, None, usize::MAX)?;
     verify_group_indexes(index, shard, &groups)?;
+    verify_ttl_marks(index, &shard_row)?;
 
     let mut audit = Audit::default();
     let (mut object_count, mut chunk_count) = (0, 0);
@@ -280,6 +282,29 @@ fn verify_group_indexes(
     let in_dram = groups.iter().filter(|(_, record)| record.placement.needs_dram());
     let stored = query::list_dram_groups(index, None, usize::MAX)?;
     check_equal("the DRAM index", stored, in_dram.map(|(group, _)| group.clone()).collect())
+}
+
+/// Checks the TTL marks of all group rows against the index of unstamped groups and its cursor.
+fn verify_ttl_marks(index: &dyn IndexRead, shard_row: &ShardRow) -> Result<()> {
+    let mut expected = Vec::new();
+    for row in RowRange::of_table(Table::Groups).scan(index) {
+        let (key, value) = row?;
+        let (group, record) =
+            (KeyReader::new(&key).read_group()?, codec::decode::<GroupRecord>(&value)?);
+        check(
+            record.get_mark_counter() <= shard_row.record.counter
+                && (record.extension.ttl_mark.is_none() || record.get_ttl().is_some()),
+            format_args!("the TTL mark of {record:?} is above the counter, or has no TTL"),
+        )?;
+        expected.extend(record.get_unstamped_counter().map(|counter| (counter, group)));
+    }
+    expected.sort();
+    let cursor = shard_row.extension.stamp_cursor.unwrap_or(u64::MAX);
+    [0, cursor].into_iter().try_for_each(|min_counter| {
+        let stored = list_unstamped_groups(index, min_counter, usize::MAX)?;
+        let quantity = format_args!("the index of unstamped groups from counter {min_counter}");
+        check_equal(quantity, &stored, &expected)
+    })
 }
 
 /// Computes the entries of an index by time, which omits the groups whose time is `never`.

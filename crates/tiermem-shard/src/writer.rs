@@ -163,6 +163,7 @@ impl<'a> Writer<'a> {
         }
         self.collector.due_cursor.include_entry(new.due_time.0, group);
         self.collector.expiry_cursor.include_entry(new.expiry_time.0, group);
+        self.update_unstamped_index(group, old.unstamped_counter, new.unstamped_counter);
         match (old.needs_dram, new.needs_dram) {
             (false, true) => {
                 self.put(&keys::encode_group(Table::DramGroups, group), &created_version)

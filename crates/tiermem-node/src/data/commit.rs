@@ -44,8 +44,10 @@ pub(super) fn resolve_request_id(
     shard: &Shard,
     id: Option<api::RequestId>,
 ) -> Result<api::RequestId> {
-    let now_us =
-        node.member.get_map().convert_to_request_time(node.member.clock.get_upper_bound_us()?);
+    let now_us = node
+        .member
+        .get_map()
+        .convert_to_request_time(node.member.clock.estimate_bounds()?.latest_us);
     let is_plausible = |id: &api::RequestId, now_us: u64| {
         Duration::from_micros(id.issue_time_us.saturating_sub(now_us)) <= MAX_ISSUE_TIME_LEAD
     };
@@ -96,7 +98,7 @@ pub(super) fn resolve_failure(
 /// Refuses an ID that is older than the deduplication window. The floor of a shard rises only when it
 /// removes results, so a shard without writes would accept it.
 fn check_request_age(node: &Node, request: api::RequestId) -> Result<()> {
-    let Some(time_us) = node.member.clock.get_confirmed_time_us() else { return Ok(()) };
+    let time_us = node.member.clock.get_last_bounds()?.earliest_us;
     let (map, window) =
         (node.member.get_map(), node.member.policy.get_config().cluster.deduplication_window);
     let floor_us = map.compute_request_floor(time_us, window);
@@ -166,10 +168,12 @@ pub(super) struct PreparedCommit {
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
         let Self { group, request, scope, digest, header, values, cached, mut inline_data } = self;
-        let mut ttl_start = TtlStart::read_clock(node, shard, &group, request).await?;
+        let extension = query::get_shard_extension(&shard.take_snapshot().rows);
+        let version = node.member.check_index(extension)?.cluster_version;
         // A write time in the future is repaired later, but one in the past would demote the group.
-        let now_us = node.member.clock.get_upper_bound_us()?;
-        let now = node.member.get_map().clock.convert(now_us);
+        let now_us = node.member.clock.estimate_bounds()?.latest_us;
+        let map = node.member.get_map();
+        let now = map.clock.convert(now_us);
         let import_time = header.imported.map(|imported| match imported {
             Imported::LastAccessTimeUs(time_us) => {
                 now - Duration::from_micros(now_us.saturating_sub(time_us))
@@ -184,7 +188,7 @@ impl PreparedCommit {
         let payloads = values.iter().flat_map(|value| &value.payloads);
         let inline_data = payloads.filter_map(|payload| inline_data.remove(&payload.id)).collect();
         let mut operations = convert_operations(header, values);
-        operations.push(Operation::SetTtlStart { time: ttl_start.time });
+        operations.push(Operation::SetTtlStart { time: map.convert_to_ttl_time(now_us) });
         let mut commit = Commit {
             request: scope.convert_request_id(request, group.as_bytes()),
             group: group.clone(),
@@ -197,54 +201,39 @@ impl PreparedCommit {
         commit.extension.has_tags = has_tags;
         commit.extension.inline_data = inline_data;
         commit.extension.guard = scope.create_guard(digest);
-        if import_time.is_some() {
-            let extension = query::get_shard_extension(&shard.take_snapshot().rows);
-            commit.extension.is_import =
-                node.member.check_index(extension)?.cluster_version >= ClusterVersion::V5;
-        }
+        commit.extension.is_import = import_time.is_some() && version >= ClusterVersion::V5;
         let needs_long_scan = has_ranges
             && node
                 .member
                 .check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
         let mut command = Command::Commit(commit);
+        let mut dram_update =
+            DramUpdate { deletes_group, is_import: import_time.is_some(), cached, now };
         let mut pin = None;
         for _ in 0..MAX_COPY_ROUNDS {
-            ttl_start.needs_check = true;
-            let outcome = match needs_long_scan {
-                true => {
-                    Box::pin(propose_long_scan(node, shard, &group, scope, request, &command)).await
-                }
-                false => propose_write(node, shard, scope, request, &command).await,
+            let ttl_start =
+                TtlStart::prepare_commit(node, shard, version, request, &mut command).await?;
+            let proposal = async {
+                let outcome = match needs_long_scan {
+                    true => {
+                        Box::pin(propose_long_scan(node, shard, &group, scope, request, &command))
+                            .await
+                    }
+                    false => propose_write(node, shard, scope, request, &command).await,
+                }?;
+                dram_update.apply_outcome(node, shard, &group, &outcome).await;
+                Ok(outcome)
             };
-            ttl_start.needs_check = match &outcome {
-                Ok(outcome) => matches!(outcome, WriteOutcome::Applied { .. }),
-                Err(error) => error.kind() == ErrorKind::OutcomeUnknown,
+            let outcome = match ttl_start {
+                Some(ttl_start) => Box::pin(ttl_start.run_proposal(proposal)).await,
+                None => proposal.await,
             };
             match outcome? {
-                WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } => {
-                    reach_failpoint(node.member.id, "Commit.after_apply").await;
-                    if deletes_group && let Some(copies) = node.store.dram.take_group(&group) {
-                        // Freeing takes time in proportion to the number of copies.
-                        node.member.tasks.spawn_background(async move { drop(copies) });
-                    }
-                    if receipt.version != 0
-                        && import_time.is_none()
-                        && let Ok(leadership) = node.migrator.get_leadership(shard)
-                    {
-                        let copies = cached.into_iter().map(|p| (p.id, p.data)).collect();
-                        node.store.dram.insert(&group, copies, now);
-                        leadership.record_commit(&group, is_new_group, now);
-                    }
-                    node.store.dram.remove_payloads(&group, &dropped_payloads);
-                    ttl_start.correct_commit().await?;
-                    ttl_start.needs_check = false;
+                WriteOutcome::Applied { receipt, .. } => {
                     reach_failpoint(node.member.id, "Commit.before_reply").await;
                     return Ok(convert_receipt(receipt));
                 }
-                WriteOutcome::Duplicate(receipt) => {
-                    Box::pin(ttl_start.correct_duplicate()).await?;
-                    return Ok(convert_receipt(receipt));
-                }
+                WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
                 WriteOutcome::Refused(error) => return Err(error),
                 WriteOutcome::StaleLocations(stale) => {
                     // Holders would release the unreferenced copies while the others are written.
@@ -256,11 +245,50 @@ impl PreparedCommit {
                         pin.add(&payload.locations);
                     }
                     reach_failpoint(node.member.id, "Commit.after_new_copies").await;
-                    Box::pin(ttl_start.renew_start(&mut command)).await?;
                 }
             }
         }
         Err(Error::unavailable(format!("the holders of shard {} keep changing", shard.id)))
+    }
+}
+
+/// The effect of a commit on the DRAM tier of the leader.
+struct DramUpdate {
+    deletes_group: bool,
+    is_import: bool,
+    /// The payloads to write through.
+    cached: Vec<Payload>,
+    now: AgingTime,
+}
+
+impl DramUpdate {
+    /// Changes the tier if the entry with `outcome` has applied the commit.
+    async fn apply_outcome(
+        &mut self,
+        node: &Node,
+        shard: &Shard,
+        group: &GroupKey,
+        outcome: &WriteOutcome,
+    ) {
+        let WriteOutcome::Applied { receipt, is_new_group, dropped_payloads } = outcome else {
+            return;
+        };
+        reach_failpoint(node.member.id, "Commit.after_apply").await;
+        if self.deletes_group
+            && let Some(copies) = node.store.dram.take_group(group)
+        {
+            // Freeing takes time in proportion to the number of copies.
+            node.member.tasks.spawn_background(async move { drop(copies) });
+        }
+        if receipt.version != 0
+            && !self.is_import
+            && let Ok(leadership) = node.migrator.get_leadership(shard)
+        {
+            let copies = self.cached.drain(..).map(|p| (p.id, p.data)).collect();
+            node.store.dram.insert(group, copies, self.now);
+            leadership.record_commit(group, *is_new_group, self.now);
+        }
+        node.store.dram.remove_payloads(group, dropped_payloads);
     }
 }
 

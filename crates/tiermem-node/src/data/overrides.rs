@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
 use tiermem_shard::{
     Command, OverrideAddress, OverrideChange, Overrides, Target, accounting, query,
@@ -83,6 +84,7 @@ pub(crate) async fn set_overrides(
         {
             quota.check_space(node, accounting::measure_namespace(tenant, &request.namespace))?;
         }
+        reach_failpoint(node.member.id, "Overrides.before_proposal").await;
         propose_write(node, &shard, scope, id, &command).await.map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;

@@ -45,6 +45,8 @@ pub enum Task {
     DramTargets,
     /// Copies the overrides of a namespace that begins in an earlier shard.
     OverrideCopies,
+    /// Starts the TTLs of the unstamped groups.
+    TtlStamps,
     /// Deletes the groups whose TTL has ended.
     Expiry,
     /// Uploads and demotes the groups that the due-time index lists.
@@ -78,6 +80,7 @@ impl Task {
             Self::PackCollection => &[Apply, Cluster, Archive],
             Self::Housekeeping
             | Self::DramTargets
+            | Self::TtlStamps
             | Self::Expiry
             | Self::PackErasure
             | Self::TimeRepair => &[Apply, Cluster],
@@ -119,6 +122,7 @@ impl Task {
                 | Self::Housekeeping
                 | Self::DramTargets
                 | Self::OverrideCopies
+                | Self::TtlStamps
                 | Self::Expiry
         )
     }

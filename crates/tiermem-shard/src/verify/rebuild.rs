@@ -127,7 +127,12 @@ impl Writer<'_> {
     }
 
     fn rebuild_groups(&mut self) -> Result<()> {
-        self.clear_tables(&[Table::DueTimes, Table::ExpiryTimes, Table::DramGroups])?;
+        self.clear_tables(&[
+            Table::DueTimes,
+            Table::ExpiryTimes,
+            Table::DramGroups,
+            Table::UnstampedGroups,
+        ])?;
         let mut namespaces = BTreeMap::new();
         for (key, value) in self.read_table(Table::Namespaces)? {
             let row = NamespaceRow { group_count: 0, ..codec::decode(&value)? };
@@ -144,6 +149,7 @@ impl Writer<'_> {
             self.put_group(&group, &record, IndexEntries::NONE);
             self.shard.counter =
                 self.shard.counter.max(record.version).max(record.placement.epoch.0);
+            self.shard.counter = self.shard.counter.max(record.get_mark_counter());
             if !(has_deleted_namespace && rows::is_namespace_deleted(&self.rows, &group, version)?)
             {
                 let key = keys::encode_namespace(group.as_bytes());

@@ -85,6 +85,7 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
         Command::SetPolicyFingerprint(1),
         Command::EnablePromptScheduling,
         Command::RaiseTtlStart { group: group.clone(), time: TtlTime(time.0) },
+        Command::StampTtls { counter: record.version, time: TtlTime(time.0) },
         Command::CollectGarbage { request_floor_us: 2 },
         Command::Erasure(ErasureStep::ConfirmNode { node, count: 1 }),
         Command::KeepHalf { half: Half::Lower, key: encode_after_group(&group) },

@@ -20,4 +20,5 @@ mod tags;
 mod tenants;
 mod tombstones;
 mod trims;
+mod ttl_stamps;
 mod versions;

@@ -10,7 +10,7 @@ use crate::fixture::*;
 const SLOW: Target = Target::Latency(Duration::from_secs(1));
 const FAST: Target = Target::Latency(Duration::from_millis(50));
 
-fn create_namespace_address() -> OverrideAddress {
+pub fn create_namespace_address() -> OverrideAddress {
     OverrideAddress::Namespace { tenant: "t".into(), namespace: "n".into() }
 }
 
@@ -19,7 +19,7 @@ fn build_change(shard: &mut Shard, address: &OverrideAddress) -> OverrideChange 
     OverrideChange { request, address, target: None, ttl: None, time: AgingTime(100) }
 }
 
-fn set_target(
+pub fn set_target(
     shard: &mut Shard,
     address: &OverrideAddress,
     target: Option<Target>,
@@ -31,7 +31,7 @@ fn set_target(
     outcome
 }
 
-fn set_ttl(shard: &mut Shard, address: &OverrideAddress, ttl_us: Option<u64>, time: u64) {
+pub fn set_ttl(shard: &mut Shard, address: &OverrideAddress, ttl_us: Option<u64>, time: u64) {
     let (ttl, time) = (Some(ttl_us.map(Duration::from_micros)), AgingTime(time));
     let change = OverrideChange { ttl, time, ..build_change(shard, address) };
     shard.apply(Command::SetOverrides(change));
@@ -41,7 +41,7 @@ fn get_requirement(shard: &Shard, group: &GroupKey) -> Requirement {
     shard.get_group(group).unwrap().placement.requirement
 }
 
-fn create_groups(shard: &mut Shard, count: usize) -> Vec<GroupKey> {
+pub fn create_groups(shard: &mut Shard, count: usize) -> Vec<GroupKey> {
     let groups: Vec<_> = (0..count).map(|index| create_key("n", &format!("{index:03}"))).collect();
     for group in &groups {
         let commit = shard.build_commit(group, vec![build_put("a", Vec::new())]);
@@ -51,7 +51,7 @@ fn create_groups(shard: &mut Shard, count: usize) -> Vec<GroupKey> {
 }
 
 /// Proposes the expiry of `group` at its current version, and returns whether it was deleted.
-fn expire_group(shard: &mut Shard, group: &GroupKey, time: u64) -> bool {
+pub fn expire_group(shard: &mut Shard, group: &GroupKey, time: u64) -> bool {
     let groups = vec![(group.clone(), shard.get_group(group).unwrap().version)];
     shard.apply(Command::Expire { groups, time: TtlTime(time) });
     shard.get_group(group).is_none()

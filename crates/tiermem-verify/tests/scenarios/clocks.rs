@@ -2,6 +2,8 @@
 
 mod machine_pauses;
 mod slow_commits;
+mod ttl_stamps;
+mod ttl_starts;
 
 use std::time::Duration;
 
@@ -36,10 +38,19 @@ async fn has_group(scenario: &Scenario, group: &str) -> Result<bool> {
     Ok(scenario.client.read(request).await?.version != 0)
 }
 
+#[derive(Debug)]
+struct EarlyExpiry(String);
+
+impl std::fmt::Display for EarlyExpiry {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "group {:?} has expired early", self.0)
+    }
+}
+
 /// Checks that `group` expires `seconds` from now, give or take four.
 async fn expect_expiry(scenario: &Scenario, group: &str, seconds: u64) -> Result<()> {
     sleep_seconds(seconds - 4).await;
-    ensure!(has_group(scenario, group).await?, "group {group:?} has expired early");
+    ensure!(has_group(scenario, group).await?, EarlyExpiry(group.into()));
     sleep_seconds(8).await;
     ensure!(!has_group(scenario, group).await?, "group {group:?} has not expired");
     Ok(())
@@ -188,6 +199,7 @@ fn times_in_the_future_heal_and_no_retry_is_applied_twice() -> Result<()> {
         let request = build_identified_put(scenario, "new")?;
         let response = leader.commit(DEFAULT_TENANT, &request).await?;
         ensure!(leader.commit(DEFAULT_TENANT, &request).await? == response);
+        let commit_time = tokio::time::Instant::now();
 
         sleep_seconds(600).await;
         let is_aging = async || {
@@ -197,9 +209,11 @@ fn times_in_the_future_heal_and_no_retry_is_applied_twice() -> Result<()> {
         wait_until("the group ages", 30, is_aging).await?;
         sleep_seconds(20).await;
         write_group(scenario, "newest").await?;
-        for group in ["old", "new", "newest"] {
+        // Only the TTL of "old" has started in the future, and restarts with the repair.
+        let new_age_us = commit_time.elapsed().as_micros() as i64;
+        for (group, age_us) in [("old", 0), ("new", new_age_us), ("newest", 0)] {
             let delay_us = explain_group(scenario, group).await?.expiry_delay_us;
-            let error_us = delay_us.context("the group has no TTL")? as i64 - 7 * DAY_US;
+            let error_us = delay_us.context("the group has no TTL")? as i64 + age_us - 7 * DAY_US;
             ensure!(error_us.abs() < 60 * SECOND_US, "group={group}, error_us={error_us}");
         }
         Ok(())

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
 use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
 use tiermem_verify::workload::Store;
@@ -183,15 +184,45 @@ fn ttl_that_the_first_shard_has_replaced_deletes_nothing() -> Result<()> {
 }
 
 #[test]
-fn interrupted_change_reaches_a_later_shard_with_its_start_time() -> Result<()> {
-    run_script(async |scenario| {
+fn interrupted_change_reaches_a_later_shard_and_starts_its_ttl() -> Result<()> {
+    // With stamps, the TTL counts from the copy, which follows the change within 30 s.
+    check_interrupted_change(ClusterOptions::new(0), 596)?;
+    let initial_version = ClusterVersion::V5;
+    check_interrupted_change(ClusterOptions { initial_version, ..ClusterOptions::new(0) }, 570)
+}
+
+fn check_interrupted_change(options: ClusterOptions, max_delay_seconds: u64) -> Result<()> {
+    run_script_with_options(options, async |scenario| {
         create_namespace(scenario).await?;
         set_ttl_in_first_shard(scenario, 600).await?;
         sleep_seconds(35).await;
-        ensure!(get_expiry_delay(scenario).await?.is_some_and(|delay| delay.as_secs() < 570));
+        ensure!(
+            get_expiry_delay(scenario)
+                .await?
+                .is_some_and(|delay| delay.as_secs() < max_delay_seconds)
+        );
         set_ttl_in_first_shard(scenario, 0).await?;
         set_ttl(scenario, None, 600).await?;
-        ensure!(get_expiry_delay(scenario).await?.is_some_and(|delay| delay.as_secs() > 590));
+        ensure!(get_expiry_delay(scenario).await?.is_some_and(|delay| delay.as_secs() > 598));
+        Ok(())
+    })
+}
+
+#[test]
+fn later_shard_restarts_a_ttl_that_was_set_again_at_an_earlier_time() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.initial_clock_skews_us = vec![3_600_000_000; 5];
+    run_script_with_options(options, async |scenario| {
+        create_namespace(scenario).await?;
+        set_ttl(scenario, None, 600).await?;
+        scenario.cluster.heal();
+        sleep_seconds(15).await;
+        put_value(scenario, GROUPS[1], 1).await?;
+        sleep_seconds(20).await;
+        ensure!(get_expiry_delay(scenario).await?.is_some_and(|delay| delay.as_secs() < 590));
+        set_ttl_in_first_shard(scenario, 0).await?;
+        set_ttl(scenario, None, 600).await?;
+        ensure!(get_expiry_delay(scenario).await?.is_some_and(|delay| delay.as_secs() > 598));
         Ok(())
     })
 }

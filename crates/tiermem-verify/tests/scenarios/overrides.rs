@@ -190,15 +190,18 @@ fn ttl_deletes_whole_group_after_its_latest_commit() -> Result<()> {
             set_overrides(scenario, &["longer"], None, Some(100)).await?;
             wait_for_second(8).await;
             scenario.client.commit(build_put("a", "second", 1000)).await?;
+            let commit_time = Instant::now();
             if changes_leader {
                 replace_leader(scenario).await?;
             }
+            // The TTL starts once a leader has stamped the commit.
+            let max_delay_us = 1_500_000 + commit_time.elapsed().as_micros() as u64;
             for second in [12, 17] {
                 wait_for_second(second).await;
                 ensure!(list_objects(scenario, "a").await? == ["first", "second"]);
             }
             let delay_us = explain_group(scenario, "a").await?.expiry_delay_us;
-            ensure!(delay_us.is_some_and(|delay_us| delay_us < 1_500_000), "{delay_us:?}");
+            ensure!(delay_us.is_some_and(|delay_us| delay_us < max_delay_us), "{delay_us:?}");
             wait_for_second(20).await;
             ensure!(list_objects(scenario, "a").await?.is_empty());
             ensure!(list_objects(scenario, "longer").await? == ["first"]);

@@ -1,13 +1,9 @@
 //! Machines whose monotonic clock stops or jumps, so that their confirmed time is wrong.
 
-use futures::FutureExt;
-use tiermem_proto::GroupKey;
-use tiermem_shard::query;
-
 use super::*;
 use crate::fixture::run_script_once;
 
-fn power_off_followers(scenario: &Scenario, count: usize) -> Result<()> {
+pub(super) fn power_off_followers(scenario: &Scenario, count: usize) -> Result<()> {
     scenario.list_followers()?[..count].iter().for_each(|index| scenario.cluster.power_off(*index));
     Ok(())
 }
@@ -37,7 +33,7 @@ async fn check_disputed_bounds(
 }
 
 /// Sets a TTL of 30 s, and pauses the leader for 35 s while no other node can be elected. Returns it.
-async fn pause_leader_without_election(scenario: &Scenario) -> Result<usize> {
+pub(super) async fn pause_leader_without_election(scenario: &Scenario) -> Result<usize> {
     set_namespace_ttl(scenario, 30 * SECOND_US).await?;
     let leader = scenario.find_leader()?;
     power_off_followers(scenario, 2)?;
@@ -76,142 +72,6 @@ fn resumed_machine_lowers_no_ttl_start() -> Result<()> {
 }
 
 #[test]
-fn leader_that_keeps_its_term_during_a_pause_starts_no_ttl_in_the_past() -> Result<()> {
-    run_script(async |scenario| {
-        let leader = scenario.get_service(pause_leader_without_election(scenario).await?)?;
-        leader.commit(DEFAULT_TENANT, &build_put("a", "state", 100)).await?;
-        scenario.cluster.heal();
-        expect_expiry(scenario, "a", 30).await
-    })
-}
-
-/// Sends `request` to `machine`, and cancels the call before the check of its TTL start.
-pub(super) async fn cancel_applied_commit(
-    scenario: &Scenario,
-    machine: usize,
-    request: &api::CommitRequest,
-    crashes_leader: bool,
-) -> Result<()> {
-    let leader = scenario.get_service(machine)?;
-    let breakpoint = scenario.breakpoints.set("Commit.after_apply");
-    tokio::select! {
-        biased;
-        hit = breakpoint.wait_for_hit() => drop(hit?),
-        result = leader.commit(DEFAULT_TENANT, request) => anyhow::bail!("the commit returned {result:?}"),
-    }
-    drop(leader);
-    if crashes_leader {
-        scenario.cluster.power_off(machine);
-    }
-    Ok(())
-}
-
-/// Cancels a commit to a resumed leader after its proposal, and retries it `retry_delay_seconds` later.
-fn retry_cancelled_commit(retry_delay_seconds: u64, crashes_leader: bool) -> Result<()> {
-    run_script_once(ClusterOptions::new(0), async |scenario| {
-        let machine = pause_leader_without_election(scenario).await?;
-        let issue_time_us = scenario.cluster.get_unix_time_us();
-        let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low: 1 });
-        let request = api::CommitRequest { request_id, ..build_put("a", "state", 100) };
-        cancel_applied_commit(scenario, machine, &request, crashes_leader).await?;
-        scenario.cluster.heal();
-        sleep_seconds(retry_delay_seconds).await;
-        // The retry does not recreate an expired group.
-        scenario.client.commit(request).await?;
-        expect_expiry(scenario, "a", 30 - retry_delay_seconds).await
-    })
-}
-
-#[test]
-fn retry_raises_the_ttl_start_of_a_cancelled_commit() -> Result<()> {
-    retry_cancelled_commit(1, false)
-}
-
-#[test]
-fn cancelled_commit_does_not_expire_before_a_late_retry() -> Result<()> {
-    retry_cancelled_commit(15, false)
-}
-
-#[test]
-fn commit_of_a_crashed_leader_does_not_expire_before_a_late_retry() -> Result<()> {
-    retry_cancelled_commit(15, true)
-}
-
-/// The start matters if an earlier entry, which the leader has not applied yet, sets a TTL.
-#[test]
-fn resumed_leader_raises_the_ttl_start_of_a_group_without_a_ttl() -> Result<()> {
-    check_ttl_start_after_pause(0, "none")?;
-    check_ttl_start_after_pause(0, "after_apply")?;
-    // With some seeds, the cancelled call does not create the group.
-    for seed in 0..8 {
-        match check_ttl_start_after_pause(seed, "before_apply") {
-            Err(error) if error.root_cause().to_string() == "the group is absent" => {}
-            result => return result,
-        }
-    }
-    anyhow::bail!("no seed has applied the cancelled commit")
-}
-
-fn check_ttl_start_after_pause(seed: u64, cancellation: &str) -> Result<()> {
-    run_script_once(ClusterOptions::new(seed), async |scenario| {
-        let machine = scenario.find_leader()?;
-        write_group(scenario, "b").await?;
-        power_off_followers(scenario, 2)?;
-        scenario.pause_virtual_machine(machine, 35).await;
-        let (leader, request) = (scenario.get_service(machine)?, build_put("a", "state", 100));
-        let min_time_us = scenario.cluster.get_unix_time_us() - SECOND_US as u64;
-        if cancellation == "before_apply" {
-            ensure!(leader.commit(DEFAULT_TENANT, &request).now_or_never().is_none());
-            sleep_seconds(3).await;
-        } else if cancellation == "after_apply" {
-            cancel_applied_commit(scenario, machine, &request, false).await?;
-            sleep_seconds(3).await;
-        } else {
-            leader.commit(DEFAULT_TENANT, &request).await?;
-        }
-        let (node, group) = (leader.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a"));
-        let rows = node.replicas.find_key_leader(group.as_bytes())?.take_snapshot().rows;
-        let start = query::get_group(&rows, &group)?.context("the group is absent")?.ttl_start_time;
-        let min_start = node.member.get_map().convert_to_ttl_time(min_time_us);
-        ensure!(
-            start >= min_start,
-            "cancellation={cancellation}: {start:?} precedes {min_start:?}"
-        );
-        scenario.cluster.heal();
-        Ok(())
-    })
-}
-
-#[test]
-#[should_panic(expected = "has expired early")]
-fn commit_of_a_crashed_leader_after_an_unapplied_ttl_does_not_expire_early() {
-    // Only some seeds start the TTL in the past.
-    (0..8).try_for_each(commit_after_unapplied_ttl).unwrap();
-}
-
-fn commit_after_unapplied_ttl(seed: u64) -> Result<()> {
-    run_script_once(ClusterOptions::new(seed), async |scenario| {
-        let machine = scenario.find_leader()?;
-        write_group(scenario, "b").await?;
-        power_off_followers(scenario, 2)?;
-        let (namespace, ttl_us) = (NAMESPACE.into(), Some(30 * SECOND_US as u64));
-        let ttl_request = api::SetOverridesRequest { namespace, ttl_us, ..Default::default() };
-        let leader = scenario.get_service(machine)?;
-        let breakpoint = scenario.breakpoints.set_on_machine("Log.before_write", Some(machine));
-        tokio::select! {
-            biased;
-            result = leader.set_overrides(DEFAULT_TENANT, &ttl_request) => anyhow::bail!("set_overrides returned {result:?}"),
-            hit = breakpoint.wait_for_hit() => drop(hit?),
-        }
-        drop(leader);
-        scenario.pause_virtual_machine(machine, 35).await;
-        cancel_applied_commit(scenario, machine, &build_put("a", "state", 100), true).await?;
-        scenario.cluster.heal();
-        expect_expiry(scenario, "a", 30).await
-    })
-}
-
-#[test]
 fn resumed_machine_reports_no_past_time_as_confirmed() -> Result<()> {
     run_script(async |scenario| {
         scenario.pause_virtual_machine(0, 35).await;
@@ -242,9 +102,11 @@ fn jump_of_a_monotonic_clock_deletes_no_group_and_no_request_result() -> Result<
             set_namespace_ttl(scenario, 60 * SECOND_US).await?;
             let request = build_identified_put(scenario, "a")?;
             let response = scenario.client.commit(request.clone()).await?;
+            // An unstamped group would not expire by any clock.
+            sleep_seconds(1).await;
             power_off_followers(scenario, down_count)?;
             shift_both_clocks(scenario, scenario.find_leader()?, 3600);
-            sleep_seconds(20).await;
+            sleep_seconds(19).await;
             ensure!(has_group(scenario, "a").await?, "down_count={down_count}: the TTL has ended");
             scenario.cluster.heal();
             expect_expiry(scenario, "a", 40).await?;
@@ -255,47 +117,10 @@ fn jump_of_a_monotonic_clock_deletes_no_group_and_no_request_result() -> Result<
     Ok(())
 }
 
-fn shift_both_clocks(scenario: &Scenario, machine: usize, seconds: i64) {
+pub(super) fn shift_both_clocks(scenario: &Scenario, machine: usize, seconds: i64) {
     let machine = scenario.cluster.get_machine(machine);
     machine.set_clock_skew(seconds * SECOND_US);
     machine.set_monotonic_skew(seconds * SECOND_US);
-}
-
-/// Commits to groups with a TTL of 20 s right after a jump of the leader or a follower.
-fn commit_after_jump(is_leader: bool, down_count: usize) -> Result<()> {
-    run_script_once(ClusterOptions::new(0), async |scenario| {
-        set_namespace_ttl(scenario, 20 * SECOND_US).await?;
-        let machine =
-            if is_leader { scenario.find_leader()? } else { scenario.list_followers()?[3] };
-        power_off_followers(scenario, down_count)?;
-        shift_both_clocks(scenario, machine, 3600);
-        let groups = Vec::from_iter((0..20).map(|index| format!("group-{index}")));
-        for group in &groups {
-            write_group(scenario, group).await?;
-        }
-        scenario.cluster.heal();
-        expect_expiry(scenario, &groups[19], 20).await?;
-        for group in &groups {
-            ensure!(!has_group(scenario, group).await?, "group {group:?} has not expired");
-        }
-        Ok(())
-    })
-}
-
-#[test]
-fn jump_of_a_follower_starts_no_ttl_in_the_future() -> Result<()> {
-    commit_after_jump(false, 0)
-}
-
-#[test]
-fn jump_of_the_leader_starts_no_ttl_in_the_future() -> Result<()> {
-    commit_after_jump(true, 1)
-}
-
-#[test]
-#[should_panic(expected = "has not expired")]
-fn jump_of_one_of_three_machines_starts_no_ttl_in_the_future() {
-    commit_after_jump(false, 2).unwrap();
 }
 
 #[test]

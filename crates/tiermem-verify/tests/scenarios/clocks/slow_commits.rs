@@ -1,8 +1,8 @@
 //! The time that a commit takes does not count towards its TTL.
 
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::GroupKey;
 
-use super::machine_pauses::cancel_applied_commit;
+use super::ttl_starts::{cancel_applied_commit, create_version_5_options, run_at_both_versions};
 use super::*;
 use crate::fixture::run_script_once;
 use crate::stalled_streams::restart_followers;
@@ -23,7 +23,12 @@ async fn commit_with_delay(
 
 #[test]
 fn replacement_of_copies_does_not_shorten_the_ttl() -> Result<()> {
-    run_script(async |scenario| {
+    replace_copies(create_version_5_options(), 5)?;
+    replace_copies(ClusterOptions::new(0), 0)
+}
+
+fn replace_copies(options: ClusterOptions, response_delay_seconds: u64) -> Result<()> {
+    run_script_with_options(options, async |scenario| {
         let [copies, new_copies, apply] =
             ["Commit.after_copies", "Commit.after_new_copies", "Commit.after_apply"]
                 .map(|name| scenario.breakpoints.set(name));
@@ -31,7 +36,7 @@ fn replacement_of_copies_does_not_shorten_the_ttl() -> Result<()> {
             let hit = copies.wait_for_hit().await?;
             restart_followers(scenario).await?;
             drop(hit);
-            for (breakpoint, delay_seconds) in [(new_copies, 40), (apply, 5)] {
+            for (breakpoint, delay_seconds) in [(new_copies, 40), (apply, response_delay_seconds)] {
                 let _hit = breakpoint.wait_for_hit().await?;
                 sleep_seconds(delay_seconds).await;
             }
@@ -42,29 +47,40 @@ fn replacement_of_copies_does_not_shorten_the_ttl() -> Result<()> {
 }
 
 #[test]
-fn delay_after_the_proposal_does_not_shorten_the_ttl() -> Result<()> {
-    delay_applied_commit(10)
-}
-
-fn delay_applied_commit(delay_seconds: u64) -> Result<()> {
-    run_script(async |scenario| {
+fn delay_after_the_proposal_does_not_shorten_a_ttl_without_a_stamp() -> Result<()> {
+    run_script_with_options(create_version_5_options(), async |scenario| {
         let apply = scenario.breakpoints.set("Commit.after_apply");
         commit_with_delay(scenario, async {
             let _hit = apply.wait_for_hit().await?;
-            sleep_seconds(delay_seconds).await;
+            sleep_seconds(10).await;
             Ok(())
         })
         .await
     })
 }
 
+#[test]
+fn ttl_counts_from_the_apply_if_the_response_is_delayed() -> Result<()> {
+    run_script(async |scenario| {
+        set_namespace_ttl(scenario, 30 * SECOND_US).await?;
+        let leader = scenario.get_service(scenario.find_leader()?)?;
+        let request = build_put("a", "state", 300_000);
+        let apply = scenario.breakpoints.set("Commit.after_apply");
+        let (response, result) = tokio::join!(leader.commit(DEFAULT_TENANT, &request), async {
+            let _hit = apply.wait_for_hit().await?;
+            expect_expiry(scenario, "a", 30).await
+        });
+        response?;
+        result
+    })
+}
+
 /// Stalls all Raft logs for 8 s during a commit to a group with a TTL of `ttl_seconds`.
 fn commit_with_stalled_logs(
-    initial_version: ClusterVersion,
+    options: ClusterOptions,
     ttl_seconds: u64,
     crashes_leader: bool,
 ) -> Result<()> {
-    let options = ClusterOptions { initial_version, ..ClusterOptions::new(0) };
     run_script_once(options, async |scenario| {
         set_namespace_ttl(scenario, ttl_seconds as i64 * SECOND_US).await?;
         let (leader, request) = (scenario.find_leader()?, build_identified_put(scenario, "a")?);
@@ -92,23 +108,42 @@ fn commit_with_stalled_logs(
 
 #[test]
 fn slow_proposal_does_not_shorten_the_ttl() -> Result<()> {
-    commit_with_stalled_logs(ClusterVersion::V5, 30, false)
+    run_at_both_versions(|options| commit_with_stalled_logs(options, 30, false))
 }
 
 #[test]
-#[should_panic(expected = "has expired early")]
-fn slow_proposal_at_version_4_does_not_shorten_the_ttl() {
-    commit_with_stalled_logs(ClusterVersion(4), 30, false).unwrap();
+fn slow_proposal_of_a_crashed_leader_does_not_shorten_the_ttl() -> Result<()> {
+    commit_with_stalled_logs(ClusterOptions::new(0), 30, true)
 }
 
 #[test]
-#[should_panic(expected = "has expired early")]
-fn slow_proposal_of_a_crashed_leader_does_not_shorten_the_ttl() {
-    commit_with_stalled_logs(ClusterVersion::V5, 30, true).unwrap();
+fn proposal_that_outlasts_the_ttl_does_not_shorten_it() -> Result<()> {
+    commit_with_stalled_logs(ClusterOptions::new(0), 6, false)?;
+    commit_with_stalled_logs(ClusterOptions::new(0), 6, true)
 }
 
+/// Such an entry would write the name of the group to a log from which it may have been erased.
 #[test]
-#[should_panic(expected = "has expired early")]
-fn group_does_not_expire_before_the_response_to_its_commit() {
-    delay_applied_commit(40).unwrap();
+fn slow_deletion_under_a_ttl_proposes_no_further_entry() -> Result<()> {
+    run_at_both_versions(|options| {
+        run_script_once(options, async |scenario| {
+            set_namespace_ttl(scenario, DAY_US).await?;
+            write_group(scenario, "a").await?;
+            let leader = scenario.get_service(scenario.find_leader()?)?;
+            let key = GroupKey::new(DEFAULT_TENANT, NAMESPACE, "a");
+            let shard = leader.get_node()?.replicas.find_key_leader(key.as_bytes())?;
+            let (namespace, group) = (NAMESPACE.into(), "a".into());
+            let request =
+                api::CommitRequest { namespace, group, delete_group: true, ..Default::default() };
+            let apply = scenario.breakpoints.set("Commit.after_apply");
+            let (response, index) = tokio::join!(leader.commit(DEFAULT_TENANT, &request), async {
+                let _hit = apply.wait_for_hit().await?;
+                sleep_seconds(10).await;
+                anyhow::Ok(shard.take_snapshot().applied.index)
+            });
+            response?;
+            ensure!(shard.take_snapshot().applied.index == index?);
+            Ok(())
+        })
+    })
 }

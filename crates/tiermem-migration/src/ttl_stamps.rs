@@ -1,0 +1,60 @@
+//! Proposes the start times of the TTLs that commits and changes of overrides have restarted.
+//!
+//! The leader reads the applied counter first and the clocks afterwards. The time therefore follows
+//! every entry that it stamps, whatever delays that entry, this task or its proposal.
+
+use std::time::Duration;
+
+use tiermem_placement::reconciler::TaskReport;
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{Result, TimeBounds};
+use tiermem_shard::{Command, ShardExtension, query};
+use tokio::time::{Instant, sleep};
+
+use crate::engine::{Engine, RETRY_DELAY};
+
+impl Engine {
+    pub(crate) async fn stamp_ttls(&self) -> Result<TaskReport> {
+        // A map without the TTL clock is outdated, and would convert the time by the aging clock.
+        if self.get_shard_extension()?.stamp_cursor.is_none()
+            || !self.member.get_map().has_ttl_clock()
+        {
+            return Ok(TaskReport::DONE);
+        }
+        let (counter, bounds) = self.sample_counter_and_time().await?;
+        let time = self.member.get_map().convert_to_ttl_time(bounds.latest_us);
+        reach_failpoint(self.member.id, "TtlStamps.before_proposal").await;
+        while self.get_shard_extension()?.stamp_cursor.is_some_and(|cursor| cursor <= counter) {
+            self.shard.propose(&Command::StampTtls { counter, time }).await?;
+        }
+        Ok(TaskReport::DONE)
+    }
+
+    /// Returns the applied counter, and bounds of the time from clocks that were read after it.
+    ///
+    /// A stamp can end a TTL late by the width of its bounds, and waiting for narrower bounds does so
+    /// by the duration of the wait. The wait ends once it has lasted as long as they are too wide, so
+    /// that TTLs also start while the clocks never agree.
+    async fn sample_counter_and_time(&self) -> Result<(u64, TimeBounds)> {
+        let start_time = Instant::now();
+        loop {
+            let counter = self.get_shard_record()?.counter;
+            let bounds = self.member.clock.sample_bounds().await?;
+            let width = Duration::from_micros(bounds.latest_us.saturating_sub(bounds.earliest_us));
+            if width <= TimeBounds::MAX_PRECISE_WIDTH + start_time.elapsed() {
+                return Ok((counter, bounds));
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Whether the shard has activated a cluster version with stamps.
+    pub(crate) fn has_ttl_stamps(&self) -> Result<bool> {
+        Ok(self.get_shard_extension()?.cluster_version.supports(Feature::TTL_STAMPS))
+    }
+
+    fn get_shard_extension(&self) -> Result<ShardExtension> {
+        self.member.check_index(query::get_shard_extension(&self.shard.take_snapshot().rows))
+    }
+}
