@@ -16,6 +16,7 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
     assert!(summaries.iter().any(|s| s.partly_cold_group_count > 0), "no group was partly cold");
     assert!(summaries.iter().any(|s| s.trimmed_read_count > 0), "no trimmed trace was read");
     assert!(summaries.iter().any(|summary| summary.restore_count > 0), "no restore");
+    assert!(summaries.iter().any(|summary| summary.expiry_count > 0), "no group expired");
     let has_control_failure = summaries.iter().any(|summary| summary.control_failure_count > 0);
     assert!(has_control_failure, "no control leader lost power");
 }

@@ -1,4 +1,4 @@
-//! Wrong wall clocks, and a client that notices any effect of them.
+//! Wrong clocks, and a client that notices any effect of them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -45,6 +45,18 @@ pub(super) async fn run_clock_faults(cluster: Arc<Cluster>, workload: Arc<Worklo
         for index in &machines {
             cluster.get_machine(*index).set_clock_skew(draw_clock_skew_us(&mut random));
         }
+    }
+}
+
+/// Makes both clocks of the leader of the first shard jump forward, twice.
+pub(super) async fn run_monotonic_jumps(cluster: Arc<Cluster>) {
+    let mut random = SmallRng::seed_from_u64(cluster.draw_seed());
+    let skew_us = random.random_range(3_000_000..60_000_000);
+    for _ in 0..MAX_WRONG_CLOCK_COUNT {
+        tokio::time::sleep(random.random_range(Duration::ZERO..2 * MAX_JUMP_INTERVAL)).await;
+        let machine = cluster.get_machine(cluster.find_leader(1).unwrap_or(0));
+        machine.set_clock_skew(skew_us);
+        machine.set_monotonic_skew(skew_us);
     }
 }
 

@@ -22,6 +22,7 @@ mod random_run;
 mod restore;
 mod slow_machines;
 mod splits;
+mod ttl_audit;
 
 use std::sync::Arc;
 use std::time::Duration;

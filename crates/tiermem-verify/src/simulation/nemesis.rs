@@ -122,6 +122,11 @@ impl Nemesis {
         }
     }
 
+    /// Whether the run may give any number of machines a wrong wall clock.
+    pub fn can_skew_clocks(&self) -> bool {
+        self.enabled.contains(&Fault::ClockSkew)
+    }
+
     /// Injects faults for `duration`, and at least one.
     pub async fn run(&mut self, duration: Duration) {
         let end = self.cluster.get_elapsed_time() + duration;

@@ -11,12 +11,14 @@ use futures::future::OptionFuture;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Tier, api};
 
-use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults};
+use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults, run_monotonic_jumps};
 use super::copies::RestoreDrill;
 use super::nemesis::Nemesis;
 use super::overrides::{audit_overrides, run_override_client};
+use super::ttl_audit::run_ttl_audit;
 use super::{Cluster, ClusterOptions, Disaster, SimulatedClient, run_scenario};
 use crate::history::{Call, Event, check_history};
 use crate::workload::{Workload, WorkloadOptions};
@@ -41,6 +43,8 @@ pub struct RunSummary {
     pub partly_cold_group_count: u64,
     /// Reads of a whole trace that began above offset 0.
     pub trimmed_read_count: u64,
+    /// Groups that were seen to expire, none before the end of its TTL.
+    pub expiry_count: u64,
     /// Injected faults.
     pub fault_count: u64,
     /// Completed splits.
@@ -137,10 +141,18 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
         })
         .collect();
     let clock_audit = tokio::spawn(run_clock_audit(cluster.clone(), workload.clone()));
-    if cluster.random.lock().random_bool(0.4) {
+    let has_clock_faults = cluster.random.lock().random_bool(0.4);
+    if has_clock_faults {
         tokio::spawn(run_clock_faults(cluster.clone(), workload.clone()));
     }
     let mut nemesis = Nemesis::new(cluster.clone(), workload.options.clone());
+    let mut ttl_audit = None;
+    if !nemesis.can_skew_clocks() && cluster.options.initial_version.supports(Feature::TTL_STAMPS) {
+        ttl_audit = Some(tokio::spawn(run_ttl_audit(cluster.clone(), workload.clone())));
+        if !has_clock_faults && cluster.options.initial_clock_skews_us.is_empty() {
+            tokio::spawn(run_monotonic_jumps(cluster.clone()));
+        }
+    }
     nemesis.run(FAULT_DURATION).await;
     cluster.recover().await?;
     cluster.wait_until_rejoined(RECOVERY_TIMEOUT).await?;
@@ -160,6 +172,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     let disaster = OptionFuture::from(disaster).await.transpose()?;
     workload.stop();
     clock_audit.await?;
+    let expiry_count = OptionFuture::from(ttl_audit).await.transpose()?.transpose()?;
     for client in clients {
         client.await?;
     }
@@ -179,6 +192,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     let summary = RunSummary {
         restore_count: disaster.is_some().into(),
         partly_cold_group_count,
+        expiry_count: expiry_count.unwrap_or(0),
         trimmed_read_count: events.iter().filter(is_trimmed).count() as u64,
         join_count: statuses.iter().filter(has_joined).count() as u64,
         drain_count: statuses.iter().filter(|node| node.state == "drained").count() as u64,
