@@ -28,5 +28,5 @@ Model testers and the authors of the fixes reported these from reading the code,
 | EXPORT | A resumed export does not name the incomplete groups of earlier runs again. |
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |
 | SPACE | In one run, a slow download beside repeated trace reads kept a tier full, as SPACE-19 did. |
-| ERASE | A slow deletion under a TTL proposes `RaiseTtlStart`, which writes the name of the deleted group to the log again. |
+| NAMESPACE | From reading: a namespace TTL that was set during a jump of clocks can have a start after its backup. It then does not count as restored, so a longer TTL of a later shard does not replace it. |
 | ERASE | Round 11 of `chaos --seed 41` failed on a busy machine: an erasure that "reads their directories" was overdue 120 s after the last fault. The same seed passed 12 rounds on an idle one. By reading, `check_removed_packs` sends a HEAD for every pack removed in 17 hours within each `ReadInventory` call, so thousands of removals could make every such call time out. |
