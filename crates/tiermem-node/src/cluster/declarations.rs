@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, Declaration, NodeState, ReplicaReports, ReplicaSummary};
 use tiermem_member::{Member, PreparedLoss};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::heartbeat::send_heartbeat;
 use super::prepared_losses::commit_loss;
-use super::unknown_nodes::{check_unknown_nodes, fetch_node_names};
+use super::unknown_nodes::{check_unknown_nodes, delete_join_markers, fetch_node_names};
 use crate::node::Node;
 
 /// Exceeds the duration of a request, whose node may fail before it has ended it.
@@ -240,6 +240,9 @@ pub(crate) async fn declare_lost(
     if result.is_err() {
         let withdrawal = PrepareDeclaration { nodes: BTreeSet::new(), ..request };
         call_peers(node, reports.keys(), &withdrawal).await;
+    } else if map.extension.cluster_version.supports(Feature::JOIN_MARKERS) {
+        let lost_names = names.into_iter().cloned().collect();
+        node.member.tasks.spawn(delete_join_markers(node.clone(), lost_names));
     }
     result
 }

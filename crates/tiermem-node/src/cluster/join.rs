@@ -15,7 +15,7 @@ use tiermem_member::node_rows::{GENESIS_KEY, encode_row, load_row};
 use tiermem_proto::codec::Extension;
 use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
 use tiermem_proto::{Error, NodeId, Result};
-use tiermem_replica::{Genesis, create_initial_rows, submit};
+use tiermem_replica::{Genesis, create_initial_rows};
 use tiermem_storage::StorageError;
 use tiermem_storage::index::WriteBatch;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -24,7 +24,7 @@ use super::address_exchange::answer_address_exchange;
 use super::foreign_directory::ReportForeignNode;
 use super::refresh::read_committed_map;
 use super::seeds::{create_undecided_error, is_in_other_copy};
-use super::unknown_nodes::{ReadCommittedMap, StopLostNode, publish_node_names};
+use super::unknown_nodes::{ReadCommittedMap, StopLostNode, register_new_node};
 use crate::node::Node;
 use crate::service::NodeService;
 use crate::startup::start_subsystems;
@@ -95,10 +95,7 @@ impl NodeService {
             if service.is_history_undecided() {
                 return Err(create_undecided_error(&service.options.info));
             }
-            let node = service.get_node()?;
-            let map = submit(&node.replicas, tiermem_control::Command::Register(info)).await?;
-            publish_node_names(node).await;
-            Ok(map)
+            register_new_node(service.get_node()?, info).await
         });
         calls.register(self, |service, call: StopLostNode| async move {
             call.apply_to(service.get_node()?).await;

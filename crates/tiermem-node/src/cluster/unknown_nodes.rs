@@ -1,8 +1,12 @@
 //! Finds the nodes that have joined after the last map of this node.
 //!
 //! They may be a quorum, so an accepted loss must not overlook them. They show in their heartbeats,
-//! and in the claim of the cluster on the archive. If a partition hides both, the survivors that they
-//! call afterwards stop, because clients follow the map from one quorum to the other.
+//! and in the join markers and claims on the archive.
+//!
+//! Invariant: a durable archive has the join marker of a node before the map has that node.
+//!
+//! If the archive has lost its markers and a partition hides the heartbeats, the survivors stop once
+//! such a node calls them, because clients follow the map from one quorum to the other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,15 +15,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_control::{ClusterMap, NodeInfo, NodeState};
-use tiermem_member::get_ownership;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_control::{ClusterMap, Command, NodeInfo, NodeState};
+use tiermem_member::{Warning, get_ownership};
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_replica::submit;
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use super::heartbeat::stop_lost_node;
-use super::join::Describe;
+use super::join::{ADMISSION_TIMEOUT, Describe};
 use super::refresh::read_committed_map;
 use crate::node::Node;
 
@@ -59,17 +64,54 @@ impl PeerCall for StopLostNode {
     type Reply = ();
 }
 
-/// Delays a new node, which could become a voter, until the claim lists it or the archive has failed.
-pub(super) async fn publish_node_names(node: &Node) {
-    if node.member.get_map().extension.cluster_version >= ClusterVersion::V5 {
+/// Adds the new node `info` to the map, and returns that map.
+pub(super) async fn register_new_node(node: &Node, info: NodeInfo) -> Result<ClusterMap> {
+    // A marker without a control quorum would make an accepted loss wait for a node that cannot join.
+    let map = read_committed_map(node).await;
+    let map = map.ok_or_else(|| Error::unavailable("the control group has no leader"))?;
+    let has_markers = map.extension.cluster_version.supports(Feature::JOIN_MARKERS);
+    if has_markers && map.find_node(&info.name).is_none() {
+        publish_join(node, &map, &info.name).await?;
+    }
+    let map = submit(&node.replicas, Command::Register(info)).await?;
+    if !has_markers && map.extension.cluster_version >= ClusterVersion::V5 {
+        // Until the upgrade is finalized, only the claim can list the node.
         let _ = tokio::time::timeout(ARCHIVE_TIMEOUT, node.migrator.ownership.update_claim()).await;
+    }
+    Ok(map)
+}
+
+/// Writes the join marker of `node_name`. A cluster must not depend on an archive that is not durable,
+/// so a failure of such an archive is no error.
+async fn publish_join(node: &Node, map: &ClusterMap, node_name: &str) -> Result<()> {
+    let write = node.store.packs.write_join_marker(map.compute_identity(), node_name);
+    if !node.member.policy.get_config().archive.is_durable() {
+        let _ = tokio::time::timeout(ARCHIVE_TIMEOUT, write).await;
+        return Ok(());
+    }
+    write.await.map_err(|error| {
+        let cause = format!("node {node_name:?} cannot join until the archive records it: {error}");
+        let warning = Warning::new("join_blocked", &cause, "restore write access to the archive");
+        node.member.warnings.set(warning.with_subject(node_name).with_ttl(ADMISSION_TIMEOUT));
+        Error::unavailable(cause)
+    })
+}
+
+/// Deletes the join markers of `lost_names`. If one remains, the survivors of a later accepted loss
+/// that have missed its join must name that node again.
+pub(super) async fn delete_join_markers(node: Arc<Node>, lost_names: Vec<String>) {
+    let (packs, identity) = (&node.store.packs, node.member.get_map().compute_identity());
+    for name in &lost_names {
+        if let Err(error) = packs.delete_join_marker(identity, name).await {
+            tracing::debug!(name, %error, "cannot delete a join marker");
+        }
     }
 }
 
 /// The result of [`fetch_node_names`].
 pub(super) struct NodeListing {
     pub names: BTreeSet<String>,
-    /// The claims that list `names`. It is empty if the control leader has answered.
+    /// The claims of this cluster. It is empty if the control leader has answered.
     pub claim_ids: BTreeSet<u64>,
 }
 
@@ -79,10 +121,14 @@ pub(super) async fn fetch_node_names(node: &Node) -> Option<NodeListing> {
         let names = map.nodes.into_values().map(|node| node.info.name).collect();
         return Some(NodeListing { names, claim_ids: BTreeSet::new() });
     }
-    let listing = node.migrator.ownership.list_claimed_nodes();
-    let claims = tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()?;
+    let claims = node.migrator.ownership.list_claimed_nodes();
+    // The other nodes may have activated the markers after the last map of this one.
+    let markers = node.store.packs.list_join_markers(node.member.get_map().compute_identity());
+    let listing = futures::future::try_join(claims, markers);
+    let (claims, mut names) = tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()?;
     let claim_ids = claims.keys().copied().collect();
-    Some(NodeListing { names: claims.into_values().flatten().collect(), claim_ids })
+    names.extend(claims.into_values().flatten());
+    Some(NodeListing { names, claim_ids })
 }
 
 /// Fails unless `unknown_names` are exactly those of `node_names` that `map` lacks.

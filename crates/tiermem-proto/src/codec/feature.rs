@@ -17,6 +17,16 @@ impl Feature {
 
     /// Map: a write that continues in another shard carries the token ID of its caller.
     pub const FORWARDED_WRITE_TOKENS: Self = Self(ClusterVersion::V6);
+
+    /// Node: a seed writes a join marker to the archive before it registers a new node.
+    pub const JOIN_MARKERS: Self = Self(ClusterVersion::V6);
+
+    /// Control group: the authorization of a shard repair selects the complete repair rules.
+    pub const COMPLETE_ROW_REPAIRS: Self = Self(ClusterVersion::V6);
+
+    /// Shard: the activation deletes the data that cluster version 4 has left without a reference.
+    pub const VERSION_4_CLEANUP: Self = Self(ClusterVersion::V6);
+
     /// Shard: a TTL starts with a log entry that follows its commit.
     pub const TTL_STAMPS: Self = Self(ClusterVersion::V6);
 }

@@ -14,6 +14,7 @@ mod format;
 mod fuzzing;
 mod health;
 mod identity;
+mod join_markers;
 mod latency;
 mod overload;
 mod pacing;

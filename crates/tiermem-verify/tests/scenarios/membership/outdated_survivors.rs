@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_control::Command;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{ShardId, api};
-use tiermem_storage::pack::Claim;
-use tiermem_verify::simulation::{ArchiveFaults, Cluster, ClusterOptions, CopyKind};
+use tiermem_storage::pack::{Claim, PackStore};
+use tiermem_verify::simulation::{ArchiveFaults, Cluster, ClusterOptions, CopyKind, ObjectFaults};
 
 use super::declarations::run_with_spares;
 use super::declare_lost;
@@ -18,6 +19,14 @@ use crate::fixture::{
 
 const OUTAGE: ArchiveFaults = ArchiveFaults { error_rate: 1.0, hang_rate: 0.0, is_full: false };
 const FULL_ARCHIVE: ArchiveFaults = ArchiveFaults { error_rate: 0.0, is_full: true, ..OUTAGE };
+
+/// Makes the archive refuse all uploads except empty ones, as the bundled service does at its capacity.
+fn fill_archive_capacity(cluster: &Cluster) {
+    cluster.archive.set_faults(FULL_ARCHIVE);
+    cluster
+        .archive
+        .set_object_faults(ObjectFaults { accepts_empty_objects: true, ..Default::default() });
+}
 
 pub(super) fn run_without_failure_detection(
     script: impl AsyncFn(&Scenario) -> Result<()>,
@@ -118,11 +127,17 @@ pub(super) async fn ensure_exit(
     Ok(())
 }
 
-/// Returns a twin of the cluster with two quorums.
+/// Returns a twin of the cluster with two quorums. That needs an archive that has lost the join markers.
 async fn create_second_quorum(scenario: &Scenario) -> Result<Arc<Cluster>> {
     let twin = start_twin(scenario).await;
-    twin.archive.set_faults(FULL_ARCHIVE);
+    fill_archive_capacity(&twin);
     replace_majority(&twin).await?;
+    let packs = PackStore::new(Arc::new(twin.archive.clone()), twin.get_cluster_id());
+    let service = twin.get_machine(0).get_service().context("machine 0 is not running")?;
+    for machine in 5..8 {
+        let name = twin.get_machine(machine).name();
+        packs.delete_join_marker(service.get_map()?.compute_identity(), &name).await?;
+    }
     accept_loss(&twin).await?;
     sleep_seconds(10).await;
     Ok(twin)
@@ -206,8 +221,9 @@ fn names_that_only_the_archive_lists_stay_lost() -> Result<()> {
 }
 
 #[test]
-fn claim_lists_a_node_before_it_becomes_a_member() -> Result<()> {
-    run_without_failure_detection(async |scenario| {
+fn claim_lists_a_node_before_it_becomes_a_member_at_version_5() -> Result<()> {
+    let options = ClusterOptions { initial_version: ClusterVersion::V5, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
         let cluster = &scenario.cluster;
         sleep_seconds(10).await;
         for machine in 5..8 {
@@ -225,18 +241,78 @@ fn claim_lists_a_node_before_it_becomes_a_member() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the data shard has 2 leaders")]
-fn accepted_loss_forms_no_second_quorum_if_the_archive_has_missed_the_joins() {
-    let result = run_without_failure_detection(async |scenario| {
-        let statuses = create_second_quorum(scenario).await?.collect_statuses();
-        let leaders = statuses.iter().filter(|node| {
-            node.replicas.iter().any(|r| (r.shard_id, r.leader_id) == (DATA_SHARD, node.node_id))
-        });
-        let leader_count = leaders.count();
-        ensure!(leader_count == 1, "the data shard has {leader_count} leaders");
-        Ok(())
-    });
-    result.unwrap();
+fn accepted_loss_forms_no_second_quorum_if_the_claim_has_missed_the_joins() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        sleep_seconds(10).await;
+        fill_archive_capacity(&scenario.cluster);
+        replace_majority(&scenario.cluster).await?;
+        scenario.write_turn(0).await?;
+        ensure_refusal(&scenario.cluster, "node-7").await
+    })
+}
+
+/// Whether the machine with `index` is a member, or in the map of machine 0.
+fn has_joined(scenario: &Scenario, index: usize) -> Result<bool> {
+    let name = scenario.cluster.get_machine(index).name();
+    Ok(scenario.get_service(0)?.get_map()?.find_node(&name).is_some()
+        || scenario.get_service(index)?.get_map().is_ok())
+}
+
+#[test]
+fn node_joins_only_after_a_durable_archive_has_recorded_it() -> Result<()> {
+    [FULL_ARCHIVE, OUTAGE].into_iter().try_for_each(|faults| {
+        run_script(async |scenario| {
+            sleep_seconds(10).await;
+            scenario.cluster.archive.set_faults(faults);
+            scenario.cluster.add_machine();
+            sleep_seconds(60).await;
+            ensure!(!has_joined(scenario, 5)?, "the node has joined");
+            scenario.wait_for_condition("join_blocked").await?;
+            scenario.cluster.heal();
+            sleep_seconds(30).await;
+            ensure!(has_joined(scenario, 5)?, "the node has not joined");
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn wiped_node_rejoins_during_an_archive_outage() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.cluster.archive.set_faults(OUTAGE);
+        scenario.cluster.wipe(4);
+        scenario.cluster.power_on(4);
+        sleep_seconds(2).await;
+        scenario.cluster.wait_until_rejoined(Duration::from_secs(30)).await
+    })
+}
+
+#[test]
+fn cluster_grows_during_the_outage_of_an_archive_that_is_not_durable() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.archive.durable = Some(false);
+    run_script_with_options(options, async |scenario| {
+        scenario.cluster.archive.set_faults(OUTAGE);
+        scenario.cluster.add_machine();
+        scenario.cluster.destroy(4);
+        let is_voter = async || {
+            scenario
+                .get_replica_status(5, DATA_SHARD)
+                .is_some_and(|status| status.voter_ids.contains(&6))
+        };
+        wait_until("the new node is a voter", 60, is_voter).await
+    })
+}
+
+#[test]
+fn nodes_that_wait_for_a_control_quorum_delay_no_accepted_loss() -> Result<()> {
+    run_script(async |scenario| {
+        sleep_seconds(10).await;
+        (2..5).for_each(|machine| scenario.cluster.destroy(machine));
+        (0..3).for_each(|_| drop(scenario.cluster.add_machine()));
+        sleep_seconds(30).await;
+        accept_loss(&scenario.cluster).await
+    })
 }
 
 /// Waits until the archive has a claim that the stopped machines do not know.
@@ -307,7 +383,7 @@ fn cluster_keeps_the_ownership_after_an_accepted_loss_beside_a_copy() -> Result<
 fn take_ownership_adopts_a_dropped_claim_in_a_full_archive() -> Result<()> {
     run_script(async |scenario| {
         lose_current_claim(&scenario.cluster).await?;
-        scenario.cluster.archive.set_faults(FULL_ARCHIVE);
+        fill_archive_capacity(&scenario.cluster);
         replace_lost_machines(&scenario.cluster).await?;
         let service = scenario.get_service(0)?;
         let error = service.list_archive_claims().await.err().context("the claim was adopted")?;
@@ -346,10 +422,37 @@ fn interrupted_challenge_does_not_reverse_take_ownership() -> Result<()> {
         snapshot.heal();
         sleep_seconds(2).await;
         // The challenge cannot end while the archive refuses writes.
-        snapshot.archive.set_faults(FULL_ARCHIVE);
+        fill_archive_capacity(&snapshot);
         replace_lost_machines(&snapshot).await?;
         snapshot.archive.set_faults(ArchiveFaults { is_full: false, ..FULL_ARCHIVE });
         ensure_original_keeps_ownership(scenario, &snapshot).await
+    })
+}
+
+#[test]
+fn interrupted_challenge_does_not_reverse_take_ownership_in_a_full_archive() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        sleep_seconds(10).await;
+        let snapshot = cluster.create_copy(CopyKind::Identical);
+        wait_for_new_claim(cluster).await?;
+        scenario.write_turn(0).await?;
+        scenario.move_group(0, tiermem_proto::Tier::Archive).await?;
+        (2..5).for_each(|machine| snapshot.destroy(machine));
+        snapshot.heal();
+        fill_archive_capacity(cluster);
+        sleep_seconds(2).await;
+        replace_lost_machines(&snapshot).await?;
+        snapshot.power_off_all();
+        scenario.get_service(0)?.take_archive_ownership().await?;
+        sleep_seconds(20).await;
+        cluster.power_off_all();
+        snapshot.heal();
+        sleep_seconds(60).await;
+        let is_copy = snapshot.get_ownership().map(|ownership| ownership.is_copy);
+        snapshot.power_off_all();
+        ensure!(is_copy == Some(true), "is_copy={is_copy:?}");
+        Ok(())
     })
 }
 
