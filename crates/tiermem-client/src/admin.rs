@@ -102,7 +102,7 @@ impl Client {
     pub async fn declare_lost(&self, request: DeclareLostRequest) -> Result<DeclareLostResponse> {
         self.call_admin(
             Target::AnyNode,
-            Semantics::Idempotent,
+            if request.accept_data_loss { Semantics::TwoPhase } else { Semantics::Idempotent },
             request,
             |mut stub, request| async move { stub.declare_lost(request).await },
         )

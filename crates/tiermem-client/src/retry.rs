@@ -18,6 +18,8 @@ pub(crate) enum Semantics {
     Read,
     /// Has an effect, but repeating it is harmless.
     Idempotent,
+    /// As `Idempotent`, but an interrupted attempt may keep its effect although a later one is refused.
+    TwoPhase,
     /// Deduplicated by a request ID that this call issued.
     Write,
     /// Deduplicated by a request ID of the user, with which an earlier call may have been applied.
@@ -142,6 +144,7 @@ impl RetryState {
             ErrorKind::RequestExpired | ErrorKind::PermissionDenied => {
                 Decision::Fail(self.qualify_error(error))
             }
+            _ if self.semantics == Semantics::TwoPhase => Decision::Fail(self.qualify_error(error)),
             _ if self.may_be_applied && self.semantics != Semantics::Idempotent => {
                 self.retry_after(error)
             }
@@ -269,6 +272,8 @@ mod tests {
             (ForwardedWrite, vec![no_reply(), reject(TierFull)], Retries(OutcomeUnknown)),
             (Idempotent, vec![no_reply()], Retries(OutcomeUnknown)),
             (Idempotent, vec![no_reply(), reject(NotFound)], Fails(NotFound)),
+            (TwoPhase, vec![not_sent(), reject(InvalidArgument)], Fails(InvalidArgument)),
+            (TwoPhase, vec![no_reply(), reject(InvalidArgument)], Fails(OutcomeUnknown)),
             (Read, vec![no_reply()], Retries(Unavailable)),
             (Read, vec![reject(Internal)], Retries(Internal)),
             (Read, vec![reject(Internal), no_reply()], Retries(Internal)),

@@ -1,11 +1,11 @@
-"""A refused accepted loss suspends a serving cluster if its coordinator fails before the named nodes return.
+"""An aborted accepted loss suspends a serving cluster if its coordinator fails before the named nodes return.
 
-Promise: G2 (a shard serves with two members down), and docs/operations.md (a command that a node has not prepared
-"has no effect").
+This is a limit in docs/guarantees.md. The command reports an unknown outcome, and tells the operator to keep the named
+nodes stopped.
 
 Trigger, with five nodes and default settings:
 1. Three voters are paused. node-2 prepares the accepted loss, and fails before its reply arrives. A disk that stalls for
-   7 s widens that window. The command is refused, and no node is lost.
+   7 s widens that window. The command fails, and no node is lost.
 2. node-1, the coordinator, fails.
 3. The three voters resume. A replacement joins, and the cluster serves.
 4. node-2 starts.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::ClusterMap;
 use tiermem_member::{PreparedLoss, Warning};
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{Error, NodeId, Result};
+use tiermem_proto::{Error, ErrorKind, NodeId, Result};
 use tiermem_transport::PeerCall;
 
 use super::declarations::{call_peers, fetch_declarations};
@@ -22,6 +22,8 @@ use crate::node::Node;
 const PROBLEM_CODE: &str = "loss_undecided";
 /// Covers an index flush, within the default timeout of the operator's call.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Follows a [`PREPARE_TIMEOUT`], within the default timeout of the operator's call.
+const ABORT_TIMEOUT: Duration = Duration::from_millis(500);
 const BROADCAST_INTERVAL: Duration = Duration::from_millis(500);
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -122,10 +124,7 @@ pub(super) async fn commit_loss(
     let prepare_on = |id: NodeId| async move {
         node.member.call(id, PrepareLoss(loss.clone()), PREPARE_TIMEOUT).await.map_err(|error| {
             let name = declared.nodes.get(&id).map_or("", |record| &record.info.name);
-            Error::invalid_argument(format!(
-                "no node was declared lost, because node {name:?} has not stored the accepted \
-                 loss: {error}; check its disk, and repeat the command"
-            ))
+            format!("node {name:?} has not stored the accepted loss: {error}")
         })
     };
     let peers = Vec::from_iter(loss.participants.iter().filter(|id| **id != loss.coordinator));
@@ -134,11 +133,34 @@ pub(super) async fn commit_loss(
         prepare_on(loss.coordinator).await?;
         try_join_all(Vec::from_iter(peers.into_iter().copied().map(prepare_on))).await
     };
-    preparation
-        .await
-        .inspect_err(|_| node.member.cluster.abort_loss(loss.request_id, loss.coordinator))?;
+    if let Err(cause) = preparation.await {
+        return Err(abort_loss(node, loss, &cause).await);
+    }
     reach_failpoint(node.member.id, "Declaration.before_commit").await;
-    Ok(node.member.cluster.merge_declarations(declared).await?)
+    node.member.cluster.merge_declarations(declared).await.map_err(create_unknown_outcome_error)
+}
+
+/// Aborts `loss` because of `cause`, and returns the error for the operator. A participant that misses
+/// the abort cannot distinguish it from a commit, and suspends the shards until it learns the outcome.
+async fn abort_loss(node: &Node, loss: &PreparedLoss, cause: &str) -> Error {
+    node.member.cluster.abort_loss(loss.request_id, loss.coordinator);
+    let call = AbortLosses(vec![loss.request_id], loss.coordinator);
+    let abort_on = |id: &NodeId| node.member.call(*id, call.clone(), ABORT_TIMEOUT);
+    let replies = join_all(Vec::from_iter(loss.participants.iter().map(abort_on))).await;
+    if replies.iter().any(Result::is_err) {
+        return create_unknown_outcome_error(cause);
+    }
+    Error::invalid_argument(format!(
+        "no node was declared lost, because {cause}; check its disk, and repeat the command"
+    ))
+}
+
+fn create_unknown_outcome_error(cause: impl std::fmt::Display) -> Error {
+    let message = format!(
+        "{cause}; shards may wait for the outcome of the accepted loss, so keep the named nodes \
+         stopped, check the disks of the others, and repeat the command"
+    );
+    Error::new(ErrorKind::OutcomeUnknown, message)
 }
 
 /// Sends the aborts of this coordinator to each node, so that any of them can tell a late participant.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tiermem_proto::ErrorKind;
 
 use super::outdated_survivors::{add_drained_machine, run_without_failure_detection};
 use super::{declare_lost, ensure_unavailable};
@@ -188,8 +189,12 @@ fn wiped_coordinator_aborts_no_prepared_loss() -> Result<()> {
     })
 }
 
-/// Makes machine 5 refuse a loss that machine 1 has prepared. The machines 0 and 1 stay off.
-async fn refuse_prepared_loss(scenario: &Scenario) -> Result<()> {
+fn get_error_kind(error: &anyhow::Error) -> Option<ErrorKind> {
+    error.downcast_ref().map(tiermem_proto::Error::kind)
+}
+
+/// Makes machine 5 abort a loss that machine 1 has prepared. The machines 0 and 1 stay off.
+async fn abort_prepared_loss(scenario: &Scenario) -> Result<()> {
     let cluster = &scenario.cluster;
     add_drained_machine(scenario).await?;
     cluster.partition(&[0, 1, 5]);
@@ -209,6 +214,7 @@ async fn refuse_prepared_loss(scenario: &Scenario) -> Result<()> {
     let (result, ()) = tokio::join!(declare_lost(scenario, 5, &[2, 3, 4], true), stop_participant);
     let (error, duration) = (result.err().context("the loss was accepted")?, start_time.elapsed());
     ensure!(error.to_string().contains("node-0"), "error: {error}");
+    ensure!(get_error_kind(&error) == Some(ErrorKind::OutcomeUnknown), "error: {error:?}");
     ensure!(duration < Duration::from_secs(10), "duration={duration:?}");
     Ok(())
 }
@@ -217,7 +223,7 @@ async fn refuse_prepared_loss(scenario: &Scenario) -> Result<()> {
 fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;
-        refuse_prepared_loss(scenario).await?;
+        abort_prepared_loss(scenario).await?;
         cluster.partition(&[]);
         sleep_seconds(10).await;
         cluster.power_off(5);
@@ -228,17 +234,83 @@ fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the late participant has suspended the shard")]
-fn refused_loss_suspends_no_shard_if_only_its_coordinator_knows_the_abort() {
+fn repeated_command_resolves_an_abort_that_only_its_coordinator_knows() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;
-        refuse_prepared_loss(scenario).await?;
+        abort_prepared_loss(scenario).await?;
+        (2..6).for_each(|machine| cluster.destroy(machine));
+        cluster.heal();
+        scenario.wait_for_condition("loss_undecided").await?;
+        declare_lost(scenario, 0, &[2, 3, 4, 5], true).await?;
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        scenario.wait_until_healthy().await?;
+        scenario.write_turn(0).await
+    })
+}
+
+#[test]
+fn returning_coordinator_resolves_an_abort_that_only_it_knows() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        abort_prepared_loss(scenario).await?;
         cluster.power_off(5);
         cluster.partition(&[]);
         scenario.write_turn(0).await?;
         cluster.power_on(1);
-        sleep_seconds(15).await;
-        scenario.write_turn(0).await.context("the late participant has suspended the shard")
+        scenario.wait_for_condition("loss_undecided").await?;
+        ensure_aborted(scenario).await
     })
-    .unwrap();
+}
+
+#[test]
+fn definitely_refused_loss_suspends_no_shard_without_its_coordinator() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        add_drained_machine(scenario).await?;
+        cluster.partition(&[0, 1, 5]);
+        sleep_seconds(5).await;
+        let breakpoint = scenario.breakpoints.set("Declaration.after_reports");
+        let restart_participant = async {
+            let _hit = breakpoint.wait_for_hit().await;
+            cluster.power_off(0);
+            cluster.power_on(0);
+            sleep_seconds(2).await;
+        };
+        let (result, ()) =
+            tokio::join!(declare_lost(scenario, 5, &[2, 3, 4], true), restart_participant);
+        let error = result.err().context("the loss was accepted")?;
+        ensure!(get_error_kind(&error) == Some(ErrorKind::InvalidArgument), "error: {error:?}");
+        [1, 5].into_iter().for_each(|machine| cluster.power_off(machine));
+        cluster.partition(&[]);
+        cluster.power_on(1);
+        sleep_seconds(15).await;
+        scenario.write_turn(0).await
+    })
+}
+
+#[test]
+fn rolled_back_coordinator_aborts_no_loss_that_a_participant_has_committed() -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let (cluster, mut image) = (&scenario.cluster, None);
+        interrupt_at(scenario, "Declaration.before_commit", true, || {
+            image = Some(cluster.capture_image(5));
+            cluster.partition(&[1, 5]);
+        })
+        .await?;
+        let lost = scenario.get_service(1)?.get_node()?.member.cluster.get_lost_nodes();
+        ensure!(lost.len() == 3, "machine 1 has not committed the loss: lost={lost:?}");
+        cluster.power_off(5);
+        cluster.restore_image(5, &image.context("the failpoint was not reached")?);
+        cluster.get_machine(5).reset_directory_identity();
+        cluster.partition(&[1]);
+        cluster.power_on(5);
+        sleep_seconds(10).await;
+        ensure_unavailable(scenario, &[0, 2, 3, 4], 10).await?;
+        (2..5).for_each(|machine| cluster.destroy(machine));
+        cluster.heal();
+        sleep_seconds(10).await;
+        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        (0..3).for_each(|_| drop(cluster.add_machine()));
+        Ok(())
+    })
 }
