@@ -90,7 +90,8 @@ impl Declaration<'_> {
             let floor = self.plan_floor(id, &assessment)?;
             // A repeated request resumes the group too, if its survivors have restarted.
             if floor.is_resuming && self.accept_data_loss {
-                self.require_answers(id, &BTreeSet::new())?;
+                let control_floor = floors.get_floor(ShardId::CONTROL);
+                self.require_answers(id, &list_required_survivors(&floor, &control_floor))?;
             }
             let resumed = assessment.newest.filter(|_| floor.is_resuming);
             resumed_ranges.extend(resumed.and_then(|replica| replica.range.as_ref()));
@@ -280,6 +281,20 @@ impl Declaration<'_> {
             "the nodes {names:?} do not answer, and may have a newer state of shard {id}; start \
              them, or declare them lost in the same command"
         )))
+    }
+}
+
+/// Lists the survivors of the data shard with `floor` that must answer, whatever their state is. Such a
+/// node may have applied a split that an accepted loss of the control group drops. The parent would then
+/// resume from its log without the keys of the child, and no shard would own them.
+fn list_required_survivors(floor: &CommitFloor, control_floor: &CommitFloor) -> BTreeSet<NodeId> {
+    match (floor.losses.last(), control_floor.losses.last()) {
+        // The control group resumes only after it has adopted the maps of all its own survivors.
+        (Some(loss), Some(control_loss)) if loss.term == control_loss.term => {
+            &loss.survivors - &control_loss.survivors
+        }
+        (Some(loss), Some(_)) => loss.survivors.clone(),
+        _ => BTreeSet::new(),
     }
 }
 

@@ -112,8 +112,26 @@ impl ClusterRecord {
             };
             Arc::make_mut(&mut self.lost).retain(|id, _| !is_reused(id));
         }
+        if map.extension.resume_term > self.map.extension.resume_term {
+            self.remove_dropped_floors(&map);
+        }
         self.map = map.clone();
         self.merge_declarations(&map);
+    }
+
+    /// Removes the floors of the shards that the accepted loss in `resumed_map` has dropped. Later shards
+    /// reuse their IDs, and would have no quorum below such a floor.
+    fn remove_dropped_floors(&mut self, resumed_map: &ClusterMap) {
+        let find_start_key = |map: &ClusterMap, id: &ShardId| {
+            let request = map.split_requests.values().find(|request| request.child == *id);
+            let shard = map.shards.get(id);
+            shard.map(|shard| &shard.range.start).or(request.map(|request| &request.key)).cloned()
+        };
+        self.extension.commit_floors.0.retain(|id, floor| {
+            floor.get_resume_term() >= resumed_map.extension.resume_term
+                || find_start_key(&self.map, id)
+                    .is_none_or(|key| Some(key) == find_start_key(resumed_map, id))
+        });
     }
 
     fn add_lost_nodes(&mut self, declared: impl IntoIterator<Item = (NodeId, bool)>) {

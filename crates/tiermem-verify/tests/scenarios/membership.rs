@@ -4,6 +4,7 @@ mod availability;
 mod declarations;
 mod drained_nodes;
 mod dropped_joins;
+mod dropped_splits;
 mod former_voters;
 mod lost_splits;
 mod outdated_survivors;
