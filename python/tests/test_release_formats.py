@@ -36,11 +36,19 @@ def test_directories_open_before_and_after_finalization(expected, tmp_path):
             run_command(*command, "--endpoints", endpoints)
 
 
-def test_backup_is_restored(expected, tmp_path):
+def test_backup_is_restored(expected, tmp_path, request):
     for directory in tmp_path.glob("cluster/node-*"):
         shutil.rmtree(directory)
     with start_on_free_ports(tmp_path / "cluster") as endpoints:
-        run_command("restore", "--endpoints", endpoints, "--timeout", "60s")
+        command = ["restore", "--endpoints", endpoints, "--timeout", "60s"]
+        if request.node.callspec.params["expected"] == "release-4":
+            # That release has not recorded its archive services, so a missing one would go unnoticed.
+            for options in ([], ["--archive-service-count", "2"]):
+                with pytest.raises(subprocess.CalledProcessError) as refusal:
+                    run_command(*command, *options)
+                assert "--archive-service-count" in refusal.value.stderr
+            command += ["--archive-service-count", "1"]
+        run_command(*command)
         assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
 
 

@@ -25,8 +25,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::damaged_rows::DamagedRows;
 pub use self::load::load_replica;
-pub use self::selection::find_source_cluster;
 use self::selection::{Selection, select_backups};
+pub use self::selection::{find_source_cluster, read_source_version};
 
 /// The step by which a restore raises versions and epochs. A source would need years to assign this
 /// many after its last backup.

@@ -12,8 +12,9 @@ use std::collections::BTreeSet;
 use futures::future::{join_all, try_join_all};
 use tiermem_backup::restore::{
     Founders, MAX_CLAIM_AGE, RestoreOptions, RestorePlan, compute_claim_id, compute_restore_id,
-    create_plan, find_source_cluster,
+    create_plan, find_source_cluster, read_source_version,
 };
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BootId, Error, ErrorKind, Result, api};
 use tiermem_storage::pack::PackStore;
 use tiermem_transport::{Network, PeerCall};
@@ -137,7 +138,12 @@ impl NodeService {
                 Some(map) => describe_restore(map),
                 None => {
                     let plan = self.plan_restore(request, options, founders, &nodes).await?;
-                    let response = describe_restore(&plan.map);
+                    let shard_ids = plan.map.data_shards().map(|(id, _)| id);
+                    let empty_ids = shard_ids.filter(|id| !plan.manifests.contains_key(id));
+                    let response = api::RestoreResponse {
+                        empty_shard_ids: empty_ids.map(|id| id.0).collect(),
+                        ..describe_restore(&plan.map)
+                    };
                     self.call_addresses(addresses, SetPlan(Some(plan))).await.map(|_| response)?
                 }
             });
@@ -151,6 +157,7 @@ impl NodeService {
             backup_time_us: first_report.origin.backup_time_us,
             replica_count: first_report.cluster_replica_count,
             loaded_replica_count,
+            empty_shard_ids: Vec::new(),
         };
         let own_reports = Vec::from_iter(outsiders.iter().filter_map(|(_, report)| *report));
         if let Some(error) = own_reports.iter().find_map(|report| report.failure.clone()) {
@@ -202,6 +209,7 @@ impl NodeService {
     ) -> Result<RestorePlan> {
         let cluster_id = find_source_cluster(&request.cluster_id, |id| self.open_packs(id)).await?;
         let packs = self.open_packs(cluster_id);
+        self.check_stated_service_count(&packs, options, request.archive_service_count).await?;
         let nonce =
             xxh3_64_with_seed(&self.options.boot.0, self.environment.clock.get_unix_time_us());
         let restore_id = compute_restore_id(nonce, options, compute_claim_id(&founders.nodes));
@@ -237,6 +245,35 @@ impl NodeService {
             create_plan(packs, options, founders, restore_id, &self.restore_state.damaged_rows)
                 .await;
         self.check_archive_services(packs, options).await.and(plan)
+    }
+
+    /// Checks `--archive-service-count`, which is 0 if it is absent. A build of cluster version 4 has not
+    /// recorded its services, so only the operator knows whether one with newer backups is missing.
+    async fn check_stated_service_count(
+        &self,
+        packs: &PackStore,
+        options: RestoreOptions,
+        stated_count: u32,
+    ) -> Result<()> {
+        let listed_count = self.environment.archive_service_count.max(1);
+        if stated_count as usize > listed_count {
+            return Err(Error::invalid_argument(format!(
+                "--archive-service-count is {stated_count}, but the nodes use {listed_count}; list all \
+                 archive services of the source in --archive"
+            )));
+        }
+        if stated_count == 0
+            && read_source_version(packs, options)
+                .await?
+                .is_some_and(|version| version < ClusterVersion::V5)
+        {
+            return Err(Error::invalid_argument(format!(
+                "the backup is of cluster version 4, which has not recorded its archive services, and a \
+                 missing one would hide newer backups; check that the nodes reach all of them with their \
+                 volumes, and pass their number as --archive-service-count (the nodes use {listed_count})"
+            )));
+        }
+        Ok(())
     }
 
     async fn check_archive_services(
@@ -335,5 +372,6 @@ fn describe_restore(map: &tiermem_control::ClusterMap) -> api::RestoreResponse {
         backup_time_us: origin.map_or(0, |origin| origin.backup_time_us),
         replica_count: participant::count_replicas(map),
         loaded_replica_count: 0,
+        empty_shard_ids: Vec::new(),
     }
 }

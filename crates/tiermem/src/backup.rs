@@ -42,6 +42,9 @@ pub struct RestoreArguments {
     /// Start shards without a backup empty, and continue if packs are missing
     #[arg(long)]
     accept_data_loss: bool,
+    /// Number of archive services of the source, or 1 for a bucket; only a backup of format 4 needs it
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    archive_service_count: Option<u32>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -101,10 +104,17 @@ impl RestoreArguments {
             max_time_us: self.at.unwrap_or(0),
             accept_data_loss: self.accept_data_loss,
             restore_id: 0,
+            archive_service_count: self.archive_service_count.unwrap_or(0),
         };
         let (mut print_progress, mut has_loaded_replicas) = (create_progress_printer(), false);
         let restore = client.restore(request, |progress| {
             let (loaded_count, count) = (progress.loaded_replica_count, progress.replica_count);
+            if !progress.empty_shard_ids.is_empty() {
+                print_diagnostic(format_args!(
+                    "warning: the shards {:?} have no backup, and start empty",
+                    progress.empty_shard_ids
+                ));
+            }
             has_loaded_replicas |= progress.pending_backup_count == 0;
             print_progress(match progress.pending_backup_count {
                 0 => format!("{loaded_count} of {count} replicas are loaded"),

@@ -72,7 +72,8 @@ def check_old_nodes(is_control: bool) -> bool:
         if not is_upgraded_later:
             _deployment.BINARY = os.environ["TIERMEM_BINARY"]
         restored = deployment.start_empty_nodes(ports=[*source.ports[:3], 7500, 7504])
-        restored.run_command("restore")
+        options = [] if is_upgraded_later else ["--archive-service-count", "1"]
+        restored.run_command("restore", *options)
         restored.wait_until_healthy()
         if is_upgraded_later:
             _deployment.BINARY = os.environ["TIERMEM_BINARY"]

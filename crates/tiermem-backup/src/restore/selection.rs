@@ -1,14 +1,18 @@
 //! Finds the backups from which a cluster is restored.
 
+mod dropped_splits;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_control::ClusterMap;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BootId, Error, KeyRange, PackId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackStore;
 
+use self::dropped_splits::DroppedSplits;
 use super::{DamagedRows, RestoreOptions, convert_error};
 use crate::format::{ControlManifest, Manifest, is_manifest, read_manifest};
 use crate::listing::list_objects;
@@ -174,9 +178,8 @@ impl Candidates {
         shard: ShardId,
         range: &KeyRange,
         map_number: u64,
-    ) -> Option<PackId> {
-        let (object, _) = self.find_newest_backup(range)?;
-        (!self.has_dropped_split(shard, range, map_number)).then_some(*object)
+    ) -> Option<&(PackId, Manifest)> {
+        self.find_newest_backup(range).filter(|_| !self.has_dropped_split(shard, range, map_number))
     }
 
     /// Whether the newest backup of `shard` has only a part of `range`, and thus follows a split that the
@@ -245,32 +248,14 @@ async fn read_control_state(
     result.map(|()| None)
 }
 
-/// Adds the splits of `earlier_maps` to `state`, if one of them divides a shard without a current backup.
-/// The survivors of an accepted loss may have missed the split of a shard that has lost all its members.
-/// It adds all splits or none, because shard IDs must be consecutive.
-async fn merge_dropped_splits(
+/// Reads the cluster version of the map that `options` select, if there is one.
+pub async fn read_source_version(
     packs: &PackStore,
-    earlier_maps: &[PackId],
-    state: &ClusterMap,
-    map_number: u64,
-    candidates: &Candidates,
-) -> Result<Option<ClusterMap>> {
-    let mut merged = state.clone();
-    let uncovered = Vec::from_iter(state.data_shards().filter(|(id, shard)| {
-        candidates.find_current_backup(*id, &shard.range, map_number).is_none()
-    }));
-    if uncovered.is_empty() {
-        return Ok(None);
-    }
-    for object in earlier_maps.iter().rev() {
-        match read_manifest::<ControlManifest>(packs, *object).await {
-            Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => {}
-            result => merged.merge_shards(&result.map_err(convert_error)?.state),
-        }
-    }
-    let divides_uncovered_shard =
-        uncovered.iter().any(|(id, shard)| merged.shards[id].range != shard.range);
-    Ok(divides_uncovered_shard.then_some(merged))
+    options: RestoreOptions,
+) -> Result<Option<ClusterVersion>> {
+    let (maps, _) = list_manifests(packs, ShardId::CONTROL).await?;
+    let selected = read_control_state(packs, &maps, options).await?;
+    Ok(selected.map(|(_, state)| state.extension.cluster_version))
 }
 
 /// Selects a backup of the cluster map, and one for each of its shards.
@@ -321,23 +306,13 @@ pub(super) async fn select_backups(
     };
     let mut candidates = read_candidates(shards.clone()).await?;
     let earlier_maps = &maps[..maps.partition_point(|object| object.epoch.0 < map_number)];
-    if let Some(merged) =
-        merge_dropped_splits(packs, earlier_maps, &state, map_number, &candidates).await?
+    if let Some(splits) =
+        DroppedSplits::find(packs, earlier_maps, &state, map_number, &candidates).await?
     {
-        let shards = shards.into_iter().chain(merged.data_shards().map(|(id, _)| id)).collect();
-        let merged_candidates = read_candidates(shards).await?;
-        // Each part of a divided shard needs a backup, and no dropped child may replace a current one.
-        let is_restorable = merged.data_shards().all(|(_, part)| {
-            let id = state.find_shard(&part.range.start);
-            let range = &state.shards[&id].range;
-            *range == part.range
-                || merged_candidates.find_newest_backup(&part.range).is_some_and(|(object, _)| {
-                    let current = candidates.find_current_backup(id, range, map_number);
-                    current.is_none_or(|current| current == *object)
-                })
-        });
-        if is_restorable {
-            (state, candidates) = (merged, merged_candidates);
+        let shards = shards.into_iter().chain(splits.merged.data_shards().map(|(id, _)| id));
+        let merged_candidates = read_candidates(shards.collect()).await?;
+        if splits.should_adopt(&state, &merged_candidates) {
+            (state, candidates) = (splits.merged, merged_candidates);
         }
     }
 

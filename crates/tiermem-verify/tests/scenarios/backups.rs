@@ -34,6 +34,7 @@ const CLONE: api::RestoreRequest = api::RestoreRequest {
     max_time_us: 0,
     accept_data_loss: false,
     restore_id: 0,
+    archive_service_count: 0,
 };
 
 fn create_options(max_age_seconds: u64, retention_seconds: u64) -> ClusterOptions {
@@ -81,7 +82,7 @@ async fn check_backup_at(
     expected: &[Snapshot],
 ) -> Result<()> {
     let clone = create_isolated_nodes(scenario);
-    clone.restore(api::RestoreRequest { max_time_us, ..CLONE }).await?;
+    clone.restore(api::RestoreRequest { max_time_us, archive_service_count: 1, ..CLONE }).await?;
     check_groups(scenario, &clone, expected).await?;
     clone.power_off_all();
     Ok(())

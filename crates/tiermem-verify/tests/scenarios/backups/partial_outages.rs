@@ -185,10 +185,9 @@ fn restore_refuses_an_archive_without_one_of_its_services() -> Result<()> {
     })
 }
 
-/// BACKUP-36. The archive of 86a5a7f has no objects below `services/`.
+/// The archive of a build of cluster version 4 has no objects below `services/`.
 #[test]
-#[should_panic(expected = "the restore has selected an outdated backup")]
-fn restore_refuses_an_archive_without_one_of_its_unregistered_services() {
+fn restore_refuses_an_archive_without_one_of_its_unregistered_services() -> Result<()> {
     let options =
         ClusterOptions { initial_version: ClusterVersion(4), ..create_options(900, 3600) };
     run_script_once(options, async |scenario| {
@@ -201,22 +200,19 @@ fn restore_refuses_an_archive_without_one_of_its_unregistered_services() {
         scenario.wait_until_healthy().await?;
         scenario.write_turn(0).await?;
         source.create_backup().await?;
-        let (expected, target) =
-            (read_groups(scenario, source).await?, create_isolated_nodes(scenario));
+        let target = create_isolated_nodes(scenario);
         // The hashes of their paths may assign all later backup objects to the second service.
         for object in target.archive.list_objects() {
             if earlier_objects.iter().all(|earlier| earlier.location != object.location) {
                 target.archive.objects().delete(&object.location).await?;
             }
         }
-        if target.restore(CLONE).await.is_ok() {
-            let actual = read_groups(scenario, &target).await?;
-            ensure!(actual == expected, "the restore has selected an outdated backup");
-        }
+        expect_refusal(&target, CLONE, "pass their number as --archive-service-count").await?;
+        let request = api::RestoreRequest { archive_service_count: 2, ..CLONE };
+        expect_refusal(&target, request, "--archive-service-count is 2").await?;
         target.power_off_all();
         Ok(())
     })
-    .unwrap();
 }
 
 #[test]
