@@ -126,7 +126,7 @@ impl ClusterMap {
             Command::Archive(command) => self.extension.archive.apply(command),
             Command::AdvanceLossHold(hold) => self.extension.loss_hold.merge_progress(hold),
             Command::RecordBackups(backups) => self.extension.backups = backups,
-            Command::RepairRows(repair) => drop(self.extension.row_repairs.insert(repair)),
+            Command::RepairRows(repair) => self.authorize_repair(repair),
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {
                 for (shard, change) in changes {

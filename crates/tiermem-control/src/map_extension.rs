@@ -35,6 +35,9 @@ pub struct MapExtension {
     /// The repairs of shards that operators have authorized.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub row_repairs: std::collections::BTreeSet<crate::RowRepair>,
+    /// The members of `row_repairs` that use the complete rules also in a shard of cluster version 4.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub complete_row_repairs: std::collections::BTreeSet<crate::RowRepair>,
     /// The floors of the groups whose members have changed, and those of the declarations.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub commit_floors: tiermem_proto::CommitFloors,

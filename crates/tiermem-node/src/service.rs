@@ -266,6 +266,10 @@ impl NodeService {
         if token == 0 {
             return Err(Error::invalid_argument("token is 0; it must be a random nonzero number"));
         }
+        let pending = self.list_activations_before_erasure().await?;
+        if !pending.is_empty() {
+            return Ok(api::EraseResponse { pending, ..Default::default() });
+        }
         Ok(poll_erasure(&self.get_node()?.store, token).await)
     }
 

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::{CommittedCommand, RecoveryState};
 use tiermem_control::RowRepair;
 use tiermem_proto::api::{RepairShardRequest, RepairShardResponse};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Membership, NodeId, ShardId, VOTER_COUNT, codec};
-use tiermem_shard::{list_damaged_groups, rebuild_derived_rows};
+use tiermem_shard::{RepairRules, list_damaged_groups, rebuild_derived_rows};
 use tiermem_storage::index::{Changes, IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError, catch_violation};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -65,6 +66,8 @@ struct HaltExtension {
     is_running: bool,
     /// Whether the replica has rejoined in this boot, and so has passed all earlier entries.
     is_active: bool,
+    /// Whether the version of the shard selects [`RepairRules::Complete`] without the map.
+    has_complete_rules: bool,
 }
 
 pub(crate) fn start(host: &Arc<ReplicaHost>) {
@@ -78,7 +81,11 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
         let Membership { voters, outgoing_voters, .. } = Membership::clone(&membership);
         let is_running = shard.get_halt_cause().is_none();
         let is_active = shard.get_view().recovery_state == RecoveryState::Active;
-        let extension = HaltExtension { voters, outgoing_voters, is_running, is_active }.into();
+        let rules = RepairRules::select_by_shard_version(&shard.take_snapshot().rows);
+        let has_complete_rules = matches!(rules, Ok(RepairRules::Complete));
+        let extension =
+            HaltExtension { voters, outgoing_voters, is_running, is_active, has_complete_rules }
+                .into();
         let attempts = shard.halt.lock().attempts.clone();
         Ok(HaltReport {
             applied_index: shard.get_view().applied.index,
@@ -175,6 +182,17 @@ impl ReplicaHost {
                     halves[0].len()
                 )));
             }
+            if repair.accept_data_loss
+                && !map.extension.cluster_version.supports(Feature::COMPLETE_ROW_REPAIRS)
+                && !halted().any(|(_, report)| report.extension.has_complete_rules)
+            {
+                return Err(Error::invalid_argument(format!(
+                    "at cluster version {}, a repair of shard {shard} may delete its damaged groups \
+                     incompletely; upgrade all nodes, run `tiermem upgrade finalize`, and repeat the \
+                     command",
+                    map.extension.cluster_version
+                )));
+            }
             crate::submit_and_broadcast(self, tiermem_control::Command::RepairRows(repair)).await?;
         }
         match reports.values().find_map(|report| report.attempts.get(&repair)?.as_ref()) {
@@ -197,7 +215,8 @@ fn has_halted_majority(halves: &[BTreeSet<NodeId>], halted: &BTreeSet<NodeId>) -
 async fn run_repairs(host: Arc<ReplicaHost>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        for repair in host.member.get_map().extension.row_repairs.iter().copied() {
+        let map = host.member.get_map();
+        for repair in map.extension.row_repairs.iter().copied() {
             let shard = host.get_shard(repair.shard);
             let Some(shard) = shard.filter(|s| !s.halt.lock().attempts.contains_key(&repair))
             else {
@@ -205,8 +224,9 @@ async fn run_repairs(host: Arc<ReplicaHost>) {
             };
             let commands = list_commands_through_failure(&shard);
             if commands.last().is_some_and(|failed| failed.index == repair.index) {
-                let result =
-                    repair_rows(&shard.take_snapshot().rows, &commands, repair.accept_data_loss);
+                let is_complete = map.extension.complete_row_repairs.contains(&repair);
+                let rows = shard.take_snapshot().rows;
+                let result = repair_rows(&rows, &commands, repair.accept_data_loss, is_complete);
                 shard
                     .halt
                     .lock()
@@ -239,11 +259,12 @@ fn list_commands_through_failure(shard: &Shard) -> Vec<CommittedCommand> {
 }
 
 /// Applies `commands` to `rows`, with a repair before the last one. It deletes the damaged groups
-/// only if that command fails otherwise.
+/// only if that command fails otherwise. Unless `is_complete`, the version of the shard selects the rules.
 fn repair_rows(
     rows: &dyn IndexRead,
     commands: &[CommittedCommand],
     accept_data_loss: bool,
+    is_complete: bool,
 ) -> Result<Changes> {
     let (failed, earlier) = commands.split_last().expect("one command has failed");
     let apply_earlier = || {
@@ -254,7 +275,11 @@ fn repair_rows(
     let rebuild = |deleted_groups: &[GroupKey]| {
         let mut transaction = apply_earlier()?;
         catch_violation(|| {
-            rebuild_derived_rows(&mut transaction, &failed.membership, deleted_groups)
+            let rules = match is_complete {
+                true => RepairRules::Complete,
+                false => RepairRules::select_by_shard_version(&transaction)?,
+            };
+            rebuild_derived_rows(&mut transaction, &failed.membership, deleted_groups, rules)
         })?;
         apply_command(&mut transaction, failed).map(|()| transaction.into_changes())
     };

@@ -52,6 +52,7 @@ pub mod trimmed_payloads;
 mod ttl_stamps;
 pub mod uploads;
 mod verify;
+mod version_4_cleanup;
 mod writer;
 
 pub use command::*;
@@ -70,7 +71,7 @@ pub use split::{Half, Lineage, can_split, is_trimming};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
 pub use trace_trimming::TrimBound;
-pub use verify::rebuild::{list_damaged_groups, rebuild_derived_rows};
+pub use verify::rebuild::{RepairRules, list_damaged_groups, rebuild_derived_rows};
 pub use verify::{Audit, list_live_payloads, verify_invariants};
 
 use crate::keys::{Key, Table};
@@ -207,6 +208,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::ActivateVersion(version) => {
             tiermem_proto::codec::version::check_readable(version)
                 .map_err(tiermem_storage::StorageError::Fatal)?;
+            writer.clean_up_version_4(version)?;
             writer.extension.cluster_version = writer.extension.cluster_version.max(version);
         }
         Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,

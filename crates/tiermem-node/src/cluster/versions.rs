@@ -17,7 +17,7 @@ use tiermem_shard::{Command, query};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::declarations::collect_replica_reports;
+use super::declarations::{call_peers, collect_replica_reports};
 use crate::node::Node;
 use crate::service::NodeService;
 
@@ -196,6 +196,30 @@ impl NodeService {
             }
         }
         Ok((api::ClusterVersions { active_version: active.0, nodes }, replicas))
+    }
+
+    /// Describes the nodes that have a shard of cluster version 4, and fails if the map has that version.
+    /// Such a shard records the writes of discarded histories as deleted only at its activation, so an
+    /// erasure that started earlier would not wait for them.
+    pub(crate) async fn list_activations_before_erasure(&self) -> Result<Vec<String>> {
+        let (node, map) = (self.get_node()?, self.get_map()?);
+        if map.extension.cluster_version < ClusterVersion::V5 {
+            return Err(Error::invalid_argument(
+                "cluster version 4 cannot confirm the erasure of writes that an accepted loss or a \
+                 copy of the cluster has left in the archive; run `tiermem upgrade finalize` first",
+            ));
+        }
+        let lost = node.member.cluster.get_lost_nodes();
+        let peers = Vec::from_iter(map.nodes.keys().filter(|id| !lost.contains_key(id)));
+        let mut reports = call_peers(node, peers, &GetVersions).await;
+        reports.retain(|(_, report)| report.applied < ClusterVersion::V5);
+        let describe_node = |(id, _): &(NodeId, _)| {
+            format!(
+                "node {} has a shard that is still at cluster version 4",
+                map.nodes[id].info.name
+            )
+        };
+        Ok(reports.iter().map(describe_node).collect())
     }
 
     /// Serves `Admin.FinalizeUpgrade`.

@@ -18,6 +18,23 @@ use crate::rows::{self, Garbage, GarbageKind, IndexEntries, NamespaceRow};
 use crate::writer::Writer;
 use crate::{FileRecord, GroupOverrides, GroupRecord, PayloadRecord, Slot, Usage, query};
 
+/// The steps of a repair. All replicas of a shard must use the same rules, or they diverge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairRules {
+    /// The steps of a build of cluster version 4, which ignore tags, inline payloads and backups.
+    Version4,
+    /// All steps.
+    Complete,
+}
+
+impl RepairRules {
+    /// Selects the rules that every build applies to the rows in `index`, unless the map names others.
+    pub fn select_by_shard_version(index: &dyn IndexRead) -> Result<Self> {
+        let version = query::get_shard_extension(index)?.cluster_version;
+        Ok(if version >= ClusterVersion::V5 { Self::Complete } else { Self::Version4 })
+    }
+}
+
 /// Lists the groups with a row that does not decode, or with an object that contradicts its
 /// payload rows. No other row tells what such a group held.
 pub fn list_damaged_groups(index: &dyn IndexRead) -> Result<Vec<GroupKey>> {
@@ -54,6 +71,7 @@ pub fn rebuild_derived_rows(
     transaction: &mut Transaction<'_>,
     membership: &Membership,
     deleted_groups: &[GroupKey],
+    rules: RepairRules,
 ) -> Result<()> {
     // Queries read the shard row from the transaction, so each step stores it for the next one.
     let mut run_step = |step: &dyn Fn(&mut Writer<'_>) -> Result<()>| {
@@ -62,12 +80,16 @@ pub fn rebuild_derived_rows(
         transaction.restore_changes(writer.finish());
         Ok(())
     };
-    run_step(&|writer| deleted_groups.iter().try_for_each(|group| writer.purge_group(group)))?;
+    run_step(&|writer| {
+        deleted_groups.iter().try_for_each(|group| writer.purge_group(group, rules))
+    })?;
     run_step(&|writer| writer.rebuild_garbage_queue())?;
     run_step(&|writer| writer.rebuild_groups())?;
-    run_step(&|writer| writer.rebuild_tags())?;
-    run_step(&|writer| writer.rebuild_inline_payloads())?;
-    run_step(&|writer| writer.rebuild_files())
+    if rules == RepairRules::Complete {
+        run_step(&|writer| writer.rebuild_tags())?;
+        run_step(&|writer| writer.rebuild_inline_payloads())?;
+    }
+    run_step(&|writer| writer.rebuild_files(rules))
 }
 
 impl Writer<'_> {
@@ -83,7 +105,7 @@ impl Writer<'_> {
     }
 
     /// Removes all rows of `group` without decoding their values.
-    fn purge_group(&mut self, group: &GroupKey) -> Result<()> {
+    fn purge_group(&mut self, group: &GroupKey, rules: RepairRules) -> Result<()> {
         if let Ok(Some(record)) = rows::get_group_row(&self.rows, group) {
             self.set_tag(group, record.created_version, "", false)?;
         }
@@ -93,7 +115,7 @@ impl Writer<'_> {
                 self.delete_object_row(&key)?;
             }
         }
-        if self.is_version_5_active() {
+        if rules == RepairRules::Complete {
             self.outdate_backup();
         }
         self.record_group_deletion(group)
@@ -183,23 +205,12 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// A replica on a build of cluster version 4 omits the steps that need this, and would diverge.
-    fn is_version_5_active(&self) -> bool {
-        self.extension.cluster_version >= ClusterVersion::V5
-    }
-
     fn rebuild_tags(&mut self) -> Result<()> {
-        if !self.is_version_5_active() {
-            return Ok(());
-        }
         self.clear_tables(&[Table::Tags, Table::TagMarkerCounts])?;
         self.index_all_tags()
     }
 
     fn rebuild_inline_payloads(&mut self) -> Result<()> {
-        if !self.is_version_5_active() {
-            return Ok(());
-        }
         self.remove_orphaned_inline_rows()?;
         self.extension.inline_bytes = 0;
         for row in RowRange::of_table(Table::Payloads).scan(&self.rows) {
@@ -211,7 +222,7 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn rebuild_files(&mut self) -> Result<()> {
+    fn rebuild_files(&mut self, rules: RepairRules) -> Result<()> {
         let stored = BTreeMap::from_iter(query::list_files(&self.rows, None, usize::MAX)?);
         let mut files = stored.clone();
         files.values_mut().for_each(|file| file.live_bytes = 0);
@@ -237,7 +248,7 @@ impl Writer<'_> {
         index_keys.iter().for_each(|key| self.put(key, &true));
         (self.shard.pack_bytes, self.shard.damaged_file_count) = (0, 0);
         let must_pin_packs =
-            self.is_version_5_active() && self.extension.backup_state != BackupState::Never;
+            rules == RepairRules::Complete && self.extension.backup_state != BackupState::Never;
         for (id, mut file) in files {
             self.shard.damaged_file_count += u64::from(file.is_damaged && file.live_bytes > 0);
             match id {

@@ -13,6 +13,16 @@ use crate::inline_payloads::{commit_inline, list_inline_data};
 const SHARD_TABLE: u8 = 1;
 const GARBAGE_TABLE: u8 = 11;
 
+/// Repairs `rows` with the rules of their cluster version.
+fn rebuild_rows(
+    rows: &mut Transaction<'_>,
+    membership: &tiermem_proto::Membership,
+    deleted_groups: &[tiermem_proto::GroupKey],
+) -> tiermem_storage::Result<()> {
+    let rules = RepairRules::select_by_shard_version(rows)?;
+    rebuild_derived_rows(rows, membership, deleted_groups, rules)
+}
+
 /// Two live groups, and a deleted namespace whose rows await collection.
 fn create_shard() -> Shard {
     let mut shard = Shard::new();
@@ -34,7 +44,7 @@ fn create_shard() -> Shard {
 /// Asserts that a repair of `transaction` yields the rows of `shard`, but for the numbers of the
 /// garbage queue.
 pub fn verify_repair(shard: &Shard, mut transaction: Transaction<'_>) {
-    rebuild_derived_rows(&mut transaction, &shard.membership, &[]).unwrap();
+    rebuild_rows(&mut transaction, &shard.membership, &[]).unwrap();
     assert_eq!(verify_invariants(&transaction, &shard.membership), Ok(shard.audit()));
     assert_eq!(query::get_shard(&transaction), Ok(shard.get_record()));
     let is_compared = |(key, _): &(Bytes, Bytes)| ![SHARD_TABLE, GARBAGE_TABLE].contains(&key[0]);
@@ -53,7 +63,7 @@ fn repair_restores_missing_derived_rows() {
         rows.for_each(|(key, _)| transaction.delete(key));
         assert!(verify_invariants(&transaction, &shard.membership).is_err(), "table: {table}");
         // The bounds of a new file row omit the payloads that it once had, so the rows may differ.
-        rebuild_derived_rows(&mut transaction, &shard.membership, &[]).unwrap();
+        rebuild_rows(&mut transaction, &shard.membership, &[]).unwrap();
         assert_eq!(verify_invariants(&transaction, &shard.membership), Ok(shard.audit()));
         assert_eq!(list_live_payloads(&transaction), list_live_payloads(&*snapshot));
     }
@@ -97,7 +107,7 @@ fn repair_of_an_emptied_garbage_queue_keeps_deleted_groups_hidden() {
     let mut transaction = Transaction::new(&*snapshot);
     let rows = shard.list_rows().into_iter().filter(|(key, _)| key[0] == GARBAGE_TABLE);
     rows.for_each(|(key, _)| transaction.delete(key));
-    rebuild_derived_rows(&mut transaction, &shard.membership, &[]).unwrap();
+    rebuild_rows(&mut transaction, &shard.membership, &[]).unwrap();
     assert_eq!(list_live_payloads(&transaction), list_live_payloads(&*snapshot));
 }
 
@@ -112,7 +122,7 @@ fn undecodable_row_costs_only_its_group() {
         transaction.put(key, [0xFF]);
         let damaged = list_damaged_groups(&transaction).unwrap();
         assert_eq!(damaged, [create_key("live", "a")], "table: {table}");
-        rebuild_derived_rows(&mut transaction, &shard.membership, &damaged).unwrap();
+        rebuild_rows(&mut transaction, &shard.membership, &damaged).unwrap();
         verify_invariants(&transaction, &shard.membership).unwrap();
         let mut expected = list_live_payloads(&*snapshot).unwrap();
         expected.retain(|(group, ..)| *group != damaged[0]);
@@ -126,7 +136,7 @@ fn create_repaired_shard(version: ClusterVersion) -> Shard {
     shard.apply(Command::ActivateVersion(version));
     commit_inline(&mut shard, &damaged, &[("value", "secret")]);
     commit_inline(&mut shard, &create_key("n", "intact"), &[("value", "kept")]);
-    shard.update_rows(|rows, membership| rebuild_derived_rows(rows, membership, &[damaged]));
+    shard.update_rows(|rows, membership| rebuild_rows(rows, membership, &[damaged]));
     shard
 }
 
@@ -138,7 +148,6 @@ fn repair_deletes_the_inline_payloads_of_a_deleted_group() {
 }
 
 #[test]
-#[should_panic(expected = "inline_bytes is 10, expected 4")] // BACKUP-50
 fn activation_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left() {
     let mut shard = create_repaired_shard(ClusterVersion(4));
     // A replica on a build of version 4 keeps the row, so every replica must.
@@ -147,8 +156,9 @@ fn activation_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left() 
     shard.apply_unverified(Command::Commit(successor));
     let count_deletions =
         |shard: &Shard| erasure::get_erasure(&*shard.snapshot()).unwrap().deletion_count;
+    shard.apply_unverified(Command::ActivateVersion(ClusterVersion::V5));
     let previous_count = count_deletions(&shard);
-    shard.apply(Command::ActivateVersion(ClusterVersion::V5));
+    shard.apply(Command::ActivateVersion(ClusterVersion::V6));
     assert_eq!(list_inline_data(&shard), ["kept"]);
     assert_eq!(count_deletions(&shard), previous_count + 1);
 }
@@ -175,10 +185,10 @@ fn repair_keeps_the_inline_payload_of_a_damaged_group_that_it_does_not_delete() 
     let (key, _) = shard.list_rows().into_iter().find(|(key, _)| key[0] == payloads).unwrap();
     shard.update_rows(|rows, membership| {
         rows.delete(key);
-        rebuild_derived_rows(rows, membership, &[])
+        rebuild_rows(rows, membership, &[])
     });
     assert!(shard.list_rows().iter().any(|(_, value)| value.ends_with(b"kept")));
-    shard.update_rows(|rows, membership| rebuild_derived_rows(rows, membership, &[group]));
+    shard.update_rows(|rows, membership| rebuild_rows(rows, membership, &[group]));
     assert_eq!(shard.audit(), Audit::default());
 }
 
@@ -188,6 +198,20 @@ fn repair_outdates_the_backup_and_keeps_its_packs_pinned() {
     shard.apply(Command::ActivateVersion(ClusterVersion::V5));
     let location = create_archived_group(&mut shard, &group);
     create_backup(&mut shard);
-    shard.update_rows(|rows, membership| rebuild_derived_rows(rows, membership, &[group]));
+    shard.update_rows(|rows, membership| rebuild_rows(rows, membership, &[group]));
+    assert_eq!((get_state(&shard), is_pinned(&shard, location)), (BackupState::Outdated, true));
+}
+
+#[test]
+fn complete_rules_leave_nothing_of_a_deleted_group_in_a_shard_of_version_4() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "damaged"));
+    let location = create_archived_group(&mut shard, &group);
+    commit_inline(&mut shard, &group, &[("inline", "secret")]);
+    create_backup(&mut shard);
+    shard.update_rows(|rows, membership| {
+        assert_eq!(RepairRules::select_by_shard_version(rows)?, RepairRules::Version4);
+        rebuild_derived_rows(rows, membership, &[group], RepairRules::Complete)
+    });
+    assert!(!shard.list_rows().iter().any(|(_, value)| value.ends_with(b"secret")));
     assert_eq!((get_state(&shard), is_pinned(&shard, location)), (BackupState::Outdated, true));
 }

@@ -193,7 +193,7 @@ fn repair_restores_the_index_of_unstamped_groups() {
         let entries = rows.into_iter().filter(|(key, _)| key[0] == UNSTAMPED_TABLE);
         entries.for_each(|(key, _)| transaction.delete(key));
         assert!(verify_invariants(transaction, membership).is_err());
-        rebuild_derived_rows(transaction, membership, &[])
+        rebuild_derived_rows(transaction, membership, &[], RepairRules::Complete)
     });
     stamp_groups(&mut shard, 100);
     assert_eq!(get_expiry_time(&shard, &groups[0]), Some(1100));

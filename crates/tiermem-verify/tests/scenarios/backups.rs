@@ -9,6 +9,7 @@ mod erasure;
 mod loss_hold;
 mod maps;
 mod partial_outages;
+mod repairs;
 mod restores;
 mod resumption;
 mod slow_archive;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::codec::version::ClusterVersion;
-use tiermem_proto::{PackId, Tier};
+use tiermem_proto::{KeyRange, PackId, Tier};
 use tiermem_storage::Payload;
 use tiermem_storage::pack::{PackBuilder, PackStore};
 use tiermem_storage::scheduler::Priority;
@@ -125,18 +125,14 @@ fn older_copy_erases_the_later_writes_of_its_original() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the archive has the group")]
-fn older_copy_erases_the_later_writes_of_its_original_at_version_4() {
+fn older_copy_at_version_4_erases_the_later_writes_of_its_original_after_finalization() -> Result<()>
+{
     let initial_version = ClusterVersion(4);
     // The confirmation races with the ordinary collection of packs.
-    for seed in 0..16 {
-        check_erasure_in_older_copy(ClusterOptions {
-            seed,
-            initial_version,
-            ..create_erasure_options()
-        })
-        .unwrap();
-    }
+    (0..16).try_for_each(|seed| {
+        let options = ClusterOptions { seed, initial_version, ..create_erasure_options() };
+        check_erasure_in_older_copy(options).with_context(|| format!("seed={seed}"))
+    })
 }
 
 fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
@@ -159,6 +155,15 @@ fn check_erasure_in_older_copy(options: ClusterOptions) -> Result<()> {
         sleep_seconds(30).await;
         ensure!(is_in_archive(scenario, &copy, 1).await?, "the archive lacks the group");
         get_leader_service(&copy, 0)?.take_archive_ownership().await?;
+        if original.options.initial_version < ClusterVersion::V5 {
+            let is_swept =
+                async || copy.get_ownership().is_some_and(|state| state.last_foreign_shard == 0);
+            wait_until("the foreign packs are swept", 60, is_swept).await?;
+            let service = get_leader_service(&copy, 0)?;
+            let error = service.erase(1).await.err().context("version 4 has accepted `erase`")?;
+            ensure!(error.message.contains("upgrade finalize"), "error: {error}");
+            service.finalize_upgrade().await?;
+        }
         force_erasure(&copy).await?;
         ensure!(!is_in_archive(scenario, &copy, 1).await?, "the archive has the group");
         copy.audit_copy()?;
@@ -198,9 +203,45 @@ fn restore_adopts_a_dropped_split_beside_one_without_later_backups() -> Result<(
 }
 
 #[test]
-#[should_panic(expected = "follows a split that the cluster map has dropped")]
-fn restore_adopts_a_dropped_split_beside_one_with_a_backup_of_its_child() {
-    check_restore_of_two_dropped_splits(true).unwrap();
+fn restore_adopts_a_dropped_split_beside_one_with_a_backup_of_its_child() -> Result<()> {
+    check_restore_of_two_dropped_splits(true)
+}
+
+/// Backs up the shards with the keys in `ranges`, and no others.
+async fn back_up_ranges(service: &NodeService, ranges: Vec<KeyRange>) -> Result<()> {
+    let ranges = Vec::from_iter(ranges.into_iter().map(|range| (range, u64::MAX)));
+    let mut cursor = bytes::Bytes::from(codec::encode(&ranges));
+    wait_until("the ranges of the cursor are backed up", 60, async || {
+        let Ok(response) = service.create_backup(&cursor).await else { return false };
+        cursor = response.cursor;
+        response.pending_shard_count == 0
+    })
+    .await
+}
+
+#[test]
+fn restore_adopts_a_dropped_split_if_only_its_child_has_a_later_backup() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        let (map_object, builder) = copy_map_backup(source).await?;
+        let (namespace, _) = scenario.workload.name_group(0);
+        let service = get_leader_service(source, 0)?;
+        service.split_shard(&api::SplitShardRequest { namespace, ..Default::default() }).await?;
+        scenario.write_turn(0).await?;
+        back_up_ranges(&service, vec![service.get_map()?.shards[&ShardId(2)].range.clone()])
+            .await?;
+
+        let clone = create_isolated_nodes(scenario);
+        PackStore::new(Arc::new(clone.archive.clone()), source.get_cluster_id())
+            .upload(map_object, builder)
+            .await?;
+        clone.restore(CLONE).await?;
+        check_groups(scenario, &clone, &read_groups(scenario, source).await?).await?;
+        clone.power_off_all();
+        Ok(())
+    })
 }
 
 fn check_restore_of_two_dropped_splits(backs_up_child: bool) -> Result<()> {
@@ -220,17 +261,11 @@ fn check_restore_of_two_dropped_splits(backs_up_child: bool) -> Result<()> {
         for group in [0, 1] {
             scenario.write_turn(group).await?;
         }
-        let mut ranges = vec![(first_range, u64::MAX)];
+        let mut ranges = vec![first_range];
         if backs_up_child {
-            ranges.push((service.get_map()?.shards[&ShardId(3)].range.clone(), u64::MAX));
+            ranges.push(service.get_map()?.shards[&ShardId(3)].range.clone());
         }
-        let mut cursor = bytes::Bytes::from(codec::encode(&ranges));
-        wait_until("the ranges of the cursor are backed up", 60, async || {
-            let Ok(response) = service.create_backup(&cursor).await else { return false };
-            cursor = response.cursor;
-            response.pending_shard_count == 0
-        })
-        .await?;
+        back_up_ranges(&service, ranges).await?;
 
         let clone = create_isolated_nodes(scenario);
         PackStore::new(Arc::new(clone.archive.clone()), source.get_cluster_id())

@@ -64,7 +64,9 @@ fn loss_at_version_4_keeps_the_dropped_backups_for_their_retention() -> Result<(
             sleep_seconds(RETENTION_SECONDS - 60).await;
             check_backup_at(scenario, max_time_us, &expected).await?;
             if event == "erasure" {
+                get_leader_service(cluster, 0)?.finalize_upgrade().await?;
                 force_erasure(cluster).await?;
+                ensure!(!is_in_archive(scenario, cluster, 1).await?, "the archive has the group");
             }
             let timeout_seconds =
                 if event == "erasure" { 2 * RETENTION_SECONDS } else { 3 * RETENTION_SECONDS };

@@ -1,0 +1,90 @@
+//! `shard repair --accept-data-loss` in a shard that has halted before an upgrade.
+
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_storage::index::Direction;
+use tiermem_verify::simulation::CopyKind;
+use tiermem_verify::workload::Store;
+
+use super::*;
+use crate::fixture::{DATA_SHARD, run_script_once, sleep_seconds, wait_until};
+
+const PAYLOAD_TABLE: u8 = 5;
+const INLINE_PAYLOAD_TABLE: u8 = 70;
+
+/// Lists the keys of the rows of `table` in all replicas of the node of `service`.
+fn list_row_keys(service: &NodeService, table: u8) -> Result<Vec<bytes::Bytes>> {
+    let snapshot = service.environment.index.snapshot();
+    let rows = snapshot.scan(&[1], &[2], Direction::Forward).collect::<Result<Vec<_>, _>>()?;
+    // The table byte follows the byte 1 and the ID of a keyspace.
+    Ok(rows.into_iter().map(|(key, _)| key).filter(|key| key[5] == table).collect())
+}
+
+/// Commits an inline payload, removes its payload row on every node, and deletes its object.
+async fn halt_shard(cluster: &Arc<Cluster>, services: &[Arc<NodeService>]) -> Result<()> {
+    let client = SimulatedClient::new(cluster.clone());
+    let commit =
+        api::CommitRequest { namespace: "n".into(), group: "g".into(), ..Default::default() };
+    let puts = vec![api::Put { name: "value".into(), data: "secret".into(), ..Default::default() }];
+    client.commit(api::CommitRequest { puts, ..commit.clone() }).await?;
+    sleep_seconds(2).await;
+    for service in services {
+        let keys = list_row_keys(service, PAYLOAD_TABLE)?;
+        service.environment.index.write(keys.into_iter().map(|key| (key, None)).collect());
+        ensure!(list_row_keys(service, INLINE_PAYLOAD_TABLE)?.len() == 1, "no payload is inline");
+    }
+    let result =
+        client.commit(api::CommitRequest { deletes: vec!["value".into()], ..commit }).await;
+    ensure!(result.is_err(), "the shard has not halted");
+    Ok(())
+}
+
+#[test]
+fn lossy_repair_of_a_shard_of_version_4_needs_a_finalized_map() -> Result<()> {
+    for initial_version in [ClusterVersion(4), ClusterVersion::V5] {
+        let options = ClusterOptions { initial_version, ..ClusterOptions::new(0) };
+        run_script_once(options, async |scenario| {
+            // Only a twin continues after its audit has seen a damaged row.
+            sleep_seconds(10).await;
+            scenario.cluster.power_off_all();
+            let twin = scenario.cluster.create_copy(CopyKind::Identical);
+            twin.heal();
+            sleep_seconds(20).await;
+            let services = Vec::from_iter(
+                twin.list_machines().iter().filter_map(|machine| machine.get_service()),
+            );
+            let breakpoint = scenario.breakpoints.set("WriteBack.before_copies");
+            halt_shard(&twin, &services).await?;
+            drop(breakpoint);
+
+            let mut request = api::RepairShardRequest {
+                shard_id: DATA_SHARD,
+                log_index: 0,
+                accept_data_loss: true,
+            };
+            if initial_version < ClusterVersion::V5 {
+                let error = services[0].repair_shard(request).await.err().context("no refusal")?;
+                ensure!(error.message.contains("upgrade finalize"), "error: {error}");
+                services[0].finalize_upgrade().await?;
+            }
+            wait_until("the shard is repaired", 60, async || {
+                let Ok(response) = services[0].repair_shard(request).await else { return false };
+                request.log_index = response.log_index;
+                response.halted_count == 0
+            })
+            .await?;
+            twin.wait_until_healthy(Duration::from_secs(60)).await?;
+            let repair_count = services[0].get_map()?.extension.complete_row_repairs.len();
+            ensure!(repair_count == usize::from(initial_version < ClusterVersion::V5));
+            for service in &services {
+                ensure!(list_row_keys(service, INLINE_PAYLOAD_TABLE)?.is_empty(), "a row remains");
+            }
+            twin.audit_replicas()?;
+            let violation = tiermem_proto::fault::take_violation().unwrap_or_default();
+            ensure!(violation.contains("absent payload row"), "violation: {violation}");
+            twin.power_off_all();
+            Ok(())
+        })
+        .with_context(|| format!("initial_version={initial_version}"))?;
+    }
+    Ok(())
+}
