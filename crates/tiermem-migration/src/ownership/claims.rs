@@ -365,14 +365,18 @@ impl ClaimKeeper {
             // A new claim makes the shards check their backups.
             self.replacement = None;
         }
-        match self.refresh_claims(manager, Instant::now()).await {
-            // Only deletions make space, so the claim has no content until then.
-            Err(ClaimError::Archive(StorageError::Full(_))) if takes_ownership => {
-                let claim = get_ownership(manager).claim.ok_or_else(|| Error::not_leader(None))?;
-                manager.store.packs.write_empty_claim(claim).await?;
-                self.refresh_claims(manager, Instant::now()).await?;
+        let is_archive_full = match self.refresh_claims(manager, Instant::now()).await {
+            Err(ClaimError::Archive(StorageError::Full(_))) if takes_ownership => true,
+            result => {
+                result.map(|()| get_ownership(manager)).map(|o| o.claim != o.published_claim)?
             }
-            result => result?,
+        };
+        // A stopped snapshot that has accepted a loss may adopt the previous claim, so that must be
+        // replaced. Only deletions make space, so the new claim has no content until then.
+        if takes_ownership && is_archive_full {
+            let claim = get_ownership(manager).claim.ok_or_else(|| Error::not_leader(None))?;
+            manager.store.packs.write_empty_claim(claim).await?;
+            self.refresh_claims(manager, Instant::now()).await?;
         }
         let ownership = get_ownership(manager);
         let refuse = |message: String| Err(Error::invalid_argument(message).into());
