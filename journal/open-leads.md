@@ -7,13 +7,9 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | On a busy machine, a model tester saw `erase` miss limits of 60 s and 90 s with 90 idle shards, and a deadline of 90 s missed with 20 to 41 shards under faults. |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
-| ERASE | An accepted loss may drop a trimmed payload that a rewrite has just taken out of the archive. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
-| BACKUP | `restore` may not detect a dropped split if only the child has been backed up since. |
-| BACKUP | `--accept-data-loss` does not name the shards that it starts empty. |
-| QUORUM | QUORUM-50 may remain if the archive is full. A coordinator of an accepted loss with a rolled-back disk is untested. |
-| QUORUM | A silent survivor that is `down` may bring a split into its parent after the control group has dropped the child, so that no shard owns those keys. A late node keeps the floor of a dropped child, which may then apply to a new shard with that ID. |
+| QUORUM | A survivor that answers `declare-lost` may have a split only as an unapplied log entry, and no map may have its request. No shard would then own the keys of the child, as in QUORUM-71. |
 | COPY | `foreign_directory` did not appear in two runs in which only three members of the shard had run in the snapshot. |
 | TIME | Holds that count monotonic time end early after a jump of that clock. `check_request_age` uses the time of one node. Restarted nodes may adopt the past time of two paused machines. |
 | ERASE | A new process that has seen no version ID, and may neither read the versioning state nor list versions, deletes without a probe. With suspended versioning, a version may stay. |

@@ -278,3 +278,26 @@ async fn check_erasure_beside_damaged_pack(scenario: &Scenario, trace_count: u32
     let deletion = api::CommitRequest { delete_group: true, ..build_commit("a") };
     Ok(scenario.client.commit(deletion).await.map(drop)?)
 }
+
+#[test]
+fn rewritten_cold_payload_stays_in_the_archive_at_all_times() -> Result<()> {
+    for delay_ms in (0..12_000).step_by(1500) {
+        run_script_once(ClusterOptions::new(0), async |scenario| {
+            create_trimmed_trace(scenario, "cold").await?;
+            move_to_archive(scenario, "cold").await?;
+            scenario.cluster.create_backup().await?;
+            let breakpoint = scenario.breakpoints.set(AFTER_READ);
+            poll_erasure(scenario).await;
+            drop(breakpoint.wait_for_hit().await?);
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            // A clone is the remedy after an accepted loss of all holders of the new payload.
+            let clone = scenario.cluster.create_empty_nodes(5, scenario.cluster.archive.fork(0));
+            clone.restore(api::RestoreRequest { is_clone: true, ..Default::default() }).await?;
+            check_trace(&SimulatedClient::new(clone.clone()), "cold", 1..RECORD_COUNT).await?;
+            clone.power_off_all();
+            Ok(())
+        })
+        .with_context(|| format!("delay_ms={delay_ms}"))?;
+    }
+    Ok(())
+}

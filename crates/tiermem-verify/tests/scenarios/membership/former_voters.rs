@@ -12,9 +12,23 @@ use super::{ensure_unavailable, wait_for_replacement};
 use crate::fixture::{DATA_SHARD, run_script_with_options, sleep_seconds};
 
 #[test]
+fn former_voters_with_two_rolled_back_disks_form_no_quorum() -> Result<()> {
+    [[2, 3], [2, 4], [3, 4]].iter().try_for_each(|indexes| {
+        check_isolated_former_voters(indexes).with_context(|| format!("indexes={indexes:?}"))
+    })
+}
+
+/// Three such disks exceed the fault model of docs/guarantees.md.
+#[test]
 #[should_panic(expected = "audit: shard 1 applied index")]
 fn former_voters_with_three_rolled_back_disks_form_no_quorum() {
-    let result = run_with_spares(12, async |scenario, voters| {
+    check_isolated_former_voters(&[2, 3, 4]).unwrap();
+}
+
+/// Replaces all voters, and rolls back those at `rolled_back_indexes`. Only the voters at the indexes 2
+/// to 4 have stored the end of their configuration.
+fn check_isolated_former_voters(rolled_back_indexes: &[usize]) -> Result<()> {
+    run_with_spares(12, async |scenario, voters| {
         let cluster = &scenario.cluster;
         scenario.write_turn(0).await?;
         sleep_seconds(6).await;
@@ -22,7 +36,7 @@ fn former_voters_with_three_rolled_back_disks_form_no_quorum() {
         cluster.power_off(voters[1]);
         for (index, machine) in voters.iter().enumerate() {
             cluster.power_off(*machine);
-            if index >= 2 {
+            if rolled_back_indexes.contains(&index) {
                 cluster.restore_image(*machine, &images[index]);
                 cluster.get_machine(*machine).reset_directory_identity();
             }
@@ -33,8 +47,7 @@ fn former_voters_with_three_rolled_back_disks_form_no_quorum() {
         cluster.partition(&voters);
         voters.iter().for_each(|machine| cluster.power_on(*machine));
         ensure_unavailable(scenario, &voters, 20).await
-    });
-    result.unwrap();
+    })
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# Replaced tests: restores and accepted losses
+
+| Old test | What it asserted | Rule | Replacement |
+|---|---|---|---|
+| `accepted_loss_forms_no_second_quorum_if_the_archive_has_missed_the_joins` | Expected failure: two leaders | Q1 | `..._if_the_claim_has_missed_the_joins` requires a refusal. `node_joins_only_after_a_durable_archive_has_recorded_it` covers the archive fault of the old test. |
+| `survivors_exit_when_an_overlooked_quorum_calls_them` | Nodes join while the archive refuses all writes. | Q1 | The archive accepts the markers and then loses them; same assertions. |
+| `claim_lists_a_node_before_it_becomes_a_member` | That, at the newest version | Q1 | The same at version 5; markers replace it at 6. |
+| `interrupted_challenge_does_not_reverse_take_ownership`, `take_ownership_adopts_a_dropped_claim_in_a_full_archive` | Nodes join, and `take-ownership` succeeds, while the archive refuses empty objects. | Q1, QUORUM-72 | The full archive accepts empty objects; same assertions. |
+| `refused_loss_suspends_no_shard_if_only_its_coordinator_knows_the_abort` | Expected failure: no suspension | Q2 | `returning_coordinator_resolves_...`, `repeated_command_resolves_...` and `definitely_refused_loss_suspends_no_shard_...`. The script stays as a limit. |
+| `activation_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left` | Expected failure, for version 5 | V1 | The same for the activation of version 6 |
+| `restore_refuses_an_archive_without_one_of_its_unregistered_services` | Expected failure: a refusal or the newest values | V3 | It requires the refusal. |
+| `test_backup_is_restored`, `check_backup_at`, `released_nodes_serve_in_restored_cluster.py` | A backup of version 4 restores without an option. | V3 | They pass `--archive-service-count 1`. |
+| `older_copy_erases_the_later_writes_of_its_original_at_version_4` | Expected failure of `erase` at version 4 | V2 | It requires a refusal, finalizes, and makes the same check. |
+| `loss_at_version_4_keeps_the_dropped_backups_for_their_retention`, event `erasure` | `erase` succeeds at version 4, and the group leaves later. | V2 | It finalizes first, and requires that the group has left when `erase` returns. |
