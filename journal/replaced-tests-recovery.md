@@ -9,6 +9,6 @@
 | `refused_loss_suspends_no_shard_if_only_its_coordinator_knows_the_abort` | Expected failure: no suspension | Q2 | `returning_coordinator_resolves_...`, `repeated_command_resolves_...` and `definitely_refused_loss_suspends_no_shard_...`. The script stays as a limit. |
 | `activation_deletes_the_inline_payloads_that_a_repair_at_version_4_has_left` | Expected failure, for version 5 | V1 | The same for the activation of version 6 |
 | `restore_refuses_an_archive_without_one_of_its_unregistered_services` | Expected failure: a refusal or the newest values | V3 | It requires the refusal. |
-| `test_backup_is_restored`, `check_backup_at`, `released_nodes_serve_in_restored_cluster.py` | A backup of version 4 restores without an option. | V3 | They pass `--archive-service-count 1`. |
+| `test_backup_is_restored`, `restore_of_a_version_4_backup_activates_version_5`, `check_backup_at`, `released_nodes_serve_in_restored_cluster.py` | A backup of version 4 restores without an option. | V3 | They pass `--archive-service-count 1`. |
 | `older_copy_erases_the_later_writes_of_its_original_at_version_4` | Expected failure of `erase` at version 4 | V2 | It requires a refusal, finalizes, and makes the same check. |
 | `loss_at_version_4_keeps_the_dropped_backups_for_their_retention`, event `erasure` | `erase` succeeds at version 4, and the group leaves later. | V2 | It finalizes first, and requires that the group has left when `erase` returns. |

@@ -186,7 +186,7 @@ async fn restore_of_a_version_4_backup_activates_version_5() {
     wait_until("a backup succeeds", create_backup, |output| output.status.success()).await;
     (0..MIN_NODE_COUNT).for_each(|index| cluster.node_mut(index).erase().unwrap());
     cluster.launch().await.unwrap();
-    expect_success(run_admin_command(&["restore"]).await);
+    expect_success(run_admin_command(&["restore", "--archive-service-count", "1"]).await);
     verify_all(&agents).await;
     commit_turns(&agents, 2).await;
     assert_eq!(cluster.client.get_versions().await.unwrap().active_version, 5);
