@@ -42,7 +42,7 @@ def test_backup_is_restored(expected, tmp_path, request):
     with start_on_free_ports(tmp_path / "cluster") as endpoints:
         command = ["restore", "--endpoints", endpoints, "--timeout", "60s"]
         if request.node.callspec.params["expected"] == "release-4":
-            # That release has not recorded its archive services, so a missing one would go unnoticed.
+            # That release has not recorded its archive services, so one could be missing.
             for options in ([], ["--archive-service-count", "2"]):
                 with pytest.raises(subprocess.CalledProcessError) as refusal:
                     run_command(*command, *options)
