@@ -76,8 +76,6 @@ pub struct StartVerifier {
     /// The peers that lack a required start, or have diverged.
     disagreeing_peers: BTreeSet<NodeId>,
     diverged_peers: BTreeMap<NodeId, StartPosition>,
-    /// See [`Self::with_absent_peers`].
-    absent_peers: BTreeMap<NodeId, usize>,
 }
 
 impl StartVerifier {
@@ -88,32 +86,14 @@ impl StartVerifier {
             agreeing_peers: BTreeSet::new(),
             disagreeing_peers: BTreeSet::new(),
             diverged_peers: BTreeMap::new(),
-            absent_peers: BTreeMap::new(),
         }
-    }
-
-    /// Requires of each of `absent_peers` only the given number of starts, because it took no part in
-    /// the later ones. A shard resumes only with all its members, so those that have such a peer hold
-    /// no write of a copy that began with a later start.
-    pub fn with_absent_peers(self, absent_peers: BTreeMap<NodeId, usize>) -> Self {
-        Self { absent_peers, ..self }
-    }
-
-    fn get_required_count(&self, peer: NodeId) -> Option<usize> {
-        let max_count = self.absent_peers.get(&peer).copied().unwrap_or(usize::MAX);
-        self.required_count.map(|count| count.min(max_count))
-    }
-
-    /// Whether the sender of `report` lacks a start that this node must not pass on yet.
-    pub fn is_sender_behind(&self, report: StartReport) -> bool {
-        self.required_count.is_some_and(|count| report.position.count < count)
     }
 
     /// The report for a message to `recipient`. `history` is that of the current map.
     pub fn create_report(&self, history: &StartHistory, recipient: NodeId) -> StartReport {
         StartReport {
             position: history.get_position(),
-            required_count: self.get_required_count(recipient),
+            required_count: self.required_count,
             diverged_position: self.diverged_peers.get(&recipient).copied(),
         }
     }
@@ -133,7 +113,7 @@ impl StartVerifier {
             true => self.diverged_peers.insert(peer, report.position),
             false => self.diverged_peers.remove(&peer),
         };
-        let is_peer_behind = self.is_sender_behind(report);
+        let is_peer_behind = self.required_count.is_some_and(|count| peer_count < count);
         if self.required_count.is_some() {
             let (control_peers, disagrees) = (list_control_peers(), has_diverged || is_peer_behind);
             update_set(&mut self.disagreeing_peers, peer, disagrees);
@@ -151,9 +131,7 @@ impl StartVerifier {
         }
         if has_diverged {
             StartVerdict::Refuse
-        } else if self.get_required_count(peer).is_some_and(|count| peer_count < count)
-            || report.required_count.is_some_and(|count| own_count < count)
-        {
+        } else if is_peer_behind || report.required_count.is_some_and(|count| own_count < count) {
             StartVerdict::Defer
         } else {
             StartVerdict::Accept

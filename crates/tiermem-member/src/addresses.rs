@@ -24,8 +24,6 @@ pub struct AddressBook {
     inherited_map: std::sync::OnceLock<Arc<ClusterMap>>,
     /// A node at its address in `inherited_map` has sent a message, so both are in one cluster.
     has_unmoved_peer: AtomicBool,
-    /// A seed has refused the new address of this node, and that has been logged.
-    pub has_logged_refusal: AtomicBool,
     pub(crate) has_logged_divergence: AtomicBool,
     /// The senders that belong to another history and have an unchanged directory.
     pub(crate) diverged_peers: Mutex<BTreeSet<NodeId>>,

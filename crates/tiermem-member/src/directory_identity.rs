@@ -13,6 +13,8 @@ pub struct DirectoryIdentity {
     pub may_be_copy: bool,
     /// These are not the files with which the node was last a member at its registered address.
     pub has_copied_files: bool,
+    /// The directory had no state when the process started, so it is no copy at any address.
+    pub is_empty: bool,
     /// The endpoint from which an operator has moved the node, as `--moved-from` states it.
     pub moved_from: Option<String>,
 }

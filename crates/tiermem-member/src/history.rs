@@ -4,7 +4,6 @@
 //! Invariant: the data shards on a copied directory run only once its index files show whether it
 //! belongs to a copy of the cluster. So no crash hides that a directory has the writes of a copy.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{LazyLock, Once, OnceLock};
 
@@ -44,8 +43,6 @@ pub struct DirectoryHistory {
     flushed: Mutex<HistoryState>,
     /// The generation in which this boot was first allowed to run data shards.
     first_served_generation: OnceLock<u32>,
-    /// The row of [`PEER_STARTS_KEY`], which exists from cluster version 5 on.
-    peer_start_counts: Mutex<Option<BTreeMap<NodeId, usize>>>,
     /// Messages of peers suggest that the directory has run in another copy of the cluster.
     pub contradiction: Notify,
     /// Applies to an unchanged directory too.
@@ -59,7 +56,6 @@ struct HistoryState {
     start_count: usize,
     confirmed_start_count: usize,
     has_fingerprint_row: bool,
-    peer_start_sum: usize,
 }
 
 impl ClusterView {
@@ -74,53 +70,14 @@ impl ClusterView {
             let (lost, replicas) = (self.get_lost_nodes(), &map.shards[&ShardId::CONTROL].replicas);
             replicas.iter().copied().filter(|id| *id != own_id && !lost.contains_key(id)).collect()
         };
-        let (starts, mut verifier) =
-            (&get_ownership(map).starts, self.history.start_verifier.lock());
-        let NodeHistory { starts: report, position, .. } = sender.history;
-        match verifier.verify_report(starts, sender.id, report, list_control_peers) {
-            // A copy may stop before it has recorded which peers took part in its start.
-            StartVerdict::Accept
-                if verifier.is_sender_behind(report)
-                    && position.generation != get_ownership(map).lineage.position.generation =>
-            {
-                StartVerdict::Defer
-            }
-            verdict => verdict,
-        }
+        let (starts, report) = (&get_ownership(map).starts, sender.history.starts);
+        self.history.start_verifier.lock().verify_report(
+            starts,
+            sender.id,
+            report,
+            list_control_peers,
+        )
     }
-
-    /// The nodes that share a shard with `own_id`, and are not known to have stored the latest start.
-    pub fn list_unconfirmed_peers(&self, own_id: NodeId, index: &dyn Index) -> BTreeSet<NodeId> {
-        let map = self.get_map();
-        if map.extension.cluster_version < ClusterVersion::V5 {
-            return BTreeSet::new();
-        }
-        let start_count = get_ownership(&map).starts.get_position().count;
-        let mut counts = self.history.peer_start_counts.lock();
-        let counts = counts.get_or_insert_with(|| {
-            // Any node may have taken part in the starts that precede the row.
-            let counts = BTreeMap::from_iter(map.nodes.keys().map(|id| (*id, start_count)));
-            index.write(vec![encode_row(PEER_STARTS_KEY, &counts)]);
-            counts
-        });
-        let shards = map.shards.values().filter(|shard| shard.replicas.contains(&own_id));
-        let peers = shards.flat_map(|shard| &shard.replicas).copied();
-        peers.filter(|id| *id != own_id && *counts.get(id).unwrap_or(&0) < start_count).collect()
-    }
-}
-
-/// The nodes that took no part in the latest confirmed start, each with the number of its starts.
-fn find_absent_peers(
-    record: &ClusterRecord,
-    start_counts: &BTreeMap<NodeId, usize>,
-) -> BTreeMap<NodeId, usize> {
-    // A confirmation includes the control replicas, and a shard resumes without its lost members.
-    let control_replicas = &record.map.shards[&ShardId::CONTROL].replicas;
-    (record.map.nodes.keys())
-        .filter(|id| !control_replicas.contains(id) && !record.lost.contains_key(id))
-        .map(|id| (*id, start_counts.get(id).copied().unwrap_or(0)))
-        .filter(|(_, count)| *count < get_ownership(&record.map).starts.confirmed_count)
-        .collect()
 }
 
 impl DirectoryHistory {
@@ -143,11 +100,7 @@ impl DirectoryHistory {
         let has_original_files =
             !identity.has_copied_files && (stored.is_none() || stored == registered_fingerprint);
         let generation = get_ownership(&record.map).lineage.position.generation;
-        let peer_start_counts = load_row(index, PEER_STARTS_KEY)?;
-        let absent_peers =
-            peer_start_counts.as_ref().map(|counts| find_absent_peers(record, counts));
-        let start_verifier = StartVerifier::new(&get_ownership(&record.map).starts)
-            .with_absent_peers(absent_peers.unwrap_or_default());
+        let start_verifier = StartVerifier::new(&get_ownership(&record.map).starts);
         Ok(Self {
             fingerprint,
             row_write: Once::new(),
@@ -165,7 +118,6 @@ impl DirectoryHistory {
             start_verifier: Mutex::new(start_verifier),
             flushed: Mutex::default(),
             first_served_generation: if is_unchanged { generation.into() } else { OnceLock::new() },
-            peer_start_counts: Mutex::new(peer_start_counts),
             contradiction: Notify::new(),
             start_hold: StartHold::default(),
         })
@@ -194,21 +146,6 @@ impl DirectoryHistory {
         (self.initial_generation, self.first_served_generation.get().copied())
     }
 
-    /// Whether `sender` lacks a start that this node must not pass on yet, and so must not get its map.
-    pub fn is_sender_behind(&self, sender: Sender) -> bool {
-        self.start_verifier.lock().is_sender_behind(sender.history.starts)
-    }
-
-    /// Records that the index files of `peer` hold `start_count` starts.
-    pub fn record_peer_starts(&self, peer: NodeId, start_count: usize, index: &dyn Index) {
-        if let Some(counts) = &mut *self.peer_start_counts.lock()
-            && *counts.get(&peer).unwrap_or(&0) < start_count
-        {
-            counts.insert(peer, start_count);
-            index.write(vec![encode_row(PEER_STARTS_KEY, counts)]);
-        }
-    }
-
     /// Whether the cluster with `map` has recognized itself as a copy during this boot.
     pub fn is_new_copy(&self, map: &ClusterMap) -> bool {
         get_ownership(map).lineage.position.generation != self.initial_generation
@@ -220,22 +157,16 @@ impl DirectoryHistory {
     }
 
     /// Flushes `index` if the history in the map of `cluster` has changed.
-    pub async fn flush_changes(&self, cluster: &ClusterView, own_id: NodeId, index: &dyn Index) {
+    pub async fn flush_changes(&self, cluster: &ClusterView, index: &dyn Index) {
         // The row follows the adoption of the leader's map, so it must be read before the map.
         let has_fingerprint_row = self.has_written_row();
         let map = &cluster.get_map();
         let ArchiveOwnership { lineage, starts, .. } = get_ownership(map);
-        let may_end_hold = !self.start_hold.has_ended()
-            && cluster
-                .list_unconfirmed_peers(own_id, index)
-                .iter()
-                .all(|id| !map.is_up(*id) || map.shards[&ShardId::CONTROL].replicas.contains(id));
         let state = HistoryState {
             generation: lineage.position.generation,
             start_count: starts.get_position().count,
             confirmed_start_count: starts.confirmed_count,
             has_fingerprint_row,
-            peer_start_sum: self.peer_start_counts.lock().iter().flat_map(BTreeMap::values).sum(),
         };
         let is_start_confirmed = state.confirmed_start_count == state.start_count;
         let may_serve = has_fingerprint_row && (is_start_confirmed || !self.is_new_copy(map));
@@ -250,7 +181,10 @@ impl DirectoryHistory {
         if may_serve {
             self.first_served_generation.get_or_init(|| state.generation);
         }
-        if has_fingerprint_row && is_start_confirmed && may_end_hold {
+        // Without any control replica, the shards must still run for a last backup.
+        let (lost, control) = (cluster.get_lost_nodes(), &map.shards[&ShardId::CONTROL]);
+        let is_control_group_lost = control.replicas.iter().all(|id| lost.contains_key(id));
+        if has_fingerprint_row && is_start_confirmed || is_control_group_lost {
             self.start_hold.end_hold();
         }
     }
@@ -269,7 +203,8 @@ impl DirectoryHistory {
     /// Records that this node has the map of a leader that knows whether the cluster is a copy.
     pub fn confirm_fingerprint(&self, index: &dyn Index) {
         self.is_confirmed.store(true, Ordering::Relaxed);
-        self.row_write.call_once(|| index.write(vec![self.to_row()]));
+        self.row_write
+            .call_once(|| index.write(vec![self.to_row(), (PEER_STARTS_KEY.into(), None)]));
     }
 
     /// Whether [`Self::confirm_fingerprint`] has written its row in this boot.

@@ -38,5 +38,6 @@ pub use policy::PolicyState;
 pub use prepared_loss::PreparedLoss;
 pub use probes::start_probing;
 pub use slowness::{LatencyTimer, ReplicaLoad, SlownessMonitor};
+pub use start_hold::START_HOLD_CODE;
 pub use view::{ClusterRecord, ClusterView};
 pub use warnings::{Warning, Warnings};

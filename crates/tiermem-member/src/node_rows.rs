@@ -19,15 +19,14 @@ pub(crate) const FINGERPRINT_KEY: &[u8] = b"\0f";
 pub const GENESIS_KEY: &[u8] = b"\0g";
 /// The first generations of the cluster in which the directory has served.
 pub(crate) const SERVED_GENERATIONS_KEY: &[u8] = b"\0h";
-/// The number of starts of the whole cluster that each peer is known to have stored.
+/// The starts that each peer has stored, which only a build of cluster version 5 records. This build
+/// deletes the row, so that such a build finds no outdated one after a rollback.
 pub(crate) const PEER_STARTS_KEY: &[u8] = b"\0p";
 /// With a shard ID: the keyspaces and the applied position of its replica.
 pub const REPLICA_PREFIX: &[u8] = b"\0r";
 /// With a shard ID: the progress of its pack scrub.
 pub const PACK_SCRUB_PREFIX: &[u8] = b"\0s";
-/// The boots of this node and its peers that ran shards without a confirmed start of the cluster.
-pub const UNCONFIRMED_BOOTS_KEY: &[u8] = b"\0u";
-// The key `\0y` is reserved: a build of cluster version 4 writes it.
+// The keys `\0u` and `\0y` are reserved, because earlier builds write them.
 
 /// The key of the row of `shard` under `prefix`.
 pub fn encode_shard_key(prefix: &[u8], shard: ShardId) -> Vec<u8> {

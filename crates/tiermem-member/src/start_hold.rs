@@ -1,26 +1,29 @@
 //! Delays the data shards after a start of all nodes, until this node has stored that start.
 //!
 //! An identical snapshot begins with such a start. If it accepted a write earlier, a crash could leave a
-//! directory with that write and without the start, which the original would accept.
+//! directory with that write and without the start, which the original would accept. The hold therefore
+//! has no timeout.
 
-use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tiermem_proto::{NodeId, ShardId};
+use tiermem_proto::ShardId;
 use tiermem_transport::RaftBatch;
 use tokio::time::Instant;
 
-/// A shard must resume without the control group too.
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(5);
+use crate::warnings::{Warning, Warnings};
+
+/// The code of the problem that a node reports while its shards wait.
+pub const START_HOLD_CODE: &str = "start_unconfirmed";
+/// Exceeds the duration of the hold if all control replicas run.
+const REPORT_DELAY: Duration = Duration::from_secs(3);
 
 /// Whether this boot still drops the Raft messages of data shards.
 #[derive(Default)]
 pub struct StartHold {
     has_ended: AtomicBool,
-    /// The time of the first dropped message of each peer.
-    first_drop_times: Mutex<BTreeMap<NodeId, Instant>>,
+    first_drop_time: OnceLock<Instant>,
 }
 
 impl StartHold {
@@ -29,10 +32,17 @@ impl StartHold {
         self.has_ended.load(Ordering::Relaxed)
     }
 
-    /// Whether the data shards may soon run although this node has stored no start.
-    pub fn is_expiring(&self) -> bool {
-        let times = self.first_drop_times.lock();
-        !self.has_ended() && times.values().any(|time| time.elapsed() >= MAX_HOLD_DURATION / 2)
+    /// Reports the hold in `warnings` while it has delayed a shard for longer than usual.
+    pub fn update_problem(&self, warnings: &Warnings) {
+        if self.has_ended() {
+            warnings.clear(START_HOLD_CODE);
+        } else if self.first_drop_time.get().is_some_and(|time| time.elapsed() >= REPORT_DELAY) {
+            let cause = "the data shards wait until every member of the control group has stored \
+                         the start of the cluster";
+            let remedy =
+                "resolve the problems of shard 0 (control) and of the disks of these nodes";
+            warnings.set(Warning::new(START_HOLD_CODE, cause, remedy).mark_unhealthy());
+        }
     }
 
     pub(crate) fn end_hold(&self) {
@@ -50,7 +60,7 @@ impl StartHold {
             self.end_hold();
             return false;
         }
-        let mut times = self.first_drop_times.lock();
-        times.entry(batch.route.from.id).or_insert_with(Instant::now).elapsed() < MAX_HOLD_DURATION
+        self.first_drop_time.get_or_init(Instant::now);
+        true
     }
 }

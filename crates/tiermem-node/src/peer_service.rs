@@ -31,11 +31,7 @@ impl NodeService {
                 node.member.info.peer_address
             )));
         }
-        // The reply to a heartbeat has the map.
-        if !node.member.accept_sender(from, request.extension)
-            || node.member.cluster.history.is_sender_behind(from)
-                && request.decode_call::<Heartbeat>().is_some()
-        {
+        if !node.member.accept_sender(from, request.extension) {
             if let Some(Heartbeat { info, .. }) = request.decode_call() {
                 node.refused_sender.send_replace(info);
             }

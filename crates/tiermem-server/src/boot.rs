@@ -8,7 +8,6 @@ use tiermem_control::NodeInfo;
 use tiermem_member::{Clock, DirectoryIdentity, Environment, NodeOptions};
 use tiermem_node::{NodeService, can_catch_up};
 use tiermem_proto::BootId;
-use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_storage::disk::DirectDisk;
 use tiermem_storage::index::{Index, LsmIndex};
 use tiermem_storage::log::EngineLog;
@@ -18,7 +17,7 @@ use tokio::net::TcpListener;
 
 use crate::ServerError;
 use crate::directory::DataDirectory;
-use crate::directory_identity::{record_member_device, record_member_files};
+use crate::directory_identity::record_member_files;
 use crate::security::Security;
 
 /// How often the peer addresses of the cluster map are compared with the stored ones.
@@ -210,26 +209,22 @@ async fn store_peer_addresses(
     directory: std::sync::Weak<DataDirectory>,
     info: NodeInfo,
 ) {
-    let (mut stored_addresses, mut stored_version) = (Vec::new(), None);
+    let mut stored_addresses = Vec::new();
     loop {
         if let (Ok(map), Some(directory)) = (service.get_map(), directory.upgrade()) {
             let is_registered = map.nodes.values().any(|node| node.info == info);
-            let version = map.extension.cluster_version;
             let nodes = map.nodes.into_values();
             let addresses: Vec<_> = nodes.map(|node| node.info.peer_address).collect();
-            if addresses != stored_addresses || stored_version != Some(version) {
+            if addresses != stored_addresses {
                 let written = addresses.clone();
                 let store = move || {
                     if is_registered {
                         record_member_files(&directory)?;
-                        if version >= ClusterVersion::V5 {
-                            record_member_device(&directory)?;
-                        }
                     }
                     directory.write_peer_addresses(&written)
                 };
                 match run_blocking(store).await {
-                    Ok(()) => (stored_addresses, stored_version) = (addresses, Some(version)),
+                    Ok(()) => stored_addresses = addresses,
                     Err(error) => tracing::debug!(%error, "cannot store the peer addresses"),
                 }
             }

@@ -33,7 +33,6 @@ const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
 const ARCHIVE_URL_FILE: &str = "archive-url";
 const INODE_FILE: &str = "inode";
-const DEVICE_FILE: &str = "device";
 const HISTORY_FILE: &str = "history";
 const SEGMENTS: &str = "segments";
 const INDEX: &str = "index";
@@ -132,19 +131,6 @@ impl DataDirectory {
             return Ok(());
         }
         self.replace_file(INODE_FILE, record)
-    }
-
-    /// Reads what [`Self::write_device_record`] has stored.
-    pub fn read_device_record(&self) -> String {
-        fs::read_to_string(self.path.join(DEVICE_FILE)).unwrap_or_default()
-    }
-
-    /// Stores the identifiers of the block device with which the node is a member.
-    pub fn write_device_record(&self, record: &str) -> io::Result<()> {
-        if self.read_device_record() == record {
-            return Ok(());
-        }
-        self.replace_file(DEVICE_FILE, record)
     }
 
     /// Replaces the stored peer addresses.

@@ -15,13 +15,7 @@ const INODE_RECORD_HEADER: &str = "format_version=1\n";
 
 /// Must run before the index and the log are opened, because that changes their file times.
 pub(crate) fn read_directory_identity(directory: &DataDirectory) -> io::Result<DirectoryIdentity> {
-    identify_directory(directory, find_device_ids(directory)?)
-}
-
-fn identify_directory(
-    directory: &DataDirectory,
-    device_ids: Vec<String>,
-) -> io::Result<DirectoryIdentity> {
+    let device_ids = find_device_ids(directory)?;
     // No node replaces this subdirectory. Its device number is left out, as reboots can change it.
     let path = directory.get_segments_path().canonicalize()?;
     let (inode, birth_time) = read_inode(directory)?;
@@ -42,12 +36,12 @@ fn identify_directory(
             is_copy
         }
     };
-    let stored_device = directory.read_device_record();
-    let has_other_device = !stored_device.is_empty() && stored_device != device_ids.concat();
     Ok(DirectoryIdentity {
         attributes: codec::encode(&(path.as_os_str().as_bytes(), inode, birth_time, device_ids)),
         may_be_copy: !is_original,
-        has_copied_files: has_copied_files || has_other_device,
+        has_copied_files,
+        is_empty: directory.read_peer_addresses().is_empty()
+            && !fs::read_dir(&index_path).is_ok_and(|mut entries| entries.next().is_some()),
         moved_from: None,
     })
 }
@@ -56,11 +50,6 @@ fn find_device_ids(directory: &DataDirectory) -> io::Result<Vec<String>> {
     let device = fs::metadata(directory.get_segments_path())?.dev();
     let device_name = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
     Ok(read_device_ids(&Path::new("/sys/dev/block").join(device_name)))
-}
-
-/// Records that the node is a member with the present block device, so that its snapshots count as copies.
-pub(crate) fn record_member_device(directory: &DataDirectory) -> io::Result<()> {
-    directory.write_device_record(&find_device_ids(directory)?.concat())
 }
 
 /// Reads the permanent identifiers that the block device with the sysfs directory `path` has. A volume
@@ -140,18 +129,6 @@ mod tests {
         std::os::unix::fs::symlink("disk/part", root.path().join("8:1")).unwrap();
         for (name, expected) in [("disk", "a"), ("8:1", "a"), ("lvm", "b"), ("0:30", "")] {
             assert_eq!(read_device_ids(&root.path().join(name)).concat(), expected, "{name}");
-        }
-    }
-
-    #[test]
-    fn snapshot_on_another_device_has_copied_files() {
-        let root = tempfile::tempdir().unwrap();
-        let directory = DataDirectory::open(root.path(), "a").unwrap();
-        record_member_files(&directory).unwrap();
-        for (stored_id, id, expected) in [("", "a", false), ("a", "a", false), ("a", "b", true)] {
-            directory.write_device_record(stored_id).unwrap();
-            let identity = identify_directory(&directory, vec![id.into()]).unwrap();
-            assert_eq!(identity.has_copied_files, expected, "stored_id={stored_id}, id={id}");
         }
     }
 

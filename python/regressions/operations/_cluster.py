@@ -91,6 +91,11 @@ class Server:
             self.process.send_signal(signal_number)
             self.process.wait(90)
 
+    def move_to_port(self, port: int) -> None:
+        """Changes the address of a stopped node, and confirms that move with `--moved-from`."""
+        self.extra_arguments = ["--moved-from", self.endpoint]
+        self.port = port
+
     def erase_directory(self) -> None:
         shutil.rmtree(self.data_directory, ignore_errors=True)
 

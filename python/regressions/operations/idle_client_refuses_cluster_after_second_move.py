@@ -40,7 +40,7 @@ def reproduce_bug(is_control: bool) -> bool:
 
         cluster.stop_nodes([3, 4, 5], signal.SIGTERM)
         for number in (3, 4, 5):
-            cluster.nodes[number].port += 100
+            cluster.nodes[number].move_to_port(cluster.nodes[number].port + 100)
         for number in (3, 4, 5):
             cluster.start_node(number)
         cluster.wait_until_settled(stable_s=2)

@@ -5,7 +5,7 @@ nodes keep their addresses, list one of them in --join", and "finish the move wi
 take-ownership`".
 
 Trigger, with default settings and no fault: the control leader and two or three other nodes stop
-with SIGTERM, and start with their own directories, a new `--listen`, and a `--join` that lists all
+with SIGTERM, and start with their own directories, a new `--listen`, `--moved-from`, and a `--join` that lists all
 other nodes. The bug is a race, so the script repeats the documented procedure for up to
 `MAX_DURATION_S`.
 
@@ -51,7 +51,7 @@ def reproduce_bug(is_control: bool) -> bool:
             moved_numbers = [1, *random.sample([2, 3, 4, 5], random.choice([2, 3]))]
             cluster.stop_nodes(moved_numbers, signal.SIGTERM)
             for number in [] if is_control else moved_numbers:
-                cluster.nodes[number].port += 100
+                cluster.nodes[number].move_to_port(cluster.nodes[number].port + 100)
             with ThreadPoolExecutor(5) as pool:
                 list(pool.map(cluster.start_node, moved_numbers))
             if not poll_until(lambda: are_replicas_active(cluster), RECOVERY_TIMEOUT_S):

@@ -1,21 +1,32 @@
 """After two power losses, a shard stays down although all five of its voters run with intact disks.
 
-Promise: G5 (reads and commits work without a control quorum), and docs/operations.md: after a power
-loss, "each shard resumes once all five of its members run".
+Promise (docs/operations.md): after a power loss, a shard resumes once its members and those of the
+control group run, and until then `status` names the nodes and the command that it waits for.
 
 Trigger, with default settings, on ten nodes:
 1. All nodes are killed. Only the five nodes of the control group start, for 5 s, and are killed
 again.
 2. All nodes start, except three of the control group.
+3. One of the three starts, and the operator runs the command that `status` names.
 
-Expected: each data shard whose five voters run serves reads within 30 s.
+Expected: each data shard whose five voters run then serves reads within 30 s.
 
 With --control, all nodes take part in the start of step 1.
 """
 
+import re
 import time
 
 from _cluster import Cluster, read_value, run_main, wait_until, write_value
+
+
+def find_resume_command(cluster: Cluster) -> list[str]:
+    """Returns the arguments of the command in the remedy of `start_unconfirmed`, if there is one."""
+    for condition in cluster.get_status()["conditions"]:
+        match = re.search("`tiermem (.*)`", condition["remedy"])
+        if match and condition["code"] == "start_unconfirmed":
+            return match[1].split()
+    return []
 
 
 def main(is_control):
@@ -55,6 +66,14 @@ def main(is_control):
                 node.start()
             time.sleep(5)
 
+        next(node for node in control_voters if node not in running_nodes).start()
+        time.sleep(8)
+        arguments = find_resume_command(cluster)
+        print(f"status names the command: {arguments}")
+        if not arguments:
+            return True
+        cluster.run_checked_command(*arguments)
+
         def count_readable():
             return sum(
                 read_value(cluster.endpoints, name, "trip", 1) == b"value" for name in namespaces
@@ -64,12 +83,6 @@ def main(is_control):
         readable_count = count_readable()
         print(f"expected: {len(namespaces)} readable values in the shards {sorted(shard_ids)}")
         print(f"actual:   {readable_count}; shards with a leader: {sorted(cluster.get_voters())}")
-        if readable_count < len(namespaces):
-            next(node for node in control_voters if node not in running_nodes).start()
-            time.sleep(8)
-            print(
-                f"after the start of a control voter that is in none of these shards: {count_readable()}"
-            )
         return readable_count < len(namespaces)
 
 

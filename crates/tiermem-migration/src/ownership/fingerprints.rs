@@ -55,7 +55,8 @@ pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {
     let mut has_requested_check = false;
     loop {
         manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
-        cluster.history.flush_changes(cluster, manager.member.id, &*environment.index).await;
+        cluster.history.flush_changes(cluster, &*environment.index).await;
+        cluster.history.start_hold.update_problem(&manager.member.warnings);
         // This precedes the first message of a data shard, so a copy is never healthy before it.
         let map = cluster.get_map();
         let has_restarted = get_ownership(&map).starts.get_position() != manager.initial_start;

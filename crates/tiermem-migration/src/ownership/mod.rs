@@ -19,7 +19,6 @@ mod operator;
 mod restart_hold;
 mod sequence;
 mod starts;
-mod unconfirmed_boots;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -126,9 +125,7 @@ impl ClaimManager {
         fingerprints::register_calls(&self.member, is_founding_boot);
         starts::register_calls(&self.member);
         sequence::start(self);
-        unconfirmed_boots::start(self);
         tasks.spawn(adoption::run_adoption_checks(self.clone()));
-        tasks.spawn(starts::run_peer_confirmations(self.member.clone()));
         tasks.spawn(loss_hold::run_loss_hold(self.clone()));
         tasks.spawn(restart_hold::run_restart_hold(self.clone()));
         tasks.spawn(fingerprints::run_comparisons(self.clone()));

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_control::{NodeState, OwnershipCommand};
+use tiermem_control::OwnershipCommand;
 use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::{ClaimManager, TICK_INTERVAL, propose_command};
+use super::{ClaimManager, propose_command};
 
 /// Asks a node how many starts its index files hold.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,23 +24,6 @@ pub(super) fn register_calls(member: &Arc<Member>) {
     member.calls.register(member, |member, CountFlushedStarts| async move {
         Ok(member.cluster.history.count_flushed_starts())
     });
-}
-
-/// Records which members of the shards of this node have taken part in the latest start.
-pub(super) async fn run_peer_confirmations(member: Arc<Member>) {
-    let (member, cluster, index) = (&member, &member.cluster, &*member.environment.index);
-    loop {
-        member.activity.sleep_until_tick(TICK_INTERVAL).await;
-        let mut peers = cluster.list_unconfirmed_peers(member.id, index);
-        let map = cluster.get_map();
-        peers.retain(|id| matches!(map.nodes[id].state, NodeState::Up | NodeState::Draining));
-        let confirm_peer = |id| async move {
-            if let Ok(start_count) = member.call(id, CountFlushedStarts, CALL_TIMEOUT).await {
-                cluster.history.record_peer_starts(id, start_count, index);
-            }
-        };
-        join_all(Vec::from_iter(peers.into_iter().map(confirm_peer))).await;
-    }
 }
 
 /// As the control leader, confirms the latest start once every control replica has it on its disk.

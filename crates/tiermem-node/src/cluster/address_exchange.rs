@@ -10,20 +10,20 @@
 //! - A node accepts a message only from the address at which it knows the sender.
 //! - It learns the new address of a sender only if an operator has made it a seed of that sender,
 //!   and no node with that ID answers at the previous address.
-//! - Only a copy learns the new address of a copy, unless an operator has confirmed the move.
+//! - A node at a new address is a copy unless an operator has confirmed the move, and only a copy
+//!   learns the new address of a copy.
 //! - An unchanged node follows a copy to new addresses only if most of its seeds are in that copy.
 //! - A node whose directory has run in a copy stops once three nodes of the original confirm that.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::NodeInfo;
-use tiermem_member::MAX_LEADER_INACTIVITY;
+use tiermem_member::{MAX_LEADER_INACTIVITY, Warning};
 use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender, SenderExtension};
@@ -62,22 +62,26 @@ impl PeerCall for AddressReport {
     type Reply = Self;
 }
 
-/// Whether `node` belongs to a cluster that is known to be a copy, or has copied files at a new
-/// address. `--moved-from` overrules both for one move only, so a copied command line has no effect.
+/// The endpoint in the stored map, if this boot of `node` has another peer address.
+fn get_previous_endpoint(node: &Node) -> Option<&String> {
+    let inherited_map = node.member.cluster.addresses.get_inherited_map()?;
+    Some(&inherited_map.nodes[&node.member.id].info.endpoint)
+}
+
+/// Whether `node` belongs to a cluster that is known to be a copy, or has not been a member at its
+/// new address. `--moved-from` overrules both for one move only, so a copied command line has no effect.
 fn is_part_of_copy(node: &Node) -> bool {
     let identity = &node.member.environment.directory_identity;
-    let inherited_map = node.member.cluster.addresses.get_inherited_map();
-    let previous_endpoint = inherited_map.map(|map| &map.nodes[&node.member.id].info.endpoint);
-    match previous_endpoint {
+    match get_previous_endpoint(node) {
         Some(endpoint) if identity.moved_from.as_ref() == Some(endpoint) => false,
-        Some(_) if identity.has_copied_files => true,
+        Some(_) if !identity.is_empty && !node.member.cluster.history.has_written_row() => true,
         _ => node.member.get_map().extension.ownership.as_deref().is_some_and(|own| own.is_copy),
     }
 }
 
-/// Whether `node` has copied files at a new address, and no operator has confirmed the move.
+/// Whether `node` is a copy at a new address.
 fn is_readdressed_copy(node: &Node) -> bool {
-    node.member.environment.directory_identity.has_copied_files
+    !node.member.environment.directory_identity.is_empty
         && node.member.cluster.addresses.has_new_address()
         && is_part_of_copy(node)
 }
@@ -188,9 +192,7 @@ pub(crate) async fn answer_address_exchange(
         {
             let NodeInfo { name, endpoint, .. } = &record.info;
             return Err(Error::invalid_argument(format!(
-                "the data directory is a copy of that of node {name:?} at {endpoint}; in a drill, \
-                 list only nodes of the copy in --join; to replace that node, pass --moved-from \
-                 {endpoint}"
+                "the data directory counts as a copy of that of node {name:?} at {endpoint}"
             )));
         }
         let moved = (report.addresses.iter())
@@ -220,15 +222,30 @@ impl SeedVotes {
             || report.is_from_copy && peer.position.generation > own.position.generation;
         let mut votes = self.0.lock();
         votes.entry(address.to_owned()).and_modify(|vote| *vote = may_be_copy);
+        let is_unconfirmed_move =
+            report.is_from_readdressed_copy && peer.position.generation == own.position.generation;
         if !may_be_copy
             || own.confirmed_fingerprint.is_none()
-            || 2 * votes.values().filter(|vote| **vote).count() > votes.len()
+            || !is_unconfirmed_move
+                && 2 * votes.values().filter(|vote| **vote).count() > votes.len()
             || node.member.cluster.addresses.accept_sender(&node.member.get_map(), report.sender)
         {
             return Ok(());
         }
         Err(Error::unavailable(format!("{address} may belong to a copy, unlike most seeds")))
     }
+}
+
+/// Warns that a seed has refused the address of `node` with `error`.
+fn report_refusal(node: &Node, error: &Error) {
+    let endpoint = get_previous_endpoint(node).unwrap_or(&node.member.info.endpoint);
+    let cause = format!("a seed refuses the new address of this node: {}", error.message);
+    let remedy = format!(
+        "if the node has moved, restart it with --moved-from {endpoint}; in a drill, list only \
+         nodes of the copy in --join"
+    );
+    let warning = Warning::new("address_refused", cause, remedy);
+    node.member.warnings.set(warning.with_ttl(MAX_LEADER_INACTIVITY));
 }
 
 /// Returns the address of the control leader that the node at `address` knows.
@@ -242,10 +259,8 @@ async fn exchange_addresses(
     let response =
         node.member.environment.network.call_address(address, &report, EXCHANGE_INTERVAL).await;
     let mut report = response.inspect_err(|error| {
-        if error.kind() == ErrorKind::InvalidArgument
-            && !node.member.cluster.addresses.has_logged_refusal.swap(true, Ordering::Relaxed)
-        {
-            tracing::error!(address, %error, "a seed refuses the new address of this node");
+        if error.kind() == ErrorKind::InvalidArgument {
+            report_refusal(node, error);
         }
     })?;
     check_cluster(node, &report)?;

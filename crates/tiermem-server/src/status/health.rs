@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_consensus::VOTER_COUNT;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_member::Warning;
+use tiermem_member::{START_HOLD_CODE, Warning};
 use tiermem_proto::ShardId;
 use tiermem_proto::api::{ClusterStatus, HealthCondition, NodeStatus, ReplicaStatus};
 
@@ -104,19 +104,25 @@ pub(super) fn assess_health(
     shards: &BTreeMap<u32, Vec<u32>>,
     replicas_by_shard: &BTreeMap<u32, Replicas>,
 ) -> ClusterStatus {
-    let conditions = if shards.is_empty() && nodes.iter().any(|node| !node.conditions.is_empty()) {
-        merge_node_conditions(nodes)
-    } else if shards.is_empty() {
-        let remedy = "run `tiermem init` to create one, or wait until the node has joined";
-        vec![create_problem("no_cluster", "this node belongs to no cluster yet", remedy)]
-    } else {
-        [
-            list_shard_conditions(nodes, shards, replicas_by_shard),
-            list_down_nodes(nodes, shards),
-            merge_node_conditions(nodes),
-        ]
-        .concat()
-    };
+    let mut conditions =
+        if shards.is_empty() && nodes.iter().any(|node| !node.conditions.is_empty()) {
+            merge_node_conditions(nodes)
+        } else if shards.is_empty() {
+            let remedy = "run `tiermem init` to create one, or wait until the node has joined";
+            vec![create_problem("no_cluster", "this node belongs to no cluster yet", remedy)]
+        } else {
+            [
+                list_shard_conditions(nodes, shards, replicas_by_shard),
+                list_down_nodes(nodes, shards),
+                merge_node_conditions(nodes),
+            ]
+            .concat()
+        };
+    if let Some(hold) = conditions.iter_mut().find(|condition| condition.code == START_HOLD_CODE)
+        && let Some(remedy) = describe_start_remedy(nodes, shards)
+    {
+        hold.remedy = remedy;
+    }
     let [problems, warnings] = [true, false].map(|is_problem| {
         let selected = conditions.iter().filter(|condition| condition.is_problem == is_problem);
         selected.map(format_condition).collect::<Vec<_>>()
@@ -130,6 +136,22 @@ pub(super) fn assess_health(
     };
     let (healthy, health) = (problems.is_empty(), health.into());
     ClusterStatus { healthy, health, problems, warnings, conditions, ..Default::default() }
+}
+
+/// The command that lets the control group confirm a start without its unreachable members.
+fn describe_start_remedy(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Option<String> {
+    let control_replicas = shards.get(&ShardId::CONTROL.0)?;
+    let is_missing = |node: &&NodeStatus| {
+        control_replicas.contains(&node.node_id) && !node.reachable && node.state != "lost"
+    };
+    let names = Vec::from_iter(nodes.iter().filter(is_missing).map(|node| node.name.clone()));
+    (!names.is_empty()).then(|| {
+        format!(
+            "start {}; or, for nodes that will never return, run `tiermem node declare-lost {}`",
+            format_names("node", &names),
+            names.join(" ")
+        )
+    })
 }
 
 /// Reports the unreachable nodes that have been replaced in all shards, so that no shard names them.
@@ -296,6 +318,19 @@ mod tests {
                 assess_health(&nodes, &[(1, vec![2])].into(), &[(1, Replicas::new())].into());
             assert_eq!(status.problems.concat().contains("tiermem restore"), expected);
         }
+    }
+
+    #[test]
+    fn start_hold_names_one_command_for_all_missing_control_replicas() {
+        let mut nodes = Vec::from_iter((1..=7).map(|node_id| NodeStatus {
+            node_id,
+            name: format!("n{node_id}"),
+            reachable: node_id <= 3,
+            ..Default::default()
+        }));
+        nodes[0].conditions.push(create_problem(START_HOLD_CODE, "cause", "remedy"));
+        let status = assess_health(&nodes, &[(0, (1..=5).collect())].into(), &BTreeMap::new());
+        assert!(status.problems[0].ends_with("`tiermem node declare-lost n4 n5`"), "{status:?}");
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use futures::future::{join_all, try_join_all};
 
-use super::copies::{copy_directory, start_at_new_address, wait_for_copy_state};
+use super::copies::{copy_directory, move_to_new_address, wait_for_copy_state};
 use super::*;
 
 fn create_client(endpoints: &[String]) -> Client {
@@ -49,9 +49,8 @@ async fn clients_of_a_stopped_original_refuse_a_drill_at_one_of_its_endpoints() 
         ..copy_directory(options, &format!("drill-{}", options.name))
     });
     let mut drill = vec![TestNode::start(copies.next().unwrap()).await.unwrap()];
-    for (options, endpoint) in copies.zip(&endpoints[1..]) {
-        let moved_from = Some(endpoint.clone());
-        drill.push(start_at_new_address(ServerOptions { moved_from, ..options }).await);
+    for options in copies {
+        drill.push(move_to_new_address(options).await);
     }
     let drill_client = create_client(&list_endpoints(&drill));
     write_value(&drill_client, "drill").await.unwrap();
@@ -112,7 +111,7 @@ async fn move_three_nodes(nodes: Vec<TestNode>) -> (Vec<TestNode>, Client) {
     let mut nodes = try_join_all(unmoved.into_iter().map(TestNode::start)).await.unwrap();
     for options in moved {
         let seed_endpoints = endpoints[..2].to_vec();
-        nodes.push(start_at_new_address(ServerOptions { seed_endpoints, ..options }).await);
+        nodes.push(move_to_new_address(ServerOptions { seed_endpoints, ..options }).await);
     }
     (nodes, client)
 }
@@ -178,7 +177,6 @@ async fn idle_client_follows_the_second_move_of_copied_directories() {
     let root = tempfile::tempdir().unwrap();
     let (nodes, client) = start_copied_cluster(root.path()).await;
     client.take_archive_ownership().await.unwrap();
-    // A node that has missed the command would need `moved_from` at a new address.
     wait_for_copy_state(&client, &nodes, false).await;
     let (nodes, client) = move_three_nodes(nodes).await;
     check_idle_client_after_restart(nodes, &client).await;
@@ -195,7 +193,7 @@ async fn idle_client_follows_a_move_during_the_first_boot_on_copied_directories(
     // The first two nodes keep running, because a restart before the move would store their generation.
     let stopped = join_all(nodes.split_off(2).into_iter().map(TestNode::stop)).await;
     let starts = stopped.into_iter().map(|options| {
-        start_at_new_address(ServerOptions { seed_endpoints: list_endpoints(&nodes), ..options })
+        move_to_new_address(ServerOptions { seed_endpoints: list_endpoints(&nodes), ..options })
     });
     nodes.extend(join_all(starts).await);
     check_idle_client_after_restart(nodes, &idle_client).await;

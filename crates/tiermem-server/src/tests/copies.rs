@@ -13,6 +13,12 @@ pub(super) async fn start_at_new_address(mut options: ServerOptions) -> TestNode
     }
 }
 
+/// As [`start_at_new_address`], and confirms the move with `moved_from`.
+pub(super) async fn move_to_new_address(options: ServerOptions) -> TestNode {
+    let moved_from = Some(options.listen_address.to_string());
+    start_at_new_address(ServerOptions { moved_from, ..options }).await
+}
+
 pub(super) fn copy_directory(options: &ServerOptions, name: &str) -> ServerOptions {
     let data_directory = options.data_directory.with_file_name(name);
     let mut command = std::process::Command::new("cp");
@@ -31,6 +37,7 @@ pub(super) async fn wait_for_copy_state(client: &Client, nodes: &[TestNode], is_
 }
 
 async fn expect_refusal(options: ServerOptions, seed: &TestNode) {
+    let expected_option = format!("--moved-from {}", options.listen_address);
     let copy = start_at_new_address(options).await;
     tokio::time::sleep(Duration::from_secs(4)).await;
     let list_endpoints = |node: &TestNode| -> Vec<String> {
@@ -39,6 +46,8 @@ async fn expect_refusal(options: ServerOptions, seed: &TestNode) {
     };
     assert!(!list_endpoints(seed).contains(&copy.get_endpoint()));
     assert!(!list_endpoints(&copy).contains(&seed.get_endpoint()));
+    let conditions = copy.gateway.get_service().unwrap().get_node_status().conditions;
+    assert!(conditions.iter().any(|c| c.remedy.contains(&expected_option)), "{conditions:?}");
     copy.stop().await;
 }
 
@@ -70,9 +79,43 @@ async fn copied_directory_replaces_a_stopped_node_only_with_moved_from() {
     // The next copy inherits `moved_from`, which names an endpoint that the node has left.
     expect_refusal(copy_directory(&member, "second-copy"), &nodes[0]).await;
 
-    let data_directory = root.path().join("moved-disk");
-    std::fs::rename(&member.data_directory, &data_directory).unwrap();
+    // A block-level snapshot can have all attributes of the directory itself.
+    expect_refusal(ServerOptions { moved_from: None, ..member.clone() }, &nodes[0]).await;
+    let moved_from = Some(member.listen_address.to_string());
+    let member = expect_admission(ServerOptions { moved_from, ..member }, &client).await;
+
+    let data_directory = root.path().join("empty");
     expect_admission(ServerOptions { data_directory, moved_from: None, ..member }, &client).await;
+}
+
+async fn forward_connections(listener: tokio::net::TcpListener, target: std::net::SocketAddr) {
+    while let Ok((mut inbound, _)) = listener.accept().await {
+        tokio::spawn(async move {
+            let mut outbound = tokio::net::TcpStream::connect(target).await?;
+            tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+        });
+    }
+}
+
+/// The proxies have the role of the DNS record of a pod.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_ip_address_behind_the_advertised_host_needs_no_option() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = start_cluster(root.path()).await;
+    let mut options = nodes.pop().unwrap().stop().await;
+    let new_ip_address = std::net::IpAddr::from([127, 0, 0, 2]);
+    for address in [options.listen_address, options.get_peer_listen_address()] {
+        let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+        tokio::spawn(forward_connections(listener, (new_ip_address, address.port()).into()));
+    }
+    options.advertise_host = Some(options.listen_address.ip().to_string());
+    options.listen_address.set_ip(new_ip_address);
+    let node = TestNode::start(options).await.unwrap();
+    let has_rejoined = || {
+        let replicas = node.gateway.get_service().unwrap().get_node_status().replicas;
+        !replicas.is_empty() && replicas.iter().all(|replica| replica.active)
+    };
+    wait_for_status(&client, |status| status.healthy && has_rejoined()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -101,8 +144,7 @@ async fn cluster_that_counts_as_a_copy_refuses_the_nodes_of_its_own_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the node was admitted only with moved_from")]
-async fn node_that_has_missed_take_ownership_changes_its_address() {
+async fn node_that_has_missed_take_ownership_moves_only_with_moved_from() {
     let root = tempfile::tempdir().unwrap();
     let (mut nodes, client) = super::client_identity::start_copied_cluster(root.path()).await;
     let mut options = nodes.pop().unwrap().stop().await;
@@ -110,13 +152,7 @@ async fn node_that_has_missed_take_ownership_changes_its_address() {
     client.take_archive_ownership().await.unwrap();
     wait_for_copy_state(&client, &nodes, false).await;
 
-    let moved = start_at_new_address(options.clone()).await;
-    tokio::time::sleep(Duration::from_secs(4)).await;
-    let routing = nodes[0].gateway.get_service().unwrap().get_routing().unwrap();
-    if routing.nodes.iter().all(|node| node.endpoint != moved.get_endpoint()) {
-        moved.stop().await;
-        options.moved_from = Some(options.listen_address.to_string());
-        expect_admission(options, &client).await;
-        panic!("the node was admitted only with moved_from");
-    }
+    expect_refusal(options.clone(), &nodes[0]).await;
+    options.moved_from = Some(options.listen_address.to_string());
+    expect_admission(options, &client).await;
 }

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 
-use super::copies::start_at_new_address;
+use super::copies::{move_to_new_address, start_at_new_address};
 use super::*;
 
 /// Stops all `nodes`, and starts the first four at new addresses. Returns them and the fifth's options.
@@ -47,7 +47,7 @@ async fn status_comes_from_the_majority_if_the_first_endpoint_is_cut_off() {
     for _ in 0..4 {
         let mut options = nodes.remove(0).stop().await;
         options.seed_endpoints = nodes.iter().map(TestNode::get_endpoint).collect();
-        nodes.push(start_at_new_address(options).await);
+        nodes.push(move_to_new_address(options).await);
         let is_registered = || {
             let map = nodes[0].gateway.get_service().unwrap().get_map().unwrap();
             map.nodes.values().any(|node| node.info.endpoint == nodes[3].get_endpoint())

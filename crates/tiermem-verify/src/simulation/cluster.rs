@@ -268,7 +268,9 @@ impl Cluster {
             index: storage.index,
             log: storage.log,
             archive: stripe_stores(services),
-            directory_identity: machine.get_directory_identity(),
+            directory_identity: machine.get_directory_identity(
+                self.address_overrides.lock().moved_from.get(&index).cloned(),
+            ),
             archive_service_count,
             max_initial_version: self.options.initial_version,
             quarantine_path: None,

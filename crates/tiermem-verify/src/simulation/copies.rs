@@ -40,6 +40,8 @@ impl CopyKind {
 pub(super) struct AddressOverrides {
     /// By the index of a machine of this cluster.
     own: BTreeMap<usize, String>,
+    /// The value of `--moved-from`, by the index of a machine.
+    pub moved_from: BTreeMap<usize, String>,
     /// The machines of other clusters that this one reaches.
     foreign: BTreeMap<String, (Weak<Cluster>, usize)>,
 }
@@ -50,6 +52,13 @@ impl Cluster {
     pub fn set_address(&self, index: usize, address: &str) {
         self.power_off(index);
         self.address_overrides.lock().own.insert(index, address.to_owned());
+    }
+
+    /// As [`Self::set_address`], and passes the previous address to the node as `--moved-from`.
+    pub fn move_machine(&self, index: usize, address: &str) {
+        let previous_address = self.format_address(index);
+        self.address_overrides.lock().moved_from.insert(index, previous_address);
+        self.set_address(index, address);
     }
 
     /// Lets this cluster reach the machines of `other`, also at addresses of its own machines.

@@ -178,9 +178,9 @@ impl Machine {
         self.storage.lock().clone()
     }
 
-    pub(super) fn get_directory_identity(&self) -> DirectoryIdentity {
+    pub(super) fn get_directory_identity(&self, moved_from: Option<String>) -> DirectoryIdentity {
         let attributes = self.directory_id.load(Ordering::Relaxed).to_le_bytes().into();
-        DirectoryIdentity { attributes, ..DirectoryIdentity::default() }
+        DirectoryIdentity { attributes, moved_from, ..DirectoryIdentity::default() }
     }
 
     /// Gives the data directory its first identity again, as the rollback of a block device does.

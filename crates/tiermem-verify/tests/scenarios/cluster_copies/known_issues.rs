@@ -1,6 +1,5 @@
 //! Cases in which no node can tell a copy from its original. The README lists them as known issues.
 
-use super::restarts::run_with_overlapping_shard;
 use super::*;
 
 #[test]
@@ -56,39 +55,6 @@ fn four_nodes_resume_once_the_drilled_directory_is_emptied() -> Result<()> {
         twin.power_off_all();
         Ok(())
     })
-}
-
-fn count_foreign_directories(cluster: &Cluster) -> usize {
-    let conditions = cluster.collect_statuses().into_iter().flat_map(|status| status.conditions);
-    conditions.filter(|condition| condition.code == "foreign_directory").count()
-}
-
-#[test]
-#[should_panic(expected = "the shard has resumed with a node of the snapshot")]
-fn original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum() {
-    let result = run_with_overlapping_shard(async |scenario, _, (shard_id, members)| {
-        let [copy, mixed] = [(); 2].map(|()| scenario.cluster.create_copy(CopyKind::Identical));
-        members.iter().for_each(|index| copy.power_on(*index));
-        sleep_seconds(15).await;
-        copy.find_leader(shard_id).context("the shard of the snapshot has no leader")?;
-        // The snapshot itself must report none of its nodes after a restart.
-        copy.power_off_all();
-        members.iter().for_each(|index| copy.power_on(*index));
-        sleep_seconds(15).await;
-        ensure!(count_foreign_directories(&copy) == 0, "the snapshot reports its own node");
-        copy.power_off_all();
-        mixed.set_foreign_machine(Some(members[0]));
-        mixed.take_disk(members[0], &copy);
-        mixed.heal();
-        sleep_seconds(15).await;
-        let leader = mixed.find_leader(shard_id);
-        let report_count = count_foreign_directories(&mixed);
-        mixed.power_off_all();
-        ensure!(report_count == 1, "{report_count} nodes report a foreign directory");
-        ensure!(leader.is_none(), "the shard has resumed with a node of the snapshot");
-        Ok(())
-    });
-    result.unwrap();
 }
 
 /// Four nodes contradict the fifth, as after a drill, but it has the only copy of acknowledged writes.

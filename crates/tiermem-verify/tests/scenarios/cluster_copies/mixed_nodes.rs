@@ -1,5 +1,6 @@
 //! Directories and messages of a copy that reach its original, and moves that resemble them.
 
+use super::restarts::{declare_machines_lost, run_with_overlapping_shard};
 use super::*;
 
 /// Runs `script`, which returns a stopped copy, and then starts the original with the disk that the
@@ -155,4 +156,53 @@ fn leftover_node_of_an_identical_snapshot_that_was_killed_early_exits() -> Resul
         .with_context(|| format!("seed={seed}"))?;
     }
     Ok(())
+}
+
+/// Without a confirmed start, nothing would show the original that such a node has run elsewhere.
+#[test]
+fn identical_snapshot_without_a_control_quorum_changes_no_shard() -> Result<()> {
+    run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
+        let (control_members, other_members): (Vec<usize>, Vec<usize>) =
+            members.iter().partition(|index| control.contains(index));
+        for (running, lost) in [(members, &[][..]), (&other_members[..], &control_members[..])] {
+            let copy = scenario.cluster.create_copy(CopyKind::Identical);
+            running.iter().for_each(|index| copy.power_on(*index));
+            let list_positions = || {
+                let replicas = copy.collect_statuses().into_iter().flat_map(|node| node.replicas);
+                let replicas = replicas.filter(|replica| replica.shard_id > 0);
+                Vec::from_iter(replicas.map(|replica| (replica.term, replica.applied_index)))
+            };
+            sleep_seconds(1).await;
+            let initial_positions = list_positions();
+            if !lost.is_empty() {
+                declare_machines_lost(&copy, running[0], lost).await?;
+            }
+            sleep_seconds(60).await;
+            let (leader, positions) = (copy.find_leader(shard_id), list_positions());
+            copy.power_off_all();
+            ensure!(leader.is_none(), "the shard has a leader with the machines {running:?}");
+            ensure!(positions == initial_positions, "a shard has changed: {positions:?}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn identical_disk_at_a_new_address_is_admitted_only_with_moved_from() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        let is_admitted = async || {
+            let routing = scenario.get_service(0).and_then(|service| Ok(service.get_routing()?));
+            routing.is_ok_and(|routing| routing.nodes.iter().any(|node| node.endpoint == "new-4"))
+        };
+        sleep_seconds(5).await;
+        cluster.set_address(4, "new-4");
+        cluster.power_on(4);
+        sleep_seconds(15).await;
+        ensure!(!is_admitted().await, "the node was admitted without moved_from");
+        cluster.set_address(4, "node-4");
+        cluster.move_machine(4, "new-4");
+        cluster.power_on(4);
+        wait_until("the node is admitted", 10, is_admitted).await
+    })
 }

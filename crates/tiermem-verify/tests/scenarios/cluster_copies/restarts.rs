@@ -41,7 +41,7 @@ fn cluster_resumes_after_three_or_four_nodes_have_changed_their_addresses() -> R
             for round in 0..6 {
                 sleep_seconds(5).await;
                 for index in 0..moved_count {
-                    cluster.set_address(index, &format!("moved{round}-{index}"));
+                    cluster.move_machine(index, &format!("moved{round}-{index}"));
                     // The control leader records the copy before these replicas have rejoined.
                     let latency = Duration::from_millis(20 * round * index.min(2) as u64);
                     cluster.slow_down_machine(index, Slowdown::Disk(latency));
@@ -85,8 +85,34 @@ pub(super) fn run_with_overlapping_shard(
     })
 }
 
+async fn wait_for_shard(scenario: &Scenario, shard_id: u32, members: &[usize]) -> Result<()> {
+    let is_active = |index: &usize| {
+        scenario.get_replica_status(*index, shard_id).is_some_and(|replica| replica.active)
+    };
+    wait_until("the shard is active", 10, async || members.iter().all(is_active)).await
+}
+
+fn count_start_holds(cluster: &Cluster) -> usize {
+    let conditions = cluster.collect_statuses().into_iter().flat_map(|status| status.conditions);
+    conditions.filter(|condition| condition.code == "start_unconfirmed").count()
+}
+
+pub(super) async fn declare_machines_lost(
+    cluster: &Cluster,
+    caller_index: usize,
+    indexes: &[usize],
+) -> Result<()> {
+    let request = api::DeclareLostRequest {
+        names: indexes.iter().map(|index| cluster.get_machine(*index).name()).collect(),
+        accept_data_loss: indexes.len() > 2,
+    };
+    let service = cluster.get_machine(caller_index).get_service().context("the node is stopped")?;
+    service.declare_lost(&request).await?;
+    Ok(())
+}
+
 #[test]
-fn complete_shard_resumes_although_three_members_have_missed_a_start() -> Result<()> {
+fn complete_shard_whose_members_have_missed_a_start_resumes_with_the_control_group() -> Result<()> {
     run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
         let cluster = &scenario.cluster;
         control.iter().for_each(|index| cluster.power_on(*index));
@@ -95,13 +121,29 @@ fn complete_shard_resumes_although_three_members_have_missed_a_start() -> Result
         for _ in 0..2 {
             cluster.power_off_all();
             members.iter().for_each(|index| cluster.power_on(*index));
-            let is_active = |index: &usize| {
-                scenario.get_replica_status(*index, shard_id).is_some_and(|replica| replica.active)
-            };
-            wait_until("the shard is active", 10, async || members.iter().all(is_active)).await?;
+            sleep_seconds(60).await;
+            ensure!(cluster.find_leader(shard_id).is_none(), "the shard has a leader");
+            ensure!(count_start_holds(cluster) == members.len(), "a member reports no hold");
+            control.iter().for_each(|index| cluster.power_on(*index));
+            wait_for_shard(scenario, shard_id, members).await?;
             sleep_seconds(5).await;
+            ensure!(count_start_holds(cluster) == 0, "a node still reports the hold");
         }
         Ok(())
+    })
+}
+
+#[test]
+fn complete_shard_resumes_once_a_missing_control_replica_is_declared_lost() -> Result<()> {
+    run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
+        let cluster = &scenario.cluster;
+        let missing_index = *control.iter().find(|index| !members.contains(index)).unwrap();
+        cluster.destroy(missing_index);
+        cluster.heal();
+        sleep_seconds(120).await;
+        ensure!(cluster.find_leader(shard_id).is_none(), "the shard has a leader");
+        declare_machines_lost(cluster, members[0], &[missing_index]).await?;
+        wait_for_shard(scenario, shard_id, members).await
     })
 }
 

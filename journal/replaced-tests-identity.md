@@ -1,0 +1,11 @@
+# Tests that the rules for copies have replaced
+
+| Old test | It asserted | Rule | Replacement |
+|---|---|---|---|
+| `original_refuses_a_node_of_an_identical_snapshot_that_had_no_control_quorum` (expected failure) | The snapshot elects a leader, and its node later shows `foreign_directory`. | C2 | `identical_snapshot_without_a_control_quorum_changes_no_shard` |
+| `complete_shard_resumes_although_three_members_have_missed_a_start` | The shard resumes without the control group. | C2 | `complete_shard_whose_members_have_missed_a_start_resumes_with_the_control_group`, `complete_shard_resumes_once_a_missing_control_replica_is_declared_lost` |
+| `quorums/start_check_blocks_shard_without_control_group.py` (COPY-6) | The same | C2 | It starts a third control voter, runs the command that `status` names, and then requires the same reads. |
+| `snapshot_on_another_device_has_copied_files` | Another serial number marks copied files. | C1 | `identical_disk_at_a_new_address_is_admitted_only_with_moved_from` |
+| The last step of `copied_directory_replaces_a_stopped_node_only_with_moved_from` | A moved disk is admitted without the option. | C1 | It is refused without the option and admitted with it; an empty directory needs none. |
+| `node_that_has_missed_take_ownership_changes_its_address` (expected failure) | The node is admitted without the option. | C1 | `node_that_has_missed_take_ownership_moves_only_with_moved_from` |
+| `cluster_resumes_after_three_or_four_nodes_have_changed_their_addresses`, the moves of three nodes in `tests/client_identity.rs`, `status_comes_from_the_majority_if_the_first_endpoint_is_cut_off`, `partial_address_change_deadlocks_cluster.py`, `idle_client_refuses_cluster_after_second_move.py` | Some nodes move without the option. | C1 | They pass the option. Their assertions are unchanged. |
