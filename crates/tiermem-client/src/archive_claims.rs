@@ -1,7 +1,8 @@
 //! The operator calls for the claims of a cluster and its copies on the archive.
 
 use crate::api::{
-    ArchiveClaim, ForgetArchiveClaimRequest, ListArchiveClaimsRequest, TakeArchiveOwnershipRequest,
+    ArchiveClaim, CreateArchiveHoldRequest, ForgetArchiveClaimRequest, ListArchiveClaimsRequest,
+    TakeArchiveOwnershipRequest,
 };
 use crate::retry::Semantics;
 use crate::shard_map::Target;
@@ -16,6 +17,20 @@ impl Client {
         })
         .await
         .map(|response| response.claims)
+    }
+
+    /// Keeps all packs for later copies of the node directories. Returns the ID of the new claim, which
+    /// lasts until [`Self::forget_archive_claim`].
+    pub async fn create_archive_hold(&self) -> Result<String> {
+        let id = format!("{:016x}", rand::random::<u64>());
+        self.call_admin(
+            Target::Seed,
+            Semantics::Idempotent,
+            CreateArchiveHoldRequest { id: id.clone() },
+            |mut stub, request| async move { stub.create_archive_hold(request).await },
+        )
+        .await
+        .map(|_| id)
     }
 
     /// Declares that the copy with the claim `id` never runs again.

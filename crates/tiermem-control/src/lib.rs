@@ -22,6 +22,7 @@ mod map_extension;
 mod ownership;
 mod policy;
 mod request_log;
+mod retired_claims;
 mod row_repair;
 mod slowness;
 mod splits;
@@ -47,6 +48,7 @@ pub use map_extension::MapExtension;
 pub use ownership::{ArchiveOwnership, OwnershipCommand, detect_copy};
 pub use policy::{ClusterPolicy, PolicyCommand};
 pub use request_log::{OperatorRequest, RequestLog};
+pub use retired_claims::RetiredClaims;
 pub use row_repair::RowRepair;
 pub use slowness::{
     LatencyReport, LatencySignal, SLOWNESS_WINDOW, Slowness, SlownessDetector, WindowContext,

@@ -12,8 +12,8 @@ use tiermem_proto::{NodeId, VOTER_COUNT};
 
 use crate::{Lineage, StartHistory};
 
-/// A delayed PUT can create a replaced claim again, so this many replaced IDs stay known.
-const MAX_REPLACED_CLAIM_COUNT: usize = 64;
+/// Older IDs move to [`crate::RetiredClaims`].
+pub(crate) const MAX_REPLACED_CLAIM_COUNT: usize = 64;
 const QUORUM_SIZE: usize = VOTER_COUNT / 2 + 1;
 
 /// The part of the cluster map that decides whether packs may be deleted.

@@ -173,6 +173,17 @@ impl Admin for Gateway {
         Ok(Response::new(api::ListArchiveClaimsResponse { claims }))
     }
 
+    async fn create_archive_hold(
+        &self,
+        request: Request<api::CreateArchiveHoldRequest>,
+    ) -> Reply<api::CreateArchiveHoldResponse> {
+        let service = self.confirm_admin(&request).await?;
+        let call =
+            service.get_node()?.migrator.ownership.create_archive_hold(&request.get_ref().id);
+        run_change(&service, call).await?;
+        Ok(Response::new(api::CreateArchiveHoldResponse {}))
+    }
+
     async fn forget_archive_claim(
         &self,
         request: Request<api::ForgetArchiveClaimRequest>,

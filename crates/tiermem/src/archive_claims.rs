@@ -1,5 +1,6 @@
-//! `archive claims`, `archive forget` and `archive take-ownership`.
+//! `archive claims`, `archive hold`, `archive forget` and `archive take-ownership`.
 
+use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -16,6 +17,12 @@ pub enum ClaimCommand {
     /// List the claims of this cluster and its copies on the archive
     #[command(mut_arg("timeout", extend_default_timeout))]
     Claims(ReportArguments),
+    /// Before you copy the node directories, keep all packs until `tiermem archive forget`. Prints the claim ID
+    #[command(mut_arg("timeout", extend_default_timeout))]
+    Hold {
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// Declare that a copy never runs again, so that the packs which only it needs are deleted
     #[command(mut_arg("timeout", extend_default_timeout))]
     Forget {
@@ -43,6 +50,10 @@ impl ClaimCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Claims(arguments) => print_claims(arguments).await,
+            Self::Hold { connection } => {
+                let id = connection.create_client()?.create_archive_hold().await?;
+                Ok(writeln!(std::io::stdout(), "{id}")?)
+            }
             Self::Forget { claim, connection } => {
                 Ok(connection.create_client()?.forget_archive_claim(&claim).await?)
             }
@@ -64,6 +75,7 @@ async fn print_claims(arguments: ReportArguments) -> Result<()> {
                 "id": claim.id,
                 "is_own": claim.is_own,
                 "is_copy": claim.is_copy,
+                "is_hold": claim.is_hold,
                 "write_time_us": claim.write_time_us,
                 "endpoints": claim.endpoints,
             })
@@ -72,10 +84,15 @@ async fn print_claims(arguments: ReportArguments) -> Result<()> {
     }
     let rows = claims.iter().map(|claim| {
         let write_time = Duration::from_micros(claim.write_time_us).min(MAX_UNIX_TIME);
+        let role = match (claim.is_hold, claim.is_copy) {
+            (true, _) => "hold",
+            (false, true) => "copy",
+            (false, false) => "owner",
+        };
         [
             claim.id.clone(),
             if claim.is_own { "this" } else { "other" }.to_owned(),
-            if claim.is_copy { "copy" } else { "owner" }.to_owned(),
+            role.to_owned(),
             humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + write_time).to_string(),
             escape_text(&claim.endpoints.join(",")),
         ]

@@ -3,7 +3,6 @@
 //! Invariant: a claim ID is committed before its object is written, and a replaced claim is deleted
 //! only after its successor exists. So a cluster always has a claim, and recognizes all its own.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -67,30 +66,6 @@ impl ClaimError {
     }
 }
 
-/// The predecessors of the published claims that this boot has seen. The map keeps only the latest ones,
-/// but a delayed PUT can create any of them again.
-#[derive(Default)]
-struct OutdatedClaims {
-    /// The generation and the resume term of the history to which `ids` belong.
-    history: (u32, u64),
-    published_claim: Option<u64>,
-    ids: BTreeSet<u64>,
-}
-
-impl OutdatedClaims {
-    fn record_map(&mut self, map: &ClusterMap) {
-        let ownership = tiermem_member::get_ownership(map);
-        let history = (ownership.lineage.position.generation, map.extension.resume_term);
-        if self.history != history {
-            *self = Self { history, ..Self::default() };
-        }
-        if self.published_claim != ownership.published_claim {
-            self.published_claim = ownership.published_claim;
-            self.ids.extend(ownership.list_outdated_claims());
-        }
-    }
-}
-
 /// The state of the claim requests of one boot.
 #[derive(Default)]
 pub(super) struct ClaimKeeper {
@@ -98,10 +73,11 @@ pub(super) struct ClaimKeeper {
     replacement: Option<(Instant, Claim)>,
     /// The ID of the claim that this boot drew last.
     drawn_claim_id: Option<u64>,
+    /// The IDs of one boot are consecutive, so that the map stores them as one range.
+    next_claim_id: Option<u64>,
     /// The start time and the result of the latest listing.
     listing: Option<(Instant, Result<(), ClaimError>)>,
     challenge: ClaimChallenge,
-    outdated_claims: OutdatedClaims,
     has_claim: bool,
     has_identified_service: bool,
 }
@@ -206,8 +182,8 @@ impl ClaimKeeper {
         let resume_term = find_unreconciled_term(&manager.member.get_map());
         let dropped_claims = self.challenge.challenge_dropped_claims(manager).await?;
         self.adopt_claims(manager, dropped_claims).await?;
-        self.outdated_claims.record_map(&manager.member.get_map());
         // A later leader may publish a claim that the listing lacks.
+        let retired_claims = manager.member.get_map().extension.archive.retired_claims.clone();
         let previous = get_ownership(manager);
         let mut listed = manager.store.packs.list_claims().await?;
         manager.store.packs.require_all_services().await?;
@@ -243,7 +219,8 @@ impl ClaimKeeper {
         let claim = match current_claim {
             Some(id) => id,
             None => {
-                let id = manager.member.draw_random();
+                let id = self.next_claim_id.unwrap_or_else(|| manager.member.draw_random());
+                self.next_claim_id = Some(id.wrapping_add(1));
                 propose_command(manager, OwnershipCommand::ReplaceClaim(id)).await?;
                 self.replacement = Some((Instant::now(), content.clone()));
                 self.drawn_claim_id = Some(id);
@@ -287,7 +264,7 @@ impl ClaimKeeper {
         // Without the published claim, such a claim is evidence of an outdated copy of the archive.
         let is_outdated = |id: u64| {
             has_published_claim
-                && self.outdated_claims.ids.contains(&id)
+                && retired_claims.contains(id)
                 && !ownership.foreign_claims.contains(&id)
         };
         let (own_claims, foreign_claims): (Vec<u64>, Vec<u64>) =
@@ -346,6 +323,25 @@ impl ClaimKeeper {
         for claim in claim_ids {
             self.replacement = None;
             adopt_dropped_claim(manager, claim).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes the claim `id` on behalf of a copy that has not run, and records it in the map.
+    pub async fn create_hold(&mut self, manager: &ClaimManager, id: u64) -> Result<(), ClaimError> {
+        // The listing also verifies that the hold goes to the archive of this cluster.
+        self.refresh_claims(manager, Instant::now()).await?;
+        let stored = manager.store.packs.read_claim(id).await?;
+        if manager.member.get_map().has_drawn_claim(id) || stored.is_some_and(|c| !c.is_hold()) {
+            let message = format!("claim ID {} belongs to a cluster", format_claim_id(id));
+            return Err(Error::invalid_argument(message).into());
+        }
+        let write_time_us = manager.member.get_unix_time_us();
+        let hold = Claim { is_copy: true, write_time_us, ..Claim::default() };
+        manager.store.packs.write_claim(id, hold).await?;
+        self.refresh_claims(manager, Instant::now()).await?;
+        if !get_ownership(manager).foreign_claims.contains(&id) {
+            return Err(Error::unavailable("the archive does not list the new hold").into());
         }
         Ok(())
     }
@@ -434,10 +430,6 @@ pub(super) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
     let check_claims = async {
         loop {
             manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
-            // Any node can become the control leader.
-            if let Ok(mut keeper) = manager.keeper.try_lock() {
-                keeper.outdated_claims.record_map(&manager.member.get_map());
-            }
             if manager.replicas.is_control_leader() {
                 let result = manager.keeper.lock().await.check_claim(&manager).await;
                 let _ = result.inspect_err(|error| tracing::debug!(%error, "cannot check a claim"));

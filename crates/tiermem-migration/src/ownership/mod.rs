@@ -68,6 +68,8 @@ pub(crate) enum OwnershipCall {
     TakeOwnership,
     /// Permits the deletion of packs after a start of the whole cluster.
     EndRestartHold,
+    /// Writes the claim with this ID for copies that have not run yet.
+    CreateHold(u64),
 }
 
 impl PeerCall for OwnershipCall {
@@ -310,6 +312,7 @@ async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<
             listing.and(sequence.map_err(Into::into))
         }
         OwnershipCall::ForgetClaim(id) => keeper.forget_claims(manager, Some(id)).await,
+        OwnershipCall::CreateHold(id) => keeper.create_hold(manager, id).await,
         OwnershipCall::TakeOwnership => keeper.forget_claims(manager, None).await,
         OwnershipCall::EndRestartHold => {
             propose_command(manager, OwnershipCommand::EndRestartHold).await.map_err(Into::into)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use tiermem_control::ArchiveOwnership;
 use tiermem_member::Warning;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result, api};
 use tiermem_storage::pack::{format_claim_id, parse_claim_id};
 
@@ -31,7 +32,9 @@ pub(super) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, 
         return Some((cause, remedy.to_owned()));
     }
     let id = format_claim_id(*ownership.foreign_claims.first()?);
-    let cause = format!("a copy of this cluster has a claim on the archive: {EFFECT}");
+    let cause = format!(
+        "a copy of this cluster has a claim on the archive, or a hold keeps its packs: {EFFECT}"
+    );
     let remedy = format!(
         "see `tiermem archive claims`; once the copy never runs again, run \
          `tiermem archive forget {id}`"
@@ -58,6 +61,12 @@ pub(super) async fn run_warning_updates(manager: Arc<ClaimManager>) {
     }
 }
 
+fn parse_id_argument(id: &str) -> Result<u64> {
+    parse_claim_id(id).ok_or_else(|| {
+        Error::invalid_argument(format!("claim ID {id:?} is not 16 hexadecimal digits"))
+    })
+}
+
 impl ClaimManager {
     /// Serves `Admin.ListArchiveClaims`.
     pub async fn list_archive_claims(&self) -> Result<Vec<api::ArchiveClaim>> {
@@ -70,6 +79,7 @@ impl ClaimManager {
                 id: format_claim_id(id),
                 is_own,
                 is_copy: if is_own { ownership.is_copy } else { claim.is_copy },
+                is_hold: claim.is_hold(),
                 write_time_us: claim.write_time_us,
                 endpoints: claim.endpoints,
             })
@@ -77,12 +87,21 @@ impl ClaimManager {
         try_join_all(ids.map(describe_claim).collect::<Vec<_>>()).await
     }
 
+    /// Serves `Admin.CreateArchiveHold`.
+    pub async fn create_archive_hold(&self, id: &str) -> Result<()> {
+        let id = parse_id_argument(id)?;
+        if !self.member.get_map().extension.cluster_version.supports(Feature::ARCHIVE_HOLDS) {
+            return Err(Error::invalid_argument(
+                "a hold needs cluster version 6; run `tiermem upgrade finalize` first",
+            ));
+        }
+        call_control_leader(self, OwnershipCall::CreateHold(id)).await??;
+        Ok(())
+    }
+
     /// Serves `Admin.ForgetArchiveClaim`.
     pub async fn forget_archive_claim(&self, id: &str) -> Result<()> {
-        let id = parse_claim_id(id).ok_or_else(|| {
-            Error::invalid_argument(format!("claim ID {id:?} is not 16 hexadecimal digits"))
-        })?;
-        call_control_leader(self, OwnershipCall::ForgetClaim(id)).await??;
+        call_control_leader(self, OwnershipCall::ForgetClaim(parse_id_argument(id)?)).await??;
         Ok(())
     }
 

@@ -27,6 +27,12 @@ impl Feature {
     /// Shard: the activation deletes the data that cluster version 4 has left without a reference.
     pub const VERSION_4_CLEANUP: Self = Self(ClusterVersion::V6);
 
+    /// Control group: the leader serves the peer call of `archive hold`.
+    pub const ARCHIVE_HOLDS: Self = Self(ClusterVersion::V6);
+
+    /// Control group: the map keeps the IDs of all claims of its history.
+    pub const RETIRED_CLAIMS: Self = Self(ClusterVersion::V6);
+
     /// Shard: a TTL starts with a log entry that follows its commit.
     pub const TTL_STAMPS: Self = Self(ClusterVersion::V6);
 }

@@ -28,6 +28,13 @@ pub struct Claim {
     pub extension: codec::Extension<ClaimExtension>,
 }
 
+impl Claim {
+    /// Whether `archive hold` has written this claim for a copy that has not run yet.
+    pub fn is_hold(&self) -> bool {
+        self.is_copy && self.endpoints.is_empty()
+    }
+}
+
 /// What the survivors of an accepted loss need to know about the cluster map of the writer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

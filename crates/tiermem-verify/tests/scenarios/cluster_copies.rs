@@ -2,7 +2,7 @@
 
 mod archive_requests;
 mod identities;
-mod known_issues;
+mod limits;
 mod mixed_nodes;
 mod restarts;
 mod unnoticed;

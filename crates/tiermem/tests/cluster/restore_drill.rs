@@ -72,7 +72,9 @@ async fn restore_drill_keeps_the_packs_of_the_original() {
 
     original.launch_healthy().await;
     wait_for_warning(&command_line, "tiermem archive forget").await;
-    assert_contains(&command_line.get_text(&["archive", "claims"]).await, &["owner", "copy"]);
+    let hold_id = command_line.get_text(&["archive", "hold"]).await;
+    let expected = ["owner", "copy", "hold", hold_id.trim()];
+    assert_contains(&command_line.get_text(&["archive", "claims"]).await, &expected);
     let claims = command_line.get_json(&["archive", "claims"]).await;
     for claim in &claims.as_array().unwrap()[1..] {
         command_line.get_text(&["archive", "forget", claim["id"].as_str().unwrap()]).await;

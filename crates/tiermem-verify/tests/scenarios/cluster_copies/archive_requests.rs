@@ -170,7 +170,6 @@ fn late_put_of_an_old_claim_holds_no_deletion() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "the late claim remains")]
-fn late_put_of_an_old_claim_holds_no_deletion_after_a_restart() {
-    check_late_claim(|cluster| cluster.power_off_all()).unwrap();
+fn late_put_of_an_old_claim_holds_no_deletion_after_a_restart() -> Result<()> {
+    check_late_claim(|cluster| cluster.power_off_all())
 }

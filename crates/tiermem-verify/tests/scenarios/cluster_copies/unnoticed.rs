@@ -48,6 +48,52 @@ fn restarted_original_keeps_the_packs_of_a_copy_that_has_not_run() -> Result<()>
 }
 
 #[test]
+fn archive_hold_keeps_the_packs_of_a_copy_until_it_is_forgotten() -> Result<()> {
+    const HOLD_ID: &str = "00000000000000aa";
+    for kind in [CopyKind::Files, CopyKind::Identical] {
+        run_script(async |scenario| {
+            let cluster = &scenario.cluster;
+            archive_groups(scenario, 0..3).await?;
+            let service = scenario.get_service(4)?;
+            let own_id = service.list_archive_claims().await?.remove(0).id;
+            for id in [own_id.as_str(), "", "../shard-1"] {
+                let error = service
+                    .get_node()?
+                    .migrator
+                    .ownership
+                    .create_archive_hold(id)
+                    .await
+                    .unwrap_err();
+                ensure!(error.kind() == ErrorKind::InvalidArgument, "{error}");
+            }
+            for _ in 0..2 {
+                service.get_node()?.migrator.ownership.create_archive_hold(HOLD_ID).await?;
+            }
+            let claims = service.list_archive_claims().await?;
+            ensure!(claims.iter().map(|claim| claim.is_hold).eq([false, true]), "{claims:?}");
+            drop(service);
+
+            cluster.power_off_all();
+            let (copy, packs) = (cluster.create_copy(kind), scenario.list_stored_packs());
+            start_cluster(cluster).await?;
+            scenario.delete_group(1).await?;
+            scenario.get_service(0)?.erase(1).await?;
+            // The original replaces its own claim within this time.
+            sleep_seconds(360).await;
+            ensure!(scenario.list_stored_packs().is_superset(&packs), "a pack was deleted");
+            start_cluster(&copy).await?;
+            sleep_seconds(10).await;
+            copy.power_off_all();
+            copy.audit_copy()?;
+            cluster.forget_copies(2).await?;
+            scenario.wait_for_pack_collection(COLLECTION_SECONDS).await
+        })
+        .with_context(|| format!("kind: {kind:?}"))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn restart_hold_ends_in_time_although_the_cluster_restarts_again() -> Result<()> {
     run_with_restart_hold(Duration::from_secs(100), async |scenario| {
         let packs = scenario.list_stored_packs();
@@ -113,8 +159,8 @@ fn check_missing_pack_is_reported(kind: CopyKind, has_run: bool) -> Result<()> {
         }
         let problems = list_problems(&copy);
         copy.power_off_all();
-        let is_reported =
-            matches!(&problems[..], [problem] if problem.contains("damaged or missing"));
+        let expected = ["damaged or missing", "this cluster is a copy", "`tiermem restore`"];
+        let is_reported = matches!(&problems[..], [problem] if expected.iter().all(|part| problem.contains(part)));
         ensure!(is_reported, "problems={problems:?}");
         Ok(())
     })
