@@ -12,21 +12,17 @@ mod clocks;
 mod command;
 mod delta;
 mod format_3;
-mod history;
 mod identity;
 mod leader_transfer;
 mod loss_hold;
 mod losses;
 mod map;
 mod map_extension;
-mod ownership;
 mod policy;
 mod request_log;
-mod retired_claims;
 mod row_repair;
 mod slowness;
 mod splits;
-mod starts;
 mod tenant_deletion;
 
 pub use access::{AccessCommand, AccessTable, Quota, TokenRecord, create_token_denial};
@@ -37,7 +33,6 @@ pub use balancer::{Balancer, BalancerOptions, ShardReport};
 pub use clocks::ClockOffsets;
 pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
-pub use history::{HistoryPosition, Lineage, NodeHistory};
 pub use leader_transfer::{BASE_SHARD_LOAD, TransferableShard, plan_transfers};
 pub use loss_hold::LossHold;
 pub use losses::{Declaration, RESUME_STEP, ReplicaReports, ReplicaSummary};
@@ -45,14 +40,12 @@ pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };
 pub use map_extension::MapExtension;
-pub use ownership::{ArchiveOwnership, OwnershipCommand, detect_copy};
 pub use policy::{ClusterPolicy, PolicyCommand};
 pub use request_log::{OperatorRequest, RequestLog};
-pub use retired_claims::RetiredClaims;
 pub use row_repair::RowRepair;
 pub use slowness::{
     LatencyReport, LatencySignal, SLOWNESS_WINDOW, Slowness, SlownessDetector, WindowContext,
 };
 pub use splits::SplitRequest;
-pub use starts::{StartHistory, StartPosition, StartReport, StartVerdict, StartVerifier};
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};
+pub use tiermem_identity::{ArchiveOwnership, HistoryPosition, NodeHistory, OwnershipCommand};

@@ -1,7 +1,7 @@
 //! The peer addresses that overrule the cluster map, and the check of the origin of a message.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -25,8 +25,6 @@ pub struct AddressBook {
     /// A node at its address in `inherited_map` has sent a message, so both are in one cluster.
     has_unmoved_peer: AtomicBool,
     pub(crate) has_logged_divergence: AtomicBool,
-    /// The senders that belong to another history and have an unchanged directory.
-    pub(crate) diverged_peers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl AddressBook {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use object_store::ObjectStore;
 use tiermem_config::Config;
 use tiermem_control::NodeInfo;
+use tiermem_identity::DirectoryIdentity;
 use tiermem_proto::BootId;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_storage::Tasks;
@@ -13,8 +14,6 @@ use tiermem_storage::index::Index;
 use tiermem_storage::log::LogStore;
 use tiermem_transport::Network;
 use tokio::time::Instant;
-
-use crate::directory_identity::DirectoryIdentity;
 
 /// The clocks of this machine, which may be wrong. They are one input of the cluster time.
 pub trait Clock: Send + Sync {

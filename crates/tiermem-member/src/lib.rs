@@ -8,7 +8,6 @@ mod activity;
 mod addresses;
 mod client_identity;
 mod cluster_time;
-mod directory_identity;
 mod environment;
 mod history;
 mod member;
@@ -18,9 +17,7 @@ mod policy;
 mod prepared_loss;
 mod probes;
 mod senders;
-mod served_generations;
 mod slowness;
-mod start_hold;
 mod view;
 mod warnings;
 
@@ -29,15 +26,14 @@ pub use addresses::{AddressBook, MAX_LEADER_INACTIVITY};
 pub use cluster_time::{
     ClusterClock, MAX_STORED_TIME_LEAD, ReadClocks, create_unconfirmed_error, start_clock_sampling,
 };
-pub use directory_identity::DirectoryIdentity;
 pub use environment::{Clock, Environment, NodeOptions};
-pub use history::{DirectoryHistory, get_ownership};
+pub use history::{DirectoryHistory, START_HOLD_CODE, get_ownership};
 pub use member::{Member, VIOLATION_REMEDY};
 pub use peers::PeerHealth;
 pub use policy::PolicyState;
 pub use prepared_loss::PreparedLoss;
 pub use probes::start_probing;
 pub use slowness::{LatencyTimer, ReplicaLoad, SlownessMonitor};
-pub use start_hold::START_HOLD_CODE;
+pub use tiermem_identity::DirectoryIdentity;
 pub use view::{ClusterRecord, ClusterView};
 pub use warnings::{Warning, Warnings};

@@ -58,7 +58,10 @@ impl Member {
 
     /// This node, as it identifies itself to `recipient`.
     pub fn get_sender(&self, recipient: NodeId) -> Sender {
-        let history = self.cluster.history.describe_node(&self.get_map(), recipient);
+        let map = self.get_map();
+        let ownership = crate::get_ownership(&map);
+        let history =
+            self.cluster.history.query_identity(|own| own.describe_to_peer(ownership, recipient));
         Sender::new(self.id, &self.info.peer_address, history)
     }
 

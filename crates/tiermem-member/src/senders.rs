@@ -5,14 +5,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_control::{ClusterMap, StartVerdict};
+use tiermem_control::ClusterMap;
+use tiermem_identity::SenderVerdict;
 use tiermem_proto::NodeId;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_transport::{Sender, SenderExtension};
 use tokio::sync::Notify;
 
-use crate::history::get_ownership;
 use crate::member::Member;
 use crate::warnings::Warning;
 
@@ -108,31 +107,19 @@ impl Member {
 
     /// Whether `sender` runs in the same copy of the cluster as this node, whose map is `map`.
     pub fn accept_history(&self, map: &ClusterMap, sender: Sender, peer_name: &str) -> bool {
-        let (book, history) = (&self.cluster.addresses, &self.cluster.history);
-        let own = history.describe_node(map, sender.id);
-        // The Raft logs of two histories have different committed entries at the same indexes.
-        let has_diverged = get_ownership(map).lineage.has_diverged(own, sender.history);
-        let verdict = self.cluster.verify_starts(map, self.id, sender);
-        match (verdict, has_diverged) {
-            (StartVerdict::Accept, false) => {
-                if book.has_logged_divergence.load(Ordering::Relaxed) {
-                    self.warnings.clear_subject(WARNING_CODE, peer_name);
-                }
-                return true;
+        let SenderVerdict::Drop { is_foreign, needs_own_check } =
+            self.cluster.judge_sender(map, self.id, sender)
+        else {
+            if self.cluster.addresses.has_logged_divergence.load(Ordering::Relaxed) {
+                self.warnings.clear_subject(WARNING_CODE, peer_name);
             }
-            (StartVerdict::Defer, false) => return false,
-            (StartVerdict::Exit, false) => {}
-            _ => self.report_foreign_node(peer_name),
+            return true;
+        };
+        if is_foreign {
+            self.report_foreign_node(peer_name);
         }
-        // Only a restored directory stops, and only beside three unchanged ones: one or two may be
-        // members that were down while the cluster moved.
-        let mut peers = book.diverged_peers.lock();
-        peers.extend(
-            sender.history.confirmed_fingerprint.filter(|_| has_diverged).map(|_| sender.id),
-        );
-        let is_restored = own.is_resumed && own.confirmed_fingerprint.is_none();
-        if verdict == StartVerdict::Exit || is_restored && peers.len() > MAX_MISSING_VOTERS {
-            history.contradiction.notify_one();
+        if needs_own_check {
+            self.cluster.history.contradiction.notify_one();
         }
         false
     }

@@ -83,10 +83,7 @@ impl ReplicaHost {
         if (cluster_id, to) == (member.cluster.cluster_id, member.id)
             && member.accept_sender(from, batch.extension)
         {
-            let history = &member.cluster.history;
-            if history.start_hold.holds_batch(&batch) || !history.may_run_data_shards() {
-                batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);
-            }
+            member.cluster.history.remove_held_messages(&mut batch);
             for loss in member.cluster.list_prepared_losses() {
                 batch.messages.retain(|(id, _)| !loss.suspends_replica(&member.info.name, *id));
             }

@@ -1,7 +1,4 @@
-//! The control leader's requests for the claims in the archive.
-//!
-//! Invariant: a claim ID is committed before its object is written, and a replaced claim is deleted
-//! only after its successor exists. So a cluster always has a claim, and recognizes all its own.
+//! The control leader's requests for the claims in the archive. `tiermem_identity` makes the decisions.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -10,6 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ArchiveCommand, ArchiveOwnership, ClusterMap, OwnershipCommand};
+use tiermem_identity::{ClaimChallenge, ClaimListing, ClaimPlanner, ForgetRefusal};
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{ArchiveOperation, Claim, format_claim_id};
@@ -17,7 +15,7 @@ use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::dropped_claims::{
-    ClaimChallenge, adopt_dropped_claim, describe_history, find_dropped_claims,
+    adopt_dropped_claim, challenge_dropped_claims, describe_history, find_dropped_claims,
     find_unreconciled_term,
 };
 use super::{TICK_INTERVAL, get_ownership, propose_archive_command, propose_command};
@@ -31,8 +29,6 @@ pub(super) const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
 /// The bounds of the time between two listings. Only deletions cause the shorter one.
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(30);
-/// A snapshot of a running cluster does not know the claim that the archive has after this time.
-const CLAIM_LIFETIME: Duration = Duration::from_secs(300);
 /// Covers the listing of all packs of a shard.
 pub(super) const SWEEP_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -69,12 +65,7 @@ impl ClaimError {
 /// The state of the claim requests of one boot.
 #[derive(Default)]
 pub(super) struct ClaimKeeper {
-    /// When this boot last drew a claim, and the content for it. `None` asks for a new claim.
-    replacement: Option<(Instant, Claim)>,
-    /// The ID of the claim that this boot drew last.
-    drawn_claim_id: Option<u64>,
-    /// The IDs of one boot are consecutive, so that the map stores them as one range.
-    next_claim_id: Option<u64>,
+    planner: ClaimPlanner<Claim>,
     /// The start time and the result of the latest listing.
     listing: Option<(Instant, Result<(), ClaimError>)>,
     challenge: ClaimChallenge,
@@ -121,10 +112,22 @@ fn may_include_owner(claims: &[Option<Claim>]) -> bool {
     claims.iter().any(|claim| claim.as_ref().is_none_or(|claim| !claim.is_copy))
 }
 
-/// Whether `listed` is empty, or has only predecessors of the published claim.
-fn lacks_current_claim(ownership: &ArchiveOwnership, listed: &[u64]) -> bool {
-    let outdated_claims = ownership.list_outdated_claims();
-    listed.iter().all(|id| outdated_claims.contains(id))
+fn create_forget_error(refusal: ForgetRefusal) -> Error {
+    match refusal {
+        ForgetRefusal::IsClone => Error::invalid_argument(
+            "this cluster is a clone, and can never own the archive; to replace the source, run \
+             `tiermem restore` without --clone on empty nodes",
+        ),
+        ForgetRefusal::IsCopy => Error::invalid_argument(
+            "this cluster is a copy; run `tiermem archive forget` on the original, or \
+             `tiermem archive take-ownership` here if the original never runs again",
+        ),
+        ForgetRefusal::UnknownClaim(id) => Error::invalid_argument(format!(
+            "no other cluster has the claim {}; a cluster that still runs replaces its claim, so \
+             stop it and see `tiermem archive claims`",
+            format_claim_id(id)
+        )),
+    }
 }
 
 fn report_missing_claims(manager: &ClaimManager) -> ClaimError {
@@ -143,7 +146,7 @@ async fn adopt_archive(manager: &ClaimManager) -> Result<(), ClaimError> {
     packs.register_services(manager.member.environment.archive_service_count).await?;
     let ownership = get_ownership(manager);
     if let Some(id) = ownership.published_claim
-        && lacks_current_claim(&ownership, &packs.list_claims().await?)
+        && ownership.lacks_current_claim(&packs.list_claims().await?)
     {
         packs.write_claim(id, describe_cluster(&manager.member.get_map())).await?;
     }
@@ -180,38 +183,24 @@ impl ClaimKeeper {
     async fn reconcile_claims(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
         let resume_term = find_unreconciled_term(&manager.member.get_map());
-        let dropped_claims = self.challenge.challenge_dropped_claims(manager).await?;
+        let dropped_claims = challenge_dropped_claims(manager, &mut self.challenge).await?;
         self.adopt_claims(manager, dropped_claims).await?;
-        // A later leader may publish a claim that the listing lacks.
         let retired_claims = manager.member.get_map().extension.archive.retired_claims.clone();
-        let previous = get_ownership(manager);
+        let ownership = get_ownership(manager);
         let mut listed = manager.store.packs.list_claims().await?;
+        let listing = ClaimListing { ownership, retired_claims, ids: listed.clone() };
+        let previous = &listing.ownership;
         manager.store.packs.require_all_services().await?;
-        let is_required = previous.published_claim.is_some();
-        if is_required && lacks_current_claim(&previous, &listed) {
+        if previous.lacks_current_claim(&listed) {
             return Err(report_missing_claims(manager));
         }
-        let own_count = listed.iter().filter(|id| previous.has_claim(**id)).count();
-        let has_listed_claim = own_count > 0;
-        let has_published_claim = previous.published_claim.is_some_and(|id| listed.contains(&id));
+        let has_listed_claim = listing.count_own_claims() > 0;
         let is_superseded =
-            !has_listed_claim && has_superseding_claim(manager, &previous, &listed).await?;
+            !has_listed_claim && has_superseding_claim(manager, previous, &listed).await?;
         let mut content = describe_cluster(&manager.member.get_map());
         content.is_copy |= is_superseded;
-        let is_current = |id: &u64| {
-            self.replacement.as_ref().is_some_and(|(time, written)| {
-                // Claims must not accumulate while the archive refuses their deletion.
-                let is_expired = time.elapsed() >= CLAIM_LIFETIME && own_count == 1;
-                if previous.published_claim == Some(*id) {
-                    listed.contains(id) && !is_expired && *written == content
-                } else {
-                    // A former leader that drew `id` may still write it and delete its predecessor.
-                    // A second writer would take that for another archive, and delete `id`.
-                    self.drawn_claim_id == Some(*id)
-                }
-            })
-        };
-        let current_claim = previous.claim.filter(is_current);
+        let current_claim =
+            self.planner.select_claim(&listing, &content, Instant::now().into_std());
         if current_claim.is_none() || current_claim != previous.published_claim {
             // A claim in an outdated copy of the archive must not replace its predecessor.
             manager.store.packs.require_sequence().await?;
@@ -219,11 +208,9 @@ impl ClaimKeeper {
         let claim = match current_claim {
             Some(id) => id,
             None => {
-                let id = self.next_claim_id.unwrap_or_else(|| manager.member.draw_random());
-                self.next_claim_id = Some(id.wrapping_add(1));
+                let id = self.planner.draw_claim_id(|| manager.member.draw_random());
                 propose_command(manager, OwnershipCommand::ReplaceClaim(id)).await?;
-                self.replacement = Some((Instant::now(), content.clone()));
-                self.drawn_claim_id = Some(id);
+                self.planner.record_replacement(id, content.clone(), Instant::now().into_std());
                 manager.record_archive_change();
                 id
             }
@@ -243,10 +230,7 @@ impl ClaimKeeper {
                     let other_claims =
                         Vec::from_iter(listed.iter().copied().filter(|id| *id != claim));
                     // Another archive has taken the address since the first listing.
-                    if is_required
-                        && listed.contains(&claim)
-                        && lacks_current_claim(&previous, &other_claims)
-                    {
+                    if listed.contains(&claim) && previous.lacks_current_claim(&other_claims) {
                         // A later leader may have published `claim`, and deleted its predecessor.
                         let control = manager.replicas.get_led_shard(ShardId::CONTROL)?;
                         control.take_linearizable_snapshot().await?;
@@ -261,21 +245,12 @@ impl ClaimKeeper {
         }
 
         let (ownership, is_published) = (get_ownership(manager), listed.contains(&claim));
-        // Without the published claim, such a claim is evidence of an outdated copy of the archive.
-        let is_outdated = |id: u64| {
-            has_published_claim
-                && retired_claims.contains(id)
-                && !ownership.foreign_claims.contains(&id)
-        };
-        let (own_claims, foreign_claims): (Vec<u64>, Vec<u64>) =
-            listed.into_iter().partition(|id| ownership.has_claim(*id) || is_outdated(*id));
-        // `previous` lacks any successor of `claim` that a later leader has drawn in the meantime.
-        for id in own_claims {
-            if is_published && id != claim && (previous.has_claim(id) || is_outdated(id)) {
-                // A failure must not stop uploads. The next listing repeats the request.
-                let _ = manager.store.packs.delete_claim(id).await;
-            }
+        let classes = listing.classify_claims(&ownership, claim, &listed);
+        for id in classes.obsolete {
+            // A failure must not stop uploads. The next listing repeats the request.
+            let _ = manager.store.packs.delete_claim(id).await;
         }
+        let foreign_claims = classes.foreign;
         // An accepted loss may have dropped a shard that no claim records.
         let mut last_foreign_shard = u32::from(resume_term.is_some());
         for id in &foreign_claims {
@@ -321,7 +296,7 @@ impl ClaimKeeper {
         claim_ids: Vec<u64>,
     ) -> Result<(), ClaimError> {
         for claim in claim_ids {
-            self.replacement = None;
+            self.planner.request_replacement();
             adopt_dropped_claim(manager, claim).await?;
         }
         Ok(())
@@ -359,7 +334,7 @@ impl ClaimKeeper {
             let dropped_claims = find_dropped_claims(manager).await?;
             self.adopt_claims(manager, dropped_claims.into_keys().collect()).await?;
             // A new claim makes the shards check their backups.
-            self.replacement = None;
+            self.planner.request_replacement();
         }
         let is_archive_full = match self.refresh_claims(manager, Instant::now()).await {
             Err(ClaimError::Archive(StorageError::Full(_))) if takes_ownership => true,
@@ -374,33 +349,9 @@ impl ClaimKeeper {
             manager.store.packs.write_empty_claim(claim).await?;
             self.refresh_claims(manager, Instant::now()).await?;
         }
-        let ownership = get_ownership(manager);
-        let refuse = |message: String| Err(Error::invalid_argument(message).into());
-        let claims = match selected {
-            _ if manager.member.get_map().is_clone() => {
-                return refuse(
-                    "this cluster is a clone, and can never own the archive; to replace the source, \
-                     run `tiermem restore` without --clone on empty nodes"
-                        .to_owned(),
-                );
-            }
-            None => ownership.foreign_claims.clone(),
-            Some(_) if ownership.is_copy => {
-                return refuse(
-                    "this cluster is a copy; run `tiermem archive forget` on the original, or \
-                     `tiermem archive take-ownership` here if the original never runs again"
-                        .to_owned(),
-                );
-            }
-            Some(id) if ownership.foreign_claims.contains(&id) => vec![id],
-            Some(id) => {
-                return refuse(format!(
-                    "no other cluster has the claim {}; a cluster that still runs replaces its \
-                     claim, so stop it and see `tiermem archive claims`",
-                    format_claim_id(id)
-                ));
-            }
-        };
+        let is_clone = manager.member.get_map().is_clone();
+        let claims = get_ownership(manager).select_forgotten_claims(selected, is_clone);
+        let claims = claims.map_err(create_forget_error)?;
         try_join_all(claims.iter().map(|id| manager.store.packs.delete_claim(*id))).await?;
         Ok(propose_command(manager, OwnershipCommand::ForgetClaims { claims, takes_ownership })
             .await?)
@@ -409,13 +360,15 @@ impl ClaimKeeper {
     /// Lists the claims if that is due, or if the claim of this cluster is outdated, challenged or gone.
     async fn check_claim(&mut self, manager: &ClaimManager) -> Result<(), ClaimError> {
         let stored = match get_ownership(manager).published_claim {
-            Some(id) if self.replacement.is_some() => manager.store.packs.read_claim(id).await?,
+            Some(id) if self.planner.get_content().is_some() => {
+                manager.store.packs.read_claim(id).await?
+            }
             _ => None,
         };
         if stored.as_ref().is_some_and(|claim| claim.extension.is_challenged) {
-            self.replacement = None;
+            self.planner.request_replacement();
         }
-        if let (Some((time, Ok(()))), Some((_, content))) = (&self.listing, &self.replacement)
+        if let (Some((time, Ok(()))), Some(content)) = (&self.listing, self.planner.get_content())
             && time.elapsed() < MAX_LISTING_INTERVAL
             && *content == describe_cluster(&manager.member.get_map())
             && stored.is_some()

@@ -1,12 +1,11 @@
-//! The claims that the survivors of an accepted loss in the control group have missed.
-//!
-//! Such a claim names the nodes that have joined meanwhile. Its writer is gone, unless the survivors
-//! are a snapshot of a running cluster, so they adopt it only if nobody answers a challenge.
+//! Reads, challenges and adopts the claims that the survivors of an accepted loss in the control group
+//! have missed. Such a claim names the nodes that have joined meanwhile.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use tiermem_control::{ClusterMap, NodeState, OwnershipCommand};
+use tiermem_identity::{AcceptedLoss, ChallengeVerdict, ClaimChallenge, ClaimOrigin};
 use tiermem_member::Warning;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Error, ShardId};
@@ -32,15 +31,6 @@ pub(super) fn describe_history(map: &ClusterMap) -> ClaimExtension {
     }
 }
 
-/// The latest challenge of one boot.
-#[derive(Default)]
-pub(super) struct ClaimChallenge {
-    /// Each accepted loss has one challenge, because its answer is another claim of the same kind.
-    resume_term: u64,
-    claim_ids: Vec<u64>,
-    deadline: Option<Instant>,
-}
-
 /// The term of the latest accepted loss, until the claims have been classified once after it. A claim
 /// that appears later is from another history, which may have taken the ownership.
 pub(super) fn find_unreconciled_term(map: &ClusterMap) -> Option<u64> {
@@ -59,21 +49,15 @@ pub(super) async fn find_dropped_claims(
     };
     let mut claims = manager.read_all_claims().await?;
     manager.store.packs.require_all_services().await?;
-    claims.retain(|_, claim| !claim.is_copy);
-    // A known snapshot that has started together with this cluster writes claims of the same kind.
-    let is_ambiguous = !ownership.foreign_claims.is_empty() && claims.len() > 1;
-    claims.retain(|id, _| !ownership.has_claim(*id));
     let losses = map.extension.commit_floors.get_floor(ShardId::CONTROL).losses;
-    let is_dropped = |(id, claim): (&u64, &Claim)| {
-        !ownership.foreign_claims.contains(id)
-            // The writer of any other claim has run after the command, and may own the archive.
-            && losses.iter().any(|loss| loss.claim_ids.contains(id))
-            && claim.extension.identity == Some(map.compute_identity())
-            && claim.extension.resume_term < resume_term
-    };
-    if is_ambiguous || !claims.iter().all(is_dropped) {
-        claims.clear();
-    }
+    let claim_ids = losses.iter().flat_map(|loss| &loss.claim_ids).copied().collect();
+    let loss = AcceptedLoss { identity: map.compute_identity(), resume_term, claim_ids };
+    let origins = claims.iter().map(|(id, claim)| {
+        let ClaimExtension { identity, resume_term, .. } = claim.extension.0;
+        (*id, ClaimOrigin { is_copy: claim.is_copy, identity, resume_term })
+    });
+    let dropped_ids = loss.select_dropped_claims(&ownership, origins.collect());
+    claims.retain(|id, _| dropped_ids.contains(id));
     Ok(claims)
 }
 
@@ -93,35 +77,32 @@ pub(super) async fn adopt_dropped_claim(manager: &ClaimManager, claim: u64) -> R
     Ok(())
 }
 
-impl ClaimChallenge {
-    /// Returns the IDs of the dropped claims, unless their writer has answered the challenge. It fails
-    /// with `Unavailable` until that writer has had the time to replace them.
-    pub async fn challenge_dropped_claims(
-        &mut self,
-        manager: &ClaimManager,
-    ) -> Result<Vec<u64>, ClaimError> {
-        let resume_term = manager.member.get_map().extension.resume_term;
-        let claims = find_dropped_claims(manager).await?;
-        let claim_ids = Vec::from_iter(claims.keys().copied());
-        if !claims.is_empty() && self.resume_term < resume_term {
+/// Returns the IDs of the dropped claims, unless their writer has answered the challenge. It fails with
+/// `Unavailable` until that writer has had the time to replace them.
+pub(super) async fn challenge_dropped_claims(
+    manager: &ClaimManager,
+    challenge: &mut ClaimChallenge,
+) -> Result<Vec<u64>, ClaimError> {
+    let resume_term = manager.member.get_map().extension.resume_term;
+    let claims = find_dropped_claims(manager).await?;
+    let claim_ids = Vec::from_iter(claims.keys().copied());
+    match challenge.judge_claims(resume_term, &claim_ids, Instant::now().into_std()) {
+        ChallengeVerdict::Ignore => return Ok(Vec::new()),
+        ChallengeVerdict::Adopt => return Ok(claim_ids),
+        ChallengeVerdict::Wait => {}
+        ChallengeVerdict::Challenge => {
             for (id, claim) in claims {
                 write_challenge(manager, id, claim).await?;
             }
-            let deadline = Some(Instant::now() + TAKEOVER_DELAY);
-            *self = Self { resume_term, claim_ids: claim_ids.clone(), deadline };
+            let deadline = Instant::now().into_std() + TAKEOVER_DELAY;
+            challenge.record_challenge(resume_term, claim_ids, deadline);
         }
-        if claim_ids.is_empty() || self.claim_ids != claim_ids {
-            return Ok(Vec::new());
-        }
-        if self.deadline.is_some_and(|deadline| Instant::now() < deadline) {
-            let cause = "uploads and backups wait until it is known that the writer of the last claim \
-                         on the archive is lost";
-            let problem = Warning::new(PROBLEM_CODE, cause, "wait for about 15 s").mark_unhealthy();
-            manager.member.warnings.set(problem.with_ttl(TAKEOVER_DELAY));
-            return Err(Error::unavailable(cause).into());
-        }
-        Ok(claim_ids)
     }
+    let cause = "uploads and backups wait until it is known that the writer of the last claim on the \
+                 archive is lost";
+    let problem = Warning::new(PROBLEM_CODE, cause, "wait for about 15 s").mark_unhealthy();
+    manager.member.warnings.set(problem.with_ttl(TAKEOVER_DELAY));
+    Err(Error::unavailable(cause).into())
 }
 
 /// A full archive would refuse the answer too, so only an operator can then decide.

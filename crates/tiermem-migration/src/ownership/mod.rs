@@ -25,7 +25,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ArchiveCommand, ArchiveOwnership, Command, OwnershipCommand, StartPosition};
+use tiermem_control::{ArchiveCommand, ArchiveOwnership, Command, OwnershipCommand};
 use tiermem_holder::PayloadStore;
 use tiermem_member::Member;
 use tiermem_proto::codec::version::ClusterVersion;
@@ -93,8 +93,6 @@ pub struct ClaimManager {
     has_compared_fingerprints: AtomicBool,
     /// From this time on, another cluster that had the same claim has written a new one.
     first_deletion_time: OnceLock<Instant>,
-    /// The latest start of the whole cluster that precedes this boot.
-    initial_start: StartPosition,
     /// The cluster has started, and the shards of this node have not looked for missing packs yet.
     needs_pack_check: AtomicBool,
     keeper: tokio::sync::Mutex<claims::ClaimKeeper>,
@@ -106,9 +104,6 @@ impl ClaimManager {
         Arc::new(Self {
             member: store.member.clone(),
             replicas: store.replicas.clone(),
-            initial_start: tiermem_member::get_ownership(&store.member.get_map())
-                .starts
-                .get_position(),
             needs_pack_check: AtomicBool::new(false),
             store,
             is_claim_confirmed: AtomicBool::new(false),

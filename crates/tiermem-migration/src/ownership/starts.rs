@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::OwnershipCommand;
+use tiermem_identity::BootIdentity;
 use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -22,7 +23,7 @@ impl PeerCall for CountFlushedStarts {
 
 pub(super) fn register_calls(member: &Arc<Member>) {
     member.calls.register(member, |member, CountFlushedStarts| async move {
-        Ok(member.cluster.history.count_flushed_starts())
+        Ok(member.cluster.history.query_identity(BootIdentity::count_flushed_starts))
     });
 }
 

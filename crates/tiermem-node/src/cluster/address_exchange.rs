@@ -10,20 +10,19 @@
 //! - A node accepts a message only from the address at which it knows the sender.
 //! - It learns the new address of a sender only if an operator has made it a seed of that sender,
 //!   and no node with that ID answers at the previous address.
-//! - A node at a new address is a copy unless an operator has confirmed the move, and only a copy
-//!   learns the new address of a copy.
-//! - An unchanged node follows a copy to new addresses only if most of its seeds are in that copy.
+//! - It learns no address that `tiermem_identity` attributes to another copy.
 //! - A node whose directory has run in a copy stops once three nodes of the original confirm that.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_control::NodeInfo;
-use tiermem_member::{MAX_LEADER_INACTIVITY, Warning};
+use tiermem_identity::{CopyStatus, SeedVotes};
+use tiermem_member::{MAX_LEADER_INACTIVITY, Warning, get_ownership};
 use tiermem_proto::{BootId, Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall, Sender, SenderExtension};
@@ -46,10 +45,7 @@ pub(crate) struct AddressReport {
     sender: Sender,
     /// The recipient is a configured seed of the sender, or the control leader of such a seed.
     is_for_seed: bool,
-    /// The result of [`is_part_of_copy`] for the sender.
-    is_from_copy: bool,
-    /// The result of [`is_readdressed_copy`] for the sender.
-    is_from_readdressed_copy: bool,
+    copy_status: CopyStatus,
     /// The peer address of the control leader, if the sender has lately heard from it.
     leader_address: Option<String>,
     /// Each with its remaining lifetime.
@@ -68,24 +64,6 @@ fn get_previous_endpoint(node: &Node) -> Option<&String> {
     Some(&inherited_map.nodes[&node.member.id].info.endpoint)
 }
 
-/// Whether `node` belongs to a cluster that is known to be a copy, or has not been a member at its
-/// new address. `--moved-from` overrules both for one move only, so a copied command line has no effect.
-fn is_part_of_copy(node: &Node) -> bool {
-    let identity = &node.member.environment.directory_identity;
-    match get_previous_endpoint(node) {
-        Some(endpoint) if identity.moved_from.as_ref() == Some(endpoint) => false,
-        Some(_) if !identity.is_empty && !node.member.cluster.history.has_written_row() => true,
-        _ => node.member.get_map().extension.ownership.as_deref().is_some_and(|own| own.is_copy),
-    }
-}
-
-/// Whether `node` is a copy at a new address.
-fn is_readdressed_copy(node: &Node) -> bool {
-    !node.member.environment.directory_identity.is_empty
-        && node.member.cluster.addresses.has_new_address()
-        && is_part_of_copy(node)
-}
-
 fn create_report(node: &Node) -> AddressReport {
     let map = node.member.get_map();
     let mut addresses =
@@ -97,8 +75,11 @@ fn create_report(node: &Node) -> AddressReport {
         cluster_id: map.cluster_id,
         sender: node.member.get_sender(node.member.id),
         is_for_seed: false,
-        is_from_copy: is_part_of_copy(node),
-        is_from_readdressed_copy: is_readdressed_copy(node),
+        copy_status: node
+            .member
+            .cluster
+            .history
+            .query_identity(|own| own.describe_copy_status(get_ownership(&map))),
         leader_address: leader_address.map(Cow::into_owned),
         addresses,
         extension: node.member.get_sender_extension(),
@@ -177,19 +158,10 @@ pub(crate) async fn answer_address_exchange(
     check_sender_name(node, &report).await?;
     let (book, map) = (&node.member.cluster.addresses, node.member.get_map());
     if !book.accept_sender(&map, report.sender) {
-        let is_known_copy = map.extension.ownership.as_deref().is_some_and(|own| own.is_copy);
-        // A cluster that counts as a copy can be the original of a further copy.
-        let (own, peer) = (node.member.get_sender(report.sender.id).history, report.sender.history);
-        let is_original_of_sender = report.is_from_readdressed_copy
-            && own.confirmed_fingerprint.is_some()
-            && match peer.confirmed_fingerprint {
-                None => peer.position.generation >= own.position.generation,
-                Some(_) => peer.position.generation > own.position.generation,
-            };
-        if (is_original_of_sender
-            || report.is_from_copy && !(is_known_copy || is_part_of_copy(node)))
-            && let Some(record) = map.nodes.get(&report.sender.id)
-        {
+        let is_accepted = node.member.cluster.history.query_identity(|own| {
+            own.accepts_new_address(get_ownership(&map), report.sender.history, report.copy_status)
+        });
+        if !is_accepted && let Some(record) = map.nodes.get(&report.sender.id) {
             let NodeInfo { name, endpoint, .. } = &record.info;
             return Err(Error::invalid_argument(format!(
                 "the data directory counts as a copy of that of node {name:?} at {endpoint}"
@@ -211,29 +183,22 @@ pub(crate) fn create_sender_error(node: &Node, sender: Sender) -> Error {
     Error::unavailable(format!("node {name:?} does not know node {id} at the caller's address"))
 }
 
-/// The configured seeds, other than this node, and whether each has last answered from a copy.
-struct SeedVotes(parking_lot::Mutex<BTreeMap<String, bool>>);
-
-impl SeedVotes {
-    /// Fails if `report`, the answer from `address`, could lead a node of an original into its drill.
-    fn check_answer(&self, node: &Node, address: &str, report: &AddressReport) -> Result<()> {
-        let (own, peer) = (node.member.get_sender(report.sender.id).history, report.sender.history);
-        let may_be_copy = peer.confirmed_fingerprint.is_none()
-            || report.is_from_copy && peer.position.generation > own.position.generation;
-        let mut votes = self.0.lock();
-        votes.entry(address.to_owned()).and_modify(|vote| *vote = may_be_copy);
-        let is_unconfirmed_move =
-            report.is_from_readdressed_copy && peer.position.generation == own.position.generation;
-        if !may_be_copy
-            || own.confirmed_fingerprint.is_none()
-            || !is_unconfirmed_move
-                && 2 * votes.values().filter(|vote| **vote).count() > votes.len()
-            || node.member.cluster.addresses.accept_sender(&node.member.get_map(), report.sender)
-        {
-            return Ok(());
-        }
-        Err(Error::unavailable(format!("{address} may belong to a copy, unlike most seeds")))
+/// Fails if `report`, the answer from `address`, could lead a node of an original into its drill.
+fn check_answer(
+    node: &Node,
+    address: &str,
+    report: &AddressReport,
+    votes: &Mutex<SeedVotes>,
+) -> Result<()> {
+    let own = node.member.get_sender(report.sender.id).history;
+    let is_accepted =
+        votes.lock().judge_answer(address, own, report.sender.history, report.copy_status);
+    if is_accepted
+        || node.member.cluster.addresses.accept_sender(&node.member.get_map(), report.sender)
+    {
+        return Ok(());
     }
+    Err(Error::unavailable(format!("{address} may belong to a copy of the cluster")))
 }
 
 /// Warns that a seed has refused the address of `node` with `error`.
@@ -253,7 +218,7 @@ async fn exchange_addresses(
     node: &Arc<Node>,
     address: &str,
     is_for_seed: bool,
-    votes: &SeedVotes,
+    votes: &Mutex<SeedVotes>,
 ) -> Result<Option<String>> {
     let report = AddressReport { is_for_seed, ..create_report(node) };
     let response =
@@ -266,7 +231,7 @@ async fn exchange_addresses(
     check_cluster(node, &report)?;
     check_restore(node, &report).await?;
     check_sender_name(node, &report).await?;
-    votes.check_answer(node, address, &report)?;
+    check_answer(node, address, &report, votes)?;
     let (sender, leader_address) = (report.sender, report.leader_address.take());
     adopt_report(node, report)?;
     if is_for_seed && !node.member.get_map().nodes.contains_key(&sender.id) {
@@ -318,8 +283,7 @@ pub(super) async fn run_address_exchanges(
     let (node, book, seed_count) = (&node, &node.member.cluster.addresses, seeds.len());
     let other_seeds =
         seeds.iter().take(MAX_SEED_COUNT).filter(|seed| **seed != node.member.info.peer_address);
-    let votes =
-        &SeedVotes(BTreeMap::from_iter(other_seeds.map(|seed| (seed.clone(), false))).into());
+    let votes = &Mutex::new(SeedVotes::new(other_seeds.cloned()));
     let addresses = [seeds, stored_addresses].concat();
     if !book.has_new_address() {
         tokio::time::sleep(MAX_LEADER_INACTIVITY).await;

@@ -97,20 +97,10 @@ async fn list_contradicting_peers(node: &Node, map: &ClusterMap) -> Vec<NodeInfo
         let peer_map = description.map.filter(|other| other.cluster_id == map.cluster_id)?;
         (description.identity.info.name == map.nodes[&id].info.name
             && peer_map.get_restore_id() == map.get_restore_id()
-            && lacks_history(&peer_map, map, control_replicas.contains(&id)))
+            && get_ownership(&peer_map)
+                .lacks_history_of(get_ownership(map), control_replicas.contains(&id)))
         .then_some(description.identity.info)
     };
     let checks = Vec::from_iter(peers.into_iter().copied().map(check_peer));
     join_all(checks).await.into_iter().flatten().collect()
-}
-
-/// Only a control replica has had to store each confirmed start of `own_map`.
-fn lacks_history(peer_map: &ClusterMap, own_map: &ClusterMap, is_control_replica: bool) -> bool {
-    let (peer, own) = (get_ownership(peer_map), get_ownership(own_map));
-    let (peer_start, own_start) = (peer.starts.get_position(), own.starts.get_position());
-    let lacks_generation = peer.lineage.find_history(own.lineage.position).is_none();
-    let has_diverged = !peer.starts.contains(own_start) && !own.starts.contains(peer_start)
-        || lacks_generation && own.lineage.find_history(peer.lineage.position).is_none();
-    has_diverged
-        || is_control_replica && (lacks_generation || peer_start.count < own.starts.confirmed_count)
 }

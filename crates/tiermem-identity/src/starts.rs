@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::{NodeId, VOTER_COUNT};
 
 /// The most nodes that may have a restored disk at the same time.
-const MAX_RESTORED_COUNT: usize = VOTER_COUNT / 2;
+pub(crate) const MAX_RESTORED_COUNT: usize = VOTER_COUNT / 2;
 
 /// The starts of the whole cluster that lead to a cluster map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +55,7 @@ pub struct StartReport {
 
 /// What a node does with the message of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum StartVerdict {
+pub(crate) enum StartVerdict {
     /// It processes the message.
     Accept,
     /// It drops the message. Further peers may show that one of the two only has an old disk.
@@ -69,7 +69,7 @@ pub enum StartVerdict {
 
 /// Compares the stored starts of one boot with those of its peers.
 #[derive(Debug)]
-pub struct StartVerifier {
+pub(crate) struct StartVerifier {
     /// The confirmed starts that a peer must have, until two peers have shown that they do.
     required_count: Option<usize>,
     agreeing_peers: BTreeSet<NodeId>,

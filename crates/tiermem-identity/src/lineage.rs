@@ -54,7 +54,7 @@ impl Lineage {
     }
 
     /// The IDs of the histories after the first one, oldest first.
-    pub(crate) fn iterate_copy_ids(&self) -> impl DoubleEndedIterator<Item = u64> {
+    pub fn iterate_copy_ids(&self) -> impl DoubleEndedIterator<Item = u64> {
         let positions = self.ancestors.iter().chain([&self.position]);
         positions.filter(|position| position.generation > 0).map(|position| position.id)
     }

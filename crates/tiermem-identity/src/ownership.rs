@@ -8,13 +8,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{NodeId, VOTER_COUNT};
+use tiermem_proto::NodeId;
 
 use crate::{Lineage, StartHistory};
 
 /// Older IDs move to [`crate::RetiredClaims`].
 pub(crate) const MAX_REPLACED_CLAIM_COUNT: usize = 64;
-const QUORUM_SIZE: usize = VOTER_COUNT / 2 + 1;
 
 /// The part of the cluster map that decides whether packs may be deleted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,38 +169,9 @@ impl ArchiveOwnership {
     }
 }
 
-/// Decides whether the control group runs on copied directories, from the number of its members
-/// whose fingerprint has changed, is unchanged, or is unknown. `None` asks for more answers.
-///
-/// Up to two restored or moved members beside an unchanged one are an ordinary fault.
-pub fn detect_copy(
-    changed_count: usize,
-    unchanged_count: usize,
-    unknown_count: usize,
-) -> Option<bool> {
-    (changed_count + unchanged_count >= QUORUM_SIZE || unknown_count == 0)
-        .then_some(changed_count >= QUORUM_SIZE || unchanged_count == 0)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn detect_copy_returns_expected_decision() {
-        let cases = [
-            ("restart", (0, 5, 0), Some(false)),
-            ("two restored nodes", (2, 3, 0), Some(false)),
-            ("two restored nodes and two stopped ones", (2, 1, 2), Some(false)),
-            ("three restored nodes", (3, 2, 0), Some(true)),
-            ("complete copy", (5, 0, 0), Some(true)),
-            ("copy of two nodes, with the others declared lost", (2, 0, 0), Some(true)),
-            ("too few answers", (2, 0, 3), None),
-        ];
-        for (case_name, (changed, unchanged, unknown), expected) in cases {
-            assert_eq!(detect_copy(changed, unchanged, unknown), expected, "case: {case_name}");
-        }
-    }
 
     #[test]
     fn only_an_operator_removes_the_last_foreign_claim() {
