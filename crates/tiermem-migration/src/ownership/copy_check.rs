@@ -19,6 +19,7 @@ use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim, has_ve
 use crate::Migrator;
 
 const PROBLEM_CODE: &str = "copy_unverified";
+const LOSS_PROBLEM_CODE: &str = "copy_incomplete";
 /// An original of format 3 ignores claims, and can delete a pack at any time.
 const MAX_UNCLAIMED_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -84,6 +85,23 @@ async fn run_first_check(migrator: &Migrator) {
     }
 }
 
+/// Names the likely cause and the remedy while a shard that this node leads in a copy lacks data.
+fn update_loss_problem(migrator: &Arc<Migrator>, is_copy: bool) {
+    let lacks_data = is_copy
+        && migrator.replicas.list_data_shards().iter().any(|shard| {
+            let leadership = migrator.get_leadership(shard);
+            leadership.is_ok_and(|leadership| !leadership.describe_damaged_packs().is_empty())
+        });
+    if !lacks_data {
+        return migrator.member.warnings.clear(LOSS_PROBLEM_CODE);
+    }
+    let cause = "this cluster is a copy and lacks data; its original may have deleted packs before the \
+                 copy first ran";
+    let remedy = "stop the copy, and run `tiermem restore` on empty nodes, with --clone for a drill; run \
+                  `tiermem archive hold` before you copy directories again";
+    migrator.member.warnings.set(Warning::new(LOSS_PROBLEM_CODE, cause, remedy).mark_unhealthy());
+}
+
 async fn run_copy_checks(migrator: Arc<Migrator>) {
     let (member, start_time) = (&migrator.member, Instant::now());
     let mut next_check_times = BTreeMap::<ShardId, Instant>::new();
@@ -96,6 +114,7 @@ async fn run_copy_checks(migrator: Arc<Migrator>) {
         }
         let map = member.get_map();
         let ownership = get_ownership(&map);
+        update_loss_problem(&migrator, ownership.is_copy && !map.is_clone());
         if !ownership.is_copy {
             continue;
         }

@@ -92,7 +92,7 @@ async fn compare_fingerprints(
     }
     if plan.is_new_start {
         let (id, time_us) =
-            (manager.member.draw_random(), manager.member.clock.get_upper_bound_us()?);
+            (manager.member.draw_random(), manager.member.clock.estimate_bounds()?.latest_us);
         propose_command(manager, OwnershipCommand::RecordStart { id: id as u32, time_us }).await?;
     }
     manager.has_compared_fingerprints.store(true, Ordering::Relaxed);

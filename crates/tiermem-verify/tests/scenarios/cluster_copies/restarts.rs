@@ -148,6 +148,23 @@ fn complete_shard_resumes_once_a_missing_control_replica_is_declared_lost() -> R
 }
 
 #[test]
+fn shard_resumes_once_all_control_replicas_are_declared_lost() -> Result<()> {
+    run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {
+        // Only a twin may end without a control group.
+        let twin = scenario.cluster.create_copy(CopyKind::Identical);
+        control.iter().for_each(|index| twin.destroy(*index));
+        twin.heal();
+        sleep_seconds(15).await;
+        let caller_index = *members.iter().find(|index| !control.contains(index)).unwrap();
+        declare_machines_lost(&twin, caller_index, control).await?;
+        let has_leader = async || twin.find_leader(shard_id).is_some();
+        wait_until("the shard has a leader", 15, has_leader).await?;
+        twin.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
 fn shard_without_the_control_group_does_not_resume_with_two_leftover_nodes() -> Result<()> {
     for kind in [CopyKind::Identical, CopyKind::Files] {
         run_with_overlapping_shard(async |scenario, control, (shard_id, members)| {

@@ -158,9 +158,12 @@ fn check_missing_pack_is_reported(kind: CopyKind, has_run: bool) -> Result<()> {
             ensure!(replicas.is_empty() || has_problem, "the incomplete copy reports no problem");
         }
         let problems = list_problems(&copy);
+        let conditions = copy.collect_statuses().into_iter().flat_map(|node| node.conditions);
+        let names_restore =
+            { conditions }.any(|c| c.is_problem && c.remedy.contains("`tiermem restore`"));
         copy.power_off_all();
-        let expected = ["damaged or missing", "this cluster is a copy", "`tiermem restore`"];
-        let is_reported = matches!(&problems[..], [problem] if expected.iter().all(|part| problem.contains(part)));
+        let is_reported = names_restore
+            && matches!(&problems[..], [cause, pack] if cause.contains("is a copy") && pack.contains("damaged or missing"));
         ensure!(is_reported, "problems={problems:?}");
         Ok(())
     })
