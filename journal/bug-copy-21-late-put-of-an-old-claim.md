@@ -11,7 +11,7 @@ After a restart, an older claim counted as that of another cluster.
 
 A snapshot has new boots, and so other ranges. A range has only committed IDs, so the later claims of an original stay foreign to its snapshot.
 
-`ReplaceClaim` fills the ranges from cluster version 6 on, so stored entries keep their effect. The set in memory is gone. An ID that the map has
+The new command `RotateClaim` fills the ranges from cluster version 6 on, so stored entries keep their effect. The set in memory is gone. An ID that the map has
 dropped before `upgrade finalize` is therefore still unknown, and needs `archive forget` if its PUT arrives that late.
 
 Test: `late_put_of_an_old_claim_holds_no_deletion_after_a_restart`, which was the expected failure.

@@ -9,3 +9,5 @@
 | The last step of `copied_directory_replaces_a_stopped_node_only_with_moved_from` | A moved disk is admitted without the option. | C1 | It is refused without the option and admitted with it; an empty directory needs none. |
 | `node_that_has_missed_take_ownership_changes_its_address` (expected failure) | The node is admitted without the option. | C1 | `node_that_has_missed_take_ownership_moves_only_with_moved_from` |
 | `cluster_resumes_after_three_or_four_nodes_have_changed_their_addresses`, the moves of three nodes in `tests/client_identity.rs`, `status_comes_from_the_majority_if_the_first_endpoint_is_cut_off`, `partial_address_change_deadlocks_cluster.py`, `idle_client_refuses_cluster_after_second_move.py` | Some nodes move without the option. | C1 | They pass the option. Their assertions are unchanged. |
+| The three tests `*_whose_packs_were_deleted_reports_a_problem_from_its_start` | The only problem names the pack. | C3 | They also require `copy_incomplete`, which names `tiermem restore`. |
+| `utilizations_of_unequal_nodes_differ_by_at_most_ten_points` (expected failure) | One of 12 seeds exceeds 10 points. | None. After C2, none of the 12 did, presumably because the start of a cluster has another timing. | It tries 36 seeds. PLACEMENT-12 is not fixed. |

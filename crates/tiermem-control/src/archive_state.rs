@@ -19,9 +19,6 @@ pub struct ArchiveState {
     /// them is an outdated copy.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub markers: BTreeMap<u64, Vec<u64>>,
-    /// The oldest claims of this history, from cluster version 6 on.
-    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
-    pub retired_claims: tiermem_identity::RetiredClaims,
 }
 
 /// A change of [`ArchiveState`].

@@ -1,27 +1,10 @@
-//! The part of the map that distinguishes a cluster from its copies, clones and restores.
+//! One number that distinguishes a cluster from its copies, clones and restores.
 
-use tiermem_proto::codec::version::Feature;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ClusterMap, OwnershipCommand};
+use crate::ClusterMap;
 
 impl ClusterMap {
-    /// Applies `command`, and keeps the claim ID that it drops.
-    pub fn apply_ownership_command(&mut self, command: OwnershipCommand) {
-        let extension = &mut self.extension.0;
-        let ownership = extension.ownership.get_or_insert_default();
-        if extension.cluster_version.supports(Feature::RETIRED_CLAIMS) {
-            extension.archive.retired_claims.record_command(ownership, &command);
-        }
-        ownership.apply(command);
-    }
-
-    /// Whether `id` is a current, replaced or retired claim of this history.
-    pub fn has_drawn_claim(&self, id: u64) -> bool {
-        self.extension.ownership.as_ref().is_some_and(|ownership| ownership.has_claim(id))
-            || self.extension.archive.retired_claims.contains(id)
-    }
-
     /// A hash of the cluster ID, the restore ID and the history ID.
     pub fn compute_identity(&self) -> u64 {
         self.iterate_identities().next_back().expect("a map has a history")

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{ArchiveOwnership, RetiredClaims};
+use crate::ArchiveOwnership;
 
 /// A snapshot of a running cluster does not know the claim that the archive has after this time.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(300);
@@ -16,8 +16,6 @@ const CLAIM_LIFETIME: Duration = Duration::from_secs(300);
 pub struct ClaimListing {
     /// The state before the listing.
     pub ownership: ArchiveOwnership,
-    /// The retired claims before the listing.
-    pub retired_claims: RetiredClaims,
     /// The listed IDs.
     pub ids: Vec<u64>,
 }
@@ -50,7 +48,7 @@ impl ClaimListing {
         for &id in latest_ids {
             // Without the published claim, a retired one is evidence of an outdated copy of the archive.
             let is_retired = has_published_claim
-                && self.retired_claims.contains(id)
+                && self.ownership.extension.retired_claims.contains(id)
                 && !ownership.foreign_claims.contains(&id);
             // The earlier state lacks any successor of `claim` that a later leader has drawn.
             let is_predecessor = id != claim && (self.ownership.has_claim(id) || is_retired);
@@ -95,7 +93,7 @@ impl<Content: PartialEq> ClaimPlanner<Content> {
         is_current.then_some(id)
     }
 
-    /// Returns an unused ID. Those of one boot are consecutive, so [`RetiredClaims`] stores one range.
+    /// Returns an unused ID. Those of one boot are consecutive, so the map stores one range.
     pub fn draw_claim_id(&mut self, draw_random: impl FnOnce() -> u64) -> u64 {
         let id = self.next_claim_id.unwrap_or_else(draw_random);
         self.next_claim_id = Some(id.wrapping_add(1));
@@ -155,17 +153,14 @@ impl ArchiveOwnership {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::OwnershipCommand::ReplaceClaim;
+    use crate::OwnershipCommand::RotateClaim;
 
     /// The history has drawn the claims 1 to 100, of which 1 to 35 are retired.
     fn create_listing(published_claim: u64, ids: &[u64]) -> ClaimListing {
-        let (mut ownership, mut retired_claims) = <(ArchiveOwnership, RetiredClaims)>::default();
-        for command in (1..=100).map(ReplaceClaim) {
-            retired_claims.record_command(&ownership, &command);
-            ownership.apply(command);
-        }
+        let mut ownership = ArchiveOwnership::default();
+        (1..=100).for_each(|id| ownership.apply(RotateClaim(id)));
         ownership.published_claim = Some(published_claim);
-        ClaimListing { ownership, retired_claims, ids: ids.to_vec() }
+        ClaimListing { ownership, ids: ids.to_vec() }
     }
 
     #[test]
@@ -203,7 +198,7 @@ mod tests {
         for (case_name, [ids, obsolete, foreign]) in cases {
             let listing = create_listing(99, ids);
             let mut ownership = listing.ownership.clone();
-            ownership.apply(ReplaceClaim(101));
+            ownership.apply(RotateClaim(101));
             let expected = ClaimClasses { obsolete: obsolete.to_vec(), foreign: foreign.to_vec() };
             assert_eq!(
                 listing.classify_claims(&ownership, 100, ids),

@@ -30,6 +30,6 @@ pub use directory::DirectoryIdentity;
 pub use dropped_claims::{AcceptedLoss, ChallengeVerdict, ClaimChallenge, ClaimOrigin};
 pub use fingerprints::{ComparisonPlan, Fingerprint, FingerprintComparison};
 pub use lineage::{HistoryPosition, Lineage, NodeHistory};
-pub use ownership::{ArchiveOwnership, OwnershipCommand};
+pub use ownership::{ArchiveOwnership, OwnershipCommand, OwnershipExtension};
 pub use retired_claims::RetiredClaims;
 pub use starts::{StartHistory, StartPosition, StartReport};

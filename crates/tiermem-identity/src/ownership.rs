@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::NodeId;
+use tiermem_proto::codec::{Extension, is_default};
 
-use crate::{Lineage, StartHistory};
+use crate::{Lineage, RetiredClaims, StartHistory};
 
-/// Older IDs move to [`crate::RetiredClaims`].
-pub(crate) const MAX_REPLACED_CLAIM_COUNT: usize = 64;
+/// Older IDs move to [`RetiredClaims`].
+const MAX_REPLACED_CLAIM_COUNT: usize = 64;
 
 /// The part of the cluster map that decides whether packs may be deleted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,17 @@ pub struct ArchiveOwnership {
     pub restart_hold_start_us: Option<u64>,
     /// The archive has identified itself as the bundled service, which keeps one copy of each pack.
     pub is_bundled_service: bool,
+    /// A released peer call encodes the fields above by position, so new ones go here.
+    #[serde(skip_serializing_if = "is_default")]
+    pub extension: Extension<OwnershipExtension>,
+}
+
+/// The fields of [`ArchiveOwnership`] from cluster version 6 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OwnershipExtension {
+    /// The claims of this history that precede `replaced_claims`.
+    pub retired_claims: RetiredClaims,
 }
 
 /// A change of [`ArchiveOwnership`].
@@ -54,7 +66,7 @@ pub enum OwnershipCommand {
         /// another cluster.
         new_history_id: Option<u64>,
     },
-    /// Makes this ID the current claim.
+    /// Makes this ID the current claim, and may forget the oldest replaced one.
     ReplaceClaim(u64),
     /// Records a listing of the claims. It has no effect unless `claim` is the current claim.
     RecordListing {
@@ -91,6 +103,8 @@ pub enum OwnershipCommand {
     EndRestartHold,
     /// Sets [`ArchiveOwnership::is_bundled_service`].
     RecordBundledService(bool),
+    /// As `ReplaceClaim`, but it forgets no claim. It needs cluster version 6.
+    RotateClaim(u64),
 }
 
 impl ArchiveOwnership {
@@ -111,6 +125,14 @@ impl ArchiveOwnership {
         claims.take(index.unwrap_or(0)).collect()
     }
 
+    /// Makes `id` the current claim. Returns the ID that has left `replaced_claims`, if any.
+    fn replace_claim(&mut self, id: u64) -> Option<u64> {
+        self.lineage.count_claim();
+        self.replaced_claims.extend(self.claim.replace(id));
+        let is_over_limit = self.replaced_claims.len() > MAX_REPLACED_CLAIM_COUNT;
+        is_over_limit.then(|| self.replaced_claims.pop_front()).flatten()
+    }
+
     /// Applies `command`.
     pub fn apply(&mut self, command: OwnershipCommand) {
         match command {
@@ -120,13 +142,13 @@ impl ArchiveOwnership {
                     self.lineage.start_history(id);
                     (self.is_copy, self.claim, self.published_claim) = (true, None, None);
                     self.replaced_claims.clear();
+                    self.extension.retired_claims = RetiredClaims::default();
                 }
             }
-            OwnershipCommand::ReplaceClaim(id) => {
-                self.lineage.count_claim();
-                self.replaced_claims.extend(self.claim.replace(id));
-                if self.replaced_claims.len() > MAX_REPLACED_CLAIM_COUNT {
-                    self.replaced_claims.pop_front();
+            OwnershipCommand::ReplaceClaim(id) => drop(self.replace_claim(id)),
+            OwnershipCommand::RotateClaim(id) => {
+                if let Some(oldest_id) = self.replace_claim(id) {
+                    self.extension.retired_claims.insert(oldest_id);
                 }
             }
             OwnershipCommand::RecordListing { claim, .. } if self.claim != Some(claim) => {}

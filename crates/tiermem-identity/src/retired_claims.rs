@@ -5,27 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ownership::{ArchiveOwnership, MAX_REPLACED_CLAIM_COUNT, OwnershipCommand};
-
 /// A set of claim IDs, as the first ID and the length of each range.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetiredClaims(Vec<(u64, u64)>);
 
 impl RetiredClaims {
-    /// Keeps the ID that `command` is about to drop from `ownership`. A new history has no claims.
-    pub fn record_command(&mut self, ownership: &ArchiveOwnership, command: &OwnershipCommand) {
-        match command {
-            OwnershipCommand::RecordFingerprints { new_history_id: Some(_), .. } => self.0.clear(),
-            OwnershipCommand::ReplaceClaim(_)
-                if ownership.replaced_claims.len() >= MAX_REPLACED_CLAIM_COUNT =>
-            {
-                self.insert(ownership.replaced_claims[0]);
-            }
-            _ => {}
-        }
-    }
-
-    fn insert(&mut self, id: u64) {
+    pub(crate) fn insert(&mut self, id: u64) {
         // The leadership can return to a boot, which then continues an earlier range.
         match self.0.iter_mut().rfind(|(first, length)| first.wrapping_add(*length) == id) {
             Some((_, length)) => *length += 1,

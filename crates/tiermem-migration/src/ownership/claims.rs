@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ArchiveCommand, ArchiveOwnership, ClusterMap, OwnershipCommand};
 use tiermem_identity::{ClaimChallenge, ClaimListing, ClaimPlanner, ForgetRefusal};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{ArchiveOperation, Claim, format_claim_id};
@@ -112,6 +113,16 @@ fn may_include_owner(claims: &[Option<Claim>]) -> bool {
     claims.iter().any(|claim| claim.as_ref().is_none_or(|claim| !claim.is_copy))
 }
 
+/// Makes `id` the current claim in the map.
+pub(super) async fn propose_claim(manager: &ClaimManager, id: u64) -> Result<(), Error> {
+    let version = manager.member.get_map().extension.cluster_version;
+    let command = match version.supports(Feature::RETIRED_CLAIMS) {
+        true => OwnershipCommand::RotateClaim(id),
+        false => OwnershipCommand::ReplaceClaim(id),
+    };
+    propose_command(manager, command).await
+}
+
 fn create_forget_error(refusal: ForgetRefusal) -> Error {
     match refusal {
         ForgetRefusal::IsClone => Error::invalid_argument(
@@ -185,10 +196,9 @@ impl ClaimKeeper {
         let resume_term = find_unreconciled_term(&manager.member.get_map());
         let dropped_claims = challenge_dropped_claims(manager, &mut self.challenge).await?;
         self.adopt_claims(manager, dropped_claims).await?;
-        let retired_claims = manager.member.get_map().extension.archive.retired_claims.clone();
         let ownership = get_ownership(manager);
         let mut listed = manager.store.packs.list_claims().await?;
-        let listing = ClaimListing { ownership, retired_claims, ids: listed.clone() };
+        let listing = ClaimListing { ownership, ids: listed.clone() };
         let previous = &listing.ownership;
         manager.store.packs.require_all_services().await?;
         if previous.lacks_current_claim(&listed) {
@@ -209,7 +219,7 @@ impl ClaimKeeper {
             Some(id) => id,
             None => {
                 let id = self.planner.draw_claim_id(|| manager.member.draw_random());
-                propose_command(manager, OwnershipCommand::ReplaceClaim(id)).await?;
+                propose_claim(manager, id).await?;
                 self.planner.record_replacement(id, content.clone(), Instant::now().into_std());
                 manager.record_archive_change();
                 id
@@ -307,7 +317,9 @@ impl ClaimKeeper {
         // The listing also verifies that the hold goes to the archive of this cluster.
         self.refresh_claims(manager, Instant::now()).await?;
         let stored = manager.store.packs.read_claim(id).await?;
-        if manager.member.get_map().has_drawn_claim(id) || stored.is_some_and(|c| !c.is_hold()) {
+        let ownership = get_ownership(manager);
+        let is_own = ownership.has_claim(id) || ownership.extension.retired_claims.contains(id);
+        if is_own || stored.is_some_and(|claim| !claim.is_hold()) {
             let message = format!("claim ID {} belongs to a cluster", format_claim_id(id));
             return Err(Error::invalid_argument(message).into());
         }

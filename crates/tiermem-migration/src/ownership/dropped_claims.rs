@@ -13,7 +13,7 @@ use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, ClaimExtension};
 use tokio::time::Instant;
 
-use super::claims::{ClaimError, TAKEOVER_DELAY};
+use super::claims::{ClaimError, TAKEOVER_DELAY, propose_claim};
 use super::{ClaimManager, LEADER_CALL_TIMEOUT, OwnershipCall, get_ownership, propose_command};
 
 const PROBLEM_CODE: &str = "claim_unverified";
@@ -63,7 +63,7 @@ pub(super) async fn find_dropped_claims(
 
 /// Adds the foreign `claim` to this history.
 pub(super) async fn adopt_dropped_claim(manager: &ClaimManager, claim: u64) -> Result<(), Error> {
-    propose_command(manager, OwnershipCommand::ReplaceClaim(claim)).await?;
+    propose_claim(manager, claim).await?;
     // Any value above 0 starts the sweep of the packs and backups of the dropped history.
     let command = OwnershipCommand::RecordListing {
         claim,

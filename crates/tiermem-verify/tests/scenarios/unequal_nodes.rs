@@ -20,7 +20,7 @@ fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
 #[test]
 #[should_panic(expected = "the spread exceeds 10 points")]
 fn utilizations_of_unequal_nodes_differ_by_at_most_ten_points() {
-    (0..12).try_for_each(|seed| check_utilizations(seed, 10)).unwrap();
+    (0..36).try_for_each(|seed| check_utilizations(seed, 10)).unwrap();
 }
 
 /// The files are too large for inline commits.
