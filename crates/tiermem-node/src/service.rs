@@ -278,6 +278,11 @@ impl NodeService {
         self.get_node()?.migrator.ownership.list_archive_claims().await
     }
 
+    /// Serves `Admin.CreateArchiveHold`.
+    pub async fn create_archive_hold(&self, id: &str) -> Result<()> {
+        self.get_node()?.migrator.ownership.create_archive_hold(id).await
+    }
+
     /// Serves `Admin.ForgetArchiveClaim`.
     pub async fn forget_archive_claim(&self, id: &str) -> Result<()> {
         self.get_node()?.migrator.ownership.forget_archive_claim(id).await

@@ -178,8 +178,7 @@ impl Admin for Gateway {
         request: Request<api::CreateArchiveHoldRequest>,
     ) -> Reply<api::CreateArchiveHoldResponse> {
         let service = self.confirm_admin(&request).await?;
-        let call =
-            service.get_node()?.migrator.ownership.create_archive_hold(&request.get_ref().id);
+        let call = service.create_archive_hold(&request.get_ref().id);
         run_change(&service, call).await?;
         Ok(Response::new(api::CreateArchiveHoldResponse {}))
     }

@@ -171,7 +171,7 @@ fn third_peer_gets_the_expected_verdict() {
             Restart,
             &snapshot,
             &restarted,
-            drop_message(true, true),
+            drop_message(false, true),
             true,
         ),
         ("files of a drill", CopiedFiles, &copy, &original, drop_message(true, true), true),

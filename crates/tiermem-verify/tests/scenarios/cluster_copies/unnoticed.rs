@@ -57,17 +57,11 @@ fn archive_hold_keeps_the_packs_of_a_copy_until_it_is_forgotten() -> Result<()> 
             let service = scenario.get_service(4)?;
             let own_id = service.list_archive_claims().await?.remove(0).id;
             for id in [own_id.as_str(), "", "../shard-1"] {
-                let error = service
-                    .get_node()?
-                    .migrator
-                    .ownership
-                    .create_archive_hold(id)
-                    .await
-                    .unwrap_err();
+                let error = service.create_archive_hold(id).await.unwrap_err();
                 ensure!(error.kind() == ErrorKind::InvalidArgument, "{error}");
             }
             for _ in 0..2 {
-                service.get_node()?.migrator.ownership.create_archive_hold(HOLD_ID).await?;
+                service.create_archive_hold(HOLD_ID).await?;
             }
             let claims = service.list_archive_claims().await?;
             ensure!(claims.iter().map(|claim| claim.is_hold).eq([false, true]), "{claims:?}");

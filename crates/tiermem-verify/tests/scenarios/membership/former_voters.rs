@@ -20,21 +20,23 @@ fn former_voters_with_two_rolled_back_disks_form_no_quorum() -> Result<()> {
 
 /// Three such disks exceed the fault model of docs/guarantees.md.
 #[test]
-#[should_panic(expected = "audit: shard 1 applied index")]
+#[should_panic(expected = "audit: shard 0 applied index")]
 fn former_voters_with_three_rolled_back_disks_form_no_quorum() {
     check_isolated_former_voters(&[2, 3, 4]).unwrap();
 }
 
 /// Replaces all voters, and rolls back those at `rolled_back_indexes`. Only the voters at the indexes 2
-/// to 4 have stored the end of their configuration.
+/// to 4 have stored the end of their configuration. The five are also the former control group, without
+/// which the start hold would keep the shard from resuming.
 fn check_isolated_former_voters(rolled_back_indexes: &[usize]) -> Result<()> {
-    run_with_spares(12, async |scenario, voters| {
+    run_with_spares(5, async |scenario, voters| {
         let cluster = &scenario.cluster;
         scenario.write_turn(0).await?;
         sleep_seconds(6).await;
         let images = Vec::from_iter(voters.iter().map(|machine| cluster.capture_image(*machine)));
         cluster.power_off(voters[1]);
         for (index, machine) in voters.iter().enumerate() {
+            cluster.add_machine();
             cluster.power_off(*machine);
             if rolled_back_indexes.contains(&index) {
                 cluster.restore_image(*machine, &images[index]);
