@@ -180,7 +180,7 @@ def _delete_checkpoints(
         candidates = thread.list_visible_records() if run_digests is None else visible
         order.check_latest(group.name, candidates, thread.markers)
         batch_names = retention.find_unattributed_batches(
-            thread.records, thread.batches, retained, run_digests or ()
+            serde, thread.records, thread.batches, retained, run_digests or ()
         )
         if batch_names and unattributed_writes == "raise":
             raise _create_attribution_error(group, batch_names)

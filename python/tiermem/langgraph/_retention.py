@@ -12,7 +12,7 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from langgraph.checkpoint.serde.types import INTERRUPT
 
 from . import _order as order
-from ._layout import Record
+from ._layout import Record, format_record_name
 from ._pending_writes import WriteBatch
 from ._values import deserialize_value
 
@@ -68,7 +68,8 @@ def select_retained(
 
 
 def find_unattributed_batches(
-    records: Iterable[Record],
+    serde: SerializerProtocol,
+    records: Sequence[Record],
     batches: Iterable[WriteBatch],
     retained: Retained,
     run_digests: Collection[str],
@@ -78,18 +79,42 @@ def find_unattributed_batches(
     If one batch of a checkpoint has the ID of a run, so have all that the run stored there.
     Unanswered interrupts alone come from another run, since an interrupted run stores no child.
     """
-    continued = {
-        (r.get_parent_name(), r.run_digest) for r in records if r.run_digest in run_digests
-    }
-    continued -= {(batch.get_record_name(), batch.run_digest) for batch in batches}
-    record_names = {name for name, _ in continued} - retained.hidden_names
     unknown = [
         b for b in retained.batches if b.has_unknown_run() and b.name not in retained.hidden_names
     ]
+    if not unknown:
+        return set()
+    continued = {
+        (name, record.run_digest)
+        for record in records
+        if record.run_digest in run_digests
+        for name in [record.get_parent_name(), *_list_enclosing_names(serde, record, records)]
+    }
+    continued -= {(batch.get_record_name(), batch.run_digest) for batch in batches}
+    record_names = {name for name, _ in continued} - retained.hidden_names
     record_names &= {
         b.get_record_name() for b in unknown for w in b.writes if w.channel != INTERRUPT
     }
     return {batch.name for batch in unknown if batch.get_record_name() in record_names}
+
+
+def _list_enclosing_names(
+    serde: SerializerProtocol, record: Record, records: Iterable[Record]
+) -> list[str]:
+    """Name the checkpoints whose tasks may have run the subgraph of `record`.
+
+    A run stores its answer to an interrupt of a subgraph on those checkpoints too.
+    """
+    if not record.checkpoint_ns:
+        return []
+    try:
+        parent_ids = deserialize_value(serde, record.metadata).get("parents") or {}
+    except Exception:  # Maintenance does not require the serializer that stored the thread.
+        depth = record.checkpoint_ns.count("|")
+        return [
+            r.name for r in records if not r.checkpoint_ns or r.checkpoint_ns.count("|") < depth
+        ]
+    return [format_record_name(*address) for address in parent_ids.items()]
 
 
 def collect_dependencies(
