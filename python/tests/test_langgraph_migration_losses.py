@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 from chat_graphs import create_chat, read_questions, run_turn
 from test_langgraph_migration import backend
-from test_langgraph_migration_ledger import LEDGER_NAME, put_old_item
+from test_langgraph_migration_ledger import LEDGER_NAME, put_old_item, simulate_exceeded_quota
 from test_langgraph_migration_reruns import list_values, only_sqlite, saver, store
 from test_langgraph_recovery import read_objects, restore_objects
 
@@ -88,3 +88,36 @@ def test_pruned_source_without_a_copied_checkpoint_is_refused(backend, saver, ca
     assert "delete it there to replace it" in capsys.readouterr().err
     saver.delete_thread("thread")
     assert (main(backend.arguments), read_questions(create_chat(saver))) == (0, "ab")
+
+
+def test_thread_whose_deletion_a_loss_has_reverted_is_a_failure(backend, client, namespace, capsys):
+    for name in ("kept", "deleted"):
+        run_turn(create_chat(backend.saver), "a", thread_id=name)
+    assert main(backend.arguments) == 0
+    objects = read_objects(group := client.group(namespace, "deleted"))
+    backend.saver.delete_thread("deleted")
+    assert main(backend.arguments) == 0
+    restore_objects(group, objects)
+    with raise_versions(LOSS_STEP, "deleted"):
+        assert main(backend.arguments) == 1
+    assert "error: thread 'deleted': the source lacks it" in capsys.readouterr().err
+
+
+def test_absent_thread_is_a_failure_over_the_quota(backend, saver, capsys):
+    run_turn(create_chat(backend.saver), "a")
+    assert main(backend.arguments) == 0
+    saver.delete_thread("thread")
+    with simulate_exceeded_quota():
+        assert main(backend.arguments) == 1
+    assert "thread 'thread': QuotaExceededError: the check" in capsys.readouterr().err
+    assert main(backend.arguments) == 0
+
+
+def test_lost_item_is_a_failure_over_the_quota(backend, store, capsys):
+    for key in ("kept", "lost"):
+        backend.store.put(("user",), key, {"n": 1})
+    assert main(backend.arguments) == 0
+    store.delete(("user",), "lost")
+    with raise_versions(LOSS_STEP, "user."), simulate_exceeded_quota():
+        assert main(backend.arguments) == 1
+    assert "may have dropped the items ['lost']" in capsys.readouterr().err

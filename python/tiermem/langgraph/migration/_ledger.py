@@ -190,18 +190,35 @@ class Ledger:
         return self._probe_shard_version(group_name) >= _LOSS_VERSION_STEP
 
     def _probe_shard_version(self, group_name: str) -> int:
-        """Return a new version from the shard of `group_name`, or 0 if the quota is exceeded.
+        """Return a new version from the shard of `group_name`.
 
         A commit would create that group or extend its TTL, so it goes to an adjacent temporary one.
         """
         if group_name not in self._shard_versions:
             prefix = group_name.encode()[:_MAX_PROBE_PREFIX_BYTES].decode(errors="ignore")
             probe = self.client.group(self.namespace, f"{prefix}\0{GROUP_NAME}")
-            with suppress(QuotaExceededError):
-                result = probe.commit(tags.encode_tags([tags.MARKER]))
-                self._shard_versions[group_name] = result.version
+            try:
+                version = probe.commit(tags.encode_tags([tags.MARKER])).version
                 probe.commit(delete_group=True)
-        return self._shard_versions.get(group_name, 0)
+            except QuotaExceededError as error:
+                if not (version := self._probe_existing_group(group_name)):
+                    raise QuotaExceededError(
+                        f"the check for a data loss needs a write, so raise the quota: {error}"
+                    ) from error
+            self._shard_versions[group_name] = version
+        return self._shard_versions[group_name]
+
+    def _probe_existing_group(self, group_name: str) -> int:
+        """Return a new version of `group_name`, or 0 if that group is absent or has a TTL."""
+        group = self.client.group(self.namespace, group_name)
+        with suppress(NotFoundError):
+            explanation = group.explain()
+            if explanation.expiry_delay is None:
+                # No quota refuses a commit that only deletes.
+                return group.commit(
+                    deletes=["absent"], idle_time=explanation.stat.idle_time
+                ).version
+        return 0
 
     def detect_restore(self) -> None:
         """Call `mark_unrecorded` once after each restore, which can separate a copy from its entry.

@@ -138,6 +138,9 @@ def list_unrecorded_threads(source: Source, ledger: Ledger) -> dict[str, str]:
         reads = [_group.read(group, [_MARKER_NAME], touch=False) for group in batch]
         snapshots = run_blocking(run_concurrently(reads))
         thread_ids += [group.name for group, s in zip(batch, snapshots, strict=True) if s.objects]
+    # An accepted loss can revert the deletion of a thread, but not that of its entry.
+    if ledger.read_unrecorded_state() == "none" and any(map(ledger.has_dropped_writes, thread_ids)):
+        ledger.mark_unrecorded()
     return dict.fromkeys(thread_ids, "it, and an earlier run copied it from an unknown source")
 
 
