@@ -24,3 +24,4 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SPACE | In one run, a slow download beside repeated trace reads kept a tier full, as SPACE-19 did. |
 | NAMESPACE | From reading: a namespace TTL that was set during a jump of clocks can have a start after its backup. It then does not count as restored, so a longer TTL of a later shard does not replace it. |
 | ERASE | Round 11 of `chaos --seed 41` failed on a busy machine: an erasure that "reads their directories" was overdue 120 s after the last fault. The same seed passed 12 rounds on an idle one. By reading, `check_removed_packs` sends a HEAD for every pack removed in 17 hours within each `ReadInventory` call, so thousands of removals could make every such call time out. |
+| ADAPTER | A lossy `shard repair` skips no versions, so a rerun of the migration takes its deleted groups for deletions of the application, and exits with 0. Skipping 2^32 versions there would suffice. |

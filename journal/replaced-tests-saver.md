@@ -13,3 +13,13 @@
 | `test_direct_put_after_the_last_run` | An ambiguous order logs a warning. | S4 | `test_direct_put_beside_the_last_run` expects errors. |
 | `test_answers_without_a_run_id_are_reported` | `delete_for_runs` logs a warning. | S4 | It expects the error, and tests both choices. |
 | `test_deletions_keep_a_delta_channel_without_counters` | `delete_for_runs` keeps the writes of a direct `put_writes` without a run ID. | S4 | It passes `unattributed_writes="keep"`. |
+
+## Verdict of the independent tester
+
+All 11 entries match the diff, and a rule contradicts each old assertion. No weakened test is missing from the list.
+
+- The change of the message removed the only assertion of the refusal "different entries", and no test required the refusal "on a branch".
+  `test_copy_of_a_restored_source_hides_no_turn` now requires both.
+- Two tests were rewritten without an entry, and both are stricter: `test_change_reverted_within_one_serialization_is_not_in_the_next_checkpoint` and
+  `test_full_batch_keeps_the_creation_time_of_a_concurrent_put`.
+- `test_deletion_of_a_migrated_run_restores_the_interrupt_that_it_answered` is still a strict expected failure. Only its reason has changed.

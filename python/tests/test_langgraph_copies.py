@@ -12,6 +12,7 @@ from langchain_core.messages import HumanMessage
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
+from test_langgraph_recovery import read_objects, restore_objects
 from test_langgraph_runs import create_saver, read_stored_bytes
 from test_langgraph_saver import RandomizedCipher, create_config
 
@@ -261,3 +262,20 @@ def test_repeated_copy_leaves_no_garbage(create_saver, client, namespace):
     saver.copy_thread("thread", "created")
     updated, created = (client.group(namespace, name).stat() for name in ("updated", "created"))
     assert updated.logical_bytes == created.logical_bytes
+
+
+@pytest.mark.parametrize(
+    ("kind", "reason"), [("plain", "on a branch"), ("transcript", "different entries")]
+)
+def test_copy_of_a_restored_source_hides_no_turn(create_saver, client, namespace, kind, reason):
+    run_turn(graph := create_chat(saver := create_saver(), kind), "a")
+    objects = read_objects(source := client.group(namespace, "thread"))
+    run_turn(graph, "b")
+    saver.copy_thread("thread", "copy")
+    restore_objects(source, objects)
+    run_turn(graph, "c")
+    if kind == "transcript":
+        saver.prune(["thread"])
+    with pytest.raises(ConflictError, match=reason):
+        saver.copy_thread("thread", "copy")
+    assert read_questions(graph, "copy") == "ab"

@@ -12,7 +12,17 @@ import pytest
 from langgraph.store.base import PutOp
 from traffic import measure_traffic
 
-from tiermem import Client, Group, InvalidArgumentError, NameRange, Put, RangeRead, _adapter, _group
+from tiermem import (
+    Client,
+    ConflictError,
+    Group,
+    InvalidArgumentError,
+    NameRange,
+    Put,
+    RangeRead,
+    _adapter,
+    _group,
+)
 from tiermem.langgraph import TiermemStore, _items, _vector_index
 
 LABELS = ("user",)
@@ -137,6 +147,26 @@ def test_batch_with_too_many_index_pages_ignores_other_writes(
     assert item_counts == [4000]
     check_rows(group, values | other)
     check_search(store, values | other, "query")
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="ADAPTER-124: the pages are shared")
+def test_batch_ignores_overwrites_of_other_items_in_its_index_pages(
+    store: TiermemStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    values = {str(index): {"texts": [str(index)], "rank": 0} for index in range(256)}
+    put_values(store, values)
+    commit, other_keys = _group.commit, list(values)[1::2]
+
+    def write_and_commit(target: Any, puts: Any, **options: Any) -> Any:
+        if "i/0" in puts:
+            key = other_keys.pop()
+            put_values(store, {key: values[key]})
+        return commit(target, puts, **options)
+
+    monkeypatch.setattr(_group, "commit", write_and_commit)
+    monkeypatch.setattr(_adapter, "_MAX_DELAY_SECONDS", 0)
+    put_values(store, {key: values[key] for key in list(values)[::2]})
+    check_search(store, values, "query")
 
 
 def test_explicit_build_keeps_the_age(store: TiermemStore, group: Group) -> None:
