@@ -4,13 +4,23 @@ import asyncio
 import random
 from types import SimpleNamespace
 from typing import Any
+from unittest import mock
 
 import pytest
 from agents import SessionSettings, SQLiteSession
 from session_classes import Base64Codec
 from traffic import measure_traffic
 
-from tiermem import Client, ConflictError, Group, LimitExceededError, TiermemError
+from tiermem import (
+    Client,
+    ConflictError,
+    Group,
+    LimitExceededError,
+    OutcomeUnknownError,
+    TiermemError,
+    _group,
+)
+from tiermem._operation import run_async
 from tiermem.openai_agents import TiermemSession
 
 
@@ -172,3 +182,35 @@ def test_failing_codec_changes_nothing(client: Client, namespace: str, convert_i
 def test_codec_without_its_methods_is_refused(client: Client) -> None:
     with pytest.raises(TypeError, match="codec must be"):
         TiermemSession("session", client, codec="utf-8")
+
+
+@pytest.mark.parametrize("items", ["summary", b"summary", create_item("summary"), [None]])
+@pytest.mark.parametrize("codec", [None, Base64Codec()])
+def test_argument_that_is_no_list_of_items_changes_nothing(
+    client: Client, namespace: str, items: Any, codec: Any
+) -> None:
+    session = TiermemSession("session", client, namespace=namespace, codec=codec)
+    version = asyncio.run(session.replace_items([create_item("a")]))
+    for method in (session.replace_items, session.add_items):
+        with pytest.raises(TypeError, match="items must be"):
+            asyncio.run(method(items))
+    assert asyncio.run(session.get_snapshot()) == ([create_item("a")], version)
+
+
+def test_delayed_commit_of_a_failed_replacement_keeps_later_items(
+    client: Client, namespace: str
+) -> None:
+    session, items = TiermemSession("session", client, namespace=namespace), [create_item("a")]
+    asyncio.run(session.add_items(items))
+    commit, delayed_commits = _group.commit, []
+
+    def delay_commit(*args: Any, **kwargs: Any) -> None:
+        delayed_commits.append(commit(*args, **kwargs))
+        raise OutcomeUnknownError("injected")
+
+    with mock.patch.object(_group, "commit", delay_commit), pytest.raises(OutcomeUnknownError):
+        asyncio.run(session.replace_items([create_item("summary")]))
+    asyncio.run(session.add_items(items))
+    with pytest.raises(ConflictError):
+        asyncio.run(run_async(delayed_commits[0]))
+    assert asyncio.run(session.get_items()) == items * 2

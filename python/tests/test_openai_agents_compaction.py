@@ -5,8 +5,10 @@ renames a method that the session looks for among its callers.
 """
 
 import asyncio
-from contextlib import suppress
+import gc
+from contextlib import closing, suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import session_classes as classes
@@ -32,6 +34,7 @@ class Scenario:
         self.client, self.group = client, client.group(namespace, "chat")
         self.encoding, self.is_automatic = encoding, is_automatic
         self.model_call_count = 0
+        self.agent_model = ScriptedModel([[assistant_message("answer")] for _ in range(2)])
         self.other_writer = self.open_session()
         if encoding.endswith("encryption"):
             self.other_writer = encrypt_session(self.other_writer)
@@ -41,7 +44,14 @@ class Scenario:
         options = {"codec": classes.Base64Codec()} if self.encoding == "codec" else {}
         return session_type("chat", self.client, namespace=self.group.namespace, **options)
 
-    async def compact_session(self, session, on_model_call=None, **options):
+    async def compact_session(
+        self,
+        session,
+        on_model_call=None,
+        preloads_cache=True,
+        wrapper_type=OpenAIResponsesCompactionSession,
+        **options,
+    ):
         async def compact(**arguments):
             self.model_call_count += 1
             self.input_items = await self.other_writer.get_items()
@@ -49,8 +59,9 @@ class Scenario:
                 await on_model_call()
             return SimpleNamespace(output=OUTPUT, usage=None)
 
-        await session.get_items()  # This read fills the cache of a class that has one.
-        wrapper = OpenAIResponsesCompactionSession(
+        if preloads_cache:
+            await session.get_items()
+        wrapper = wrapper_type(
             session.session_id,
             encrypt_session(session) if self.encoding == "inner encryption" else session,
             client=SimpleNamespace(responses=SimpleNamespace(compact=compact)),
@@ -60,7 +71,7 @@ class Scenario:
         if self.encoding == "outer encryption":
             wrapper = encrypt_session(wrapper)
         if self.is_automatic:
-            agent = Agent(name="agent", model=ScriptedModel([[assistant_message("answer")]]))
+            agent = Agent(name="agent", model=self.agent_model)
             await Runner.run(agent, "question", session=wrapper)
         else:
             await wrapper.run_compaction()
@@ -74,7 +85,8 @@ class Scenario:
     def assert_history_is_intact(self):
         items = self.read_items()
         assert items[:3] == HISTORY
-        assert [item.get("role") for item in items[3:]] == ["user", "assistant"] * self.is_automatic
+        turn_count = len(self.agent_model.calls)
+        assert [item.get("role") for item in items[3:]] == ["user", "assistant"] * turn_count
 
     def assert_refusal(self, session, **options):
         version = self.read_first_item_version()
@@ -253,17 +265,40 @@ def test_class_with_indirect_reads_is_refused_before_any_change(
     assert scenario.read_items() == [ITEM]
 
 
+@pytest.mark.parametrize("dispatcher", DISPATCHERS)
+@pytest.mark.parametrize("mixins", [[], [classes.CacheMixin]], ids=["no cache", "cache"])
+def test_compaction_in_an_async_generator_is_refused(
+    client, namespace, is_automatic, dispatcher, mixins
+):
+    scenario = Scenario(client, namespace, "plain", is_automatic)
+    session_type = combine_classes(*mixins, DelegatingSession)
+    session = session_type(scenario.open_session, DISPATCHERS[dispatcher])
+
+    async def stream_response():
+        yield await scenario.compact_session(session)
+
+    async def read_response():
+        return [chunk async for chunk in stream_response()]
+
+    with pytest.raises(CompactionRefusedError):
+        asyncio.run(read_response())
+    scenario.assert_history_is_intact()
+
+
+def create_write_back_cache(scenario, deferred_calls):
+    async def defer_writes(call):
+        return await call if call.__name__ == "get_items" else deferred_calls.append(call)
+
+    session_type = combine_classes(classes.CacheMixin, DelegatingSession)
+    return session_type(scenario.open_session, defer_writes)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="ADAPTER-92: no call arrives during the compaction"
 )
 def test_cache_with_deferred_writes_keeps_a_concurrent_item(client, namespace):
     scenario, deferred_calls = Scenario(client, namespace, "plain", is_automatic=False), []
-
-    async def defer_writes(call):
-        return await call if call.__name__ == "get_items" else deferred_calls.append(call)
-
-    session_type = combine_classes(classes.CacheMixin, DelegatingSession)
-    session = session_type(scenario.open_session, defer_writes)
+    session = create_write_back_cache(scenario, deferred_calls)
     with suppress(CompactionRefusedError, ConflictError):
         asyncio.run(
             scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM]))
@@ -273,26 +308,131 @@ def test_cache_with_deferred_writes_keeps_a_concurrent_item(client, namespace):
     assert ITEM in scenario.read_items()
 
 
-def test_delegating_class_works_until_a_compaction_is_due(client, namespace):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="ADAPTER-92: no call arrives during the compaction"
+)
+def test_queued_clear_of_a_cancelled_compaction_keeps_the_history(client, namespace):
+    scenario, queued_calls = Scenario(client, namespace, "plain", is_automatic=False), []
+
+    class QueuedClearSession(classes.CacheMixin, DelegatingSession):
+        async def clear_session(self):
+            queued_calls.append(super().clear_session())
+            raise asyncio.CancelledError
+
+    session = QueuedClearSession(scenario.open_session, DISPATCHERS["inline"])
+    with suppress(CompactionRefusedError, asyncio.CancelledError):
+        asyncio.run(scenario.compact_session(session))
+    for call in queued_calls:
+        asyncio.run(call)
+    scenario.assert_history_is_intact()
+
+
+@pytest.mark.parametrize("first_index", [0, 1])
+def test_rollbacks_of_overlapping_refusals_repeat_no_item(client, namespace, first_index):
+    scenarios = [Scenario(client, namespace + name, "plain", False) for name in "ab"]
+
+    async def compact_sessions():
+        tasks, resume_events, refusals = [], [], asyncio.Queue()
+
+        async def delay_refusal(call):
+            try:
+                return await asyncio.create_task(call)
+            except CompactionRefusedError:
+                if call.__name__ == "clear_session":
+                    refusals.put_nowait(resume_event := asyncio.Event())
+                    await resume_event.wait()
+                raise
+
+        session_type = combine_classes(classes.CacheMixin, DelegatingSession)
+        for scenario in scenarios:
+            session = session_type(scenario.open_session, delay_refusal)
+            tasks.append(asyncio.create_task(scenario.compact_session(session)))
+            resume_events.append(await refusals.get())
+        for index in (first_index, 1 - first_index):
+            resume_events[index].set()
+            with pytest.raises(CompactionRefusedError):
+                await tasks[index]
+
+    # The order in which the session finds the two replacements is unspecified.
+    for _ in range(20):
+        asyncio.run(asyncio.wait_for(compact_sessions(), 60))
+        for scenario in scenarios:
+            scenario.assert_history_is_intact()
+
+
+def test_read_that_fills_a_cache_with_deferred_writes_is_refused(scenario):
+    deferred_calls = []
+    session = create_write_back_cache(scenario, deferred_calls)
+    with pytest.raises(CompactionRefusedError, match="CustomSession"):
+        asyncio.run(scenario.compact_session(session, preloads_cache=False))
+    assert (scenario.read_items(), deferred_calls, scenario.model_call_count) == (HISTORY, [], 0)
+
+
+def test_delegating_class_works_outside_a_compaction_session(client, namespace):
     scenario = Scenario(client, namespace, "plain", is_automatic=True)
-    session = DelegatingSession(scenario.open_session, DISPATCHERS["inline"])
-    asyncio.run(scenario.compact_session(session, should_trigger_compaction=lambda context: False))
+
+    def open_wrapper():
+        return OpenAIResponsesCompactionSession("chat", scenario.open_session())
+
+    session = DelegatingSession(open_wrapper, DISPATCHERS["inline"])
+    agent = Agent(name="agent", model=scenario.agent_model)
+    asyncio.run(Runner.run(agent, "question", session=session))
     scenario.assert_history_is_intact()
     assert len(asyncio.run(session.get_items(2**31 - 1))) == 5
 
 
-def test_compaction_of_an_sdk_store_refuses_no_call(client, namespace):
-    scenario = Scenario(client, namespace, "plain", is_automatic=False)
-    sqlite_session = SQLiteSession("chat")
+def test_subclass_works_until_a_compaction_is_due(client, namespace):
+    scenario = Scenario(client, namespace, "plain", is_automatic=True)
+    session = scenario.open_session(classes.WindowSession)
+    asyncio.run(scenario.compact_session(session, should_trigger_compaction=None))
+    scenario.assert_history_is_intact()
+
+
+def clear_during_compaction(scenario, store, **options):
+    """Clear the session of `scenario` while the SDK replaces the items of the unrelated `store`."""
+    clear_store = store.clear_session
 
     async def clear_both_sessions():
-        await scenario.other_writer.clear_session()
-        await SQLiteSession.clear_session(sqlite_session)
+        await asyncio.create_task(scenario.other_writer.clear_session())
+        await clear_store()
 
-    sqlite_session.clear_session = clear_both_sessions
-    asyncio.run(scenario.compact_session(sqlite_session))
-    assert (asyncio.run(sqlite_session.get_items()), scenario.read_items()) == (OUTPUT, [])
-    sqlite_session.close()
+    store.clear_session = clear_both_sessions
+    asyncio.run(scenario.compact_session(store, **options))
+    assert (asyncio.run(store.get_items()), scenario.read_items()) == (OUTPUT, [])
+
+
+@pytest.mark.parametrize("store_type", [SQLiteSession, combine_classes(SQLiteSession)])
+@pytest.mark.parametrize(
+    "wrapper_type",
+    [OpenAIResponsesCompactionSession, combine_classes(OpenAIResponsesCompactionSession)],
+)
+def test_compaction_of_an_sdk_store_refuses_no_call(client, namespace, store_type, wrapper_type):
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    with closing(store_type("chat")) as store:
+        clear_during_compaction(scenario, store, wrapper_type=wrapper_type)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=CompactionRefusedError, reason="ADAPTER-86: the caller is unknown"
+)
+def test_compaction_of_an_unrelated_class_refuses_no_call(client, namespace):
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    with closing(SQLiteSession("other")) as store:
+        clear_during_compaction(scenario, DelegatingSession(lambda: store, DISPATCHERS["inline"]))
+
+
+def test_deletion_does_not_search_the_process_without_a_replacement(client, namespace):
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    gc.collect()  # The tracebacks of earlier refusals refer to frames of the SDK.
+
+    async def delete_items():
+        with mock.patch("gc.get_referrers") as get_referrers:
+            with mock.patch("asyncio.all_tasks") as all_tasks:
+                await scenario.other_writer.pop_item()
+                await scenario.other_writer.clear_session()
+            return get_referrers.call_count, all_tasks.call_count
+
+    assert asyncio.run(delete_items()) == (0, 0)
 
 
 def test_import_changes_no_method_of_the_sdk():

@@ -3,18 +3,18 @@
 The hooks of the SDK reach only the session that it wraps directly. If a class of the application is
 in between, the SDK compacts with `clear_session` and `add_items`, and a crash or another writer
 between these calls loses items. Only the call stack shows that such calls belong to a compaction.
-This module reads call stacks in order to refuse them. It changes nothing in the SDK.
+This module inspects running calls in order to refuse them. It changes nothing in the SDK.
 """
 
 from __future__ import annotations
 
-import asyncio
+import gc
 import inspect
 import sys
-from collections.abc import Callable, Iterable, Iterator
-from types import FrameType
+from collections.abc import Callable
 from typing import Any, NamedTuple, TypeAlias
 
+from agents import Session
 from agents.memory import openai_responses_compaction_session as sdk_compaction
 
 from ._errors import TiermemError
@@ -26,9 +26,11 @@ ENCRYPTION_MODULE = "agents.extensions.memory.encrypt_session"
 # These are methods of `OpenAIResponsesCompactionSession`. Only a compaction that is not atomic
 # calls the last two.
 _RUN_METHOD = "_run_compaction_locked"
-_READ_INPUT_METHOD = "_ensure_compaction_candidates"
+_READ_METHODS = ("get_items", "_ensure_compaction_candidates")
 _READ_ROLLBACK_METHOD = "_read_rollback_items"
 _REPLACE_METHOD = "_replace_underlying_session_items"
+
+_SESSION_METHODS = {"get_items", "add_items", "pop_item", "clear_session"}
 
 _Calls: TypeAlias = dict[str, dict[str, Any]]
 """The local variables of the functions of one module in a call stack, by function name."""
@@ -48,14 +50,19 @@ def create_refusal(group: GroupBase, reason: str) -> CompactionRefusedError:
 
 
 class Compaction(NamedTuple):
-    """A running compaction by the `OpenAIResponsesCompactionSession` `wrapper`."""
+    """A running compaction by the `OpenAIResponsesCompactionSession` `wrapper`.
+
+    Attributes:
+        is_due: False while the SDK only counts items to decide on an automatic compaction.
+    """
 
     wrapper: Any
     is_automatic: bool
+    is_due: bool
 
 
-_refused_replacements: dict[tuple[str, str], tuple[Any, int]] = {}
-"""By namespace and session ID, the wrapper whose deletion was refused, and its generation then.
+_refused_replacements: dict[tuple[str, str], list[tuple[Any, int]]] = {}
+"""By namespace and session ID, each possible caller of a refused deletion, with its generation.
 
 The SDK increments the generation when the replacement and its rollback have ended.
 """
@@ -68,22 +75,29 @@ def find_pop_validator() -> Callable[[Any], None] | None:
 
 def find_compaction() -> Compaction | None:
     """Return the compaction, if any, among the callers in the current task."""
-    variables = _find_callers(COMPACTION_MODULE).get(_RUN_METHOD)
-    return Compaction(variables["self"], variables["is_automatic"]) if variables else None
+    if not (variables := _find_callers(COMPACTION_MODULE).get(_RUN_METHOD)):
+        return None
+    is_automatic = variables["is_automatic"]
+    is_due = not is_automatic or bool(variables.get("should_compact"))
+    return Compaction(variables["self"], is_automatic, is_due)
 
 
 def check_read(group: GroupBase, limit: int | None) -> None:
-    """Refuse a read with which the SDK prepares a compaction that is not atomic."""
+    """Refuse a read by a wrapper that cannot compact atomically, even if no compaction is due.
+
+    The class in between may cache the result and defer its writes, so this read can be the last
+    call that reveals the wrapper. A rollback may read, because it has to restore the history.
+    """
     calls = _find_callers(COMPACTION_MODULE)
-    if _READ_INPUT_METHOD in calls and (variables := calls.get(_RUN_METHOD)):
-        # The SDK also reads after each turn, only to decide whether a compaction is due.
-        is_due = not variables["is_automatic"] or variables.get("should_compact")
-        if is_due and not variables["requires_snapshot"]:
-            raise _create_wrapper_refusal(group, variables["self"])
-    # A search of all tasks is too slow for every read, so it needs the limit that the SDK passes.
-    is_sdk_limit = limit == sdk_compaction._ALL_SESSION_ITEMS_LIMIT
-    if wrapper := _find_wrapper(_list_calls() if is_sdk_limit else [calls], _READ_ROLLBACK_METHOD):
-        raise _create_wrapper_refusal(group, wrapper)
+    methods = (*_READ_METHODS, _READ_ROLLBACK_METHOD) if _RUN_METHOD in calls else _READ_METHODS
+    for wrapper in (calls[method]["self"] for method in methods if method in calls):
+        if wrapper._compaction_scope is None:
+            raise _create_wrapper_refusal(group, wrapper)
+    # A read in another task or thread may be unrelated, so it also needs the limit of the SDK.
+    if limit == sdk_compaction._ALL_SESSION_ITEMS_LIMIT:
+        for wrapper in _list_wrappers(_READ_ROLLBACK_METHOD):
+            if wrapper not in _list_wrappers(_REPLACE_METHOD):
+                raise _create_wrapper_refusal(group, wrapper)
 
 
 def check_deletion(group: GroupBase) -> None:
@@ -91,17 +105,18 @@ def check_deletion(group: GroupBase) -> None:
 
     That class may have passed the call to another task or thread, and may use any session ID.
     """
-    if wrapper := _find_wrapper(_list_calls(), _REPLACE_METHOD):
-        _refused_replacements[group.namespace, group.name] = wrapper, wrapper._mutation_generation
-        raise _create_wrapper_refusal(group, wrapper)
+    if wrappers := _list_wrappers(_REPLACE_METHOD):
+        replacements = [(wrapper, wrapper._mutation_generation) for wrapper in wrappers]
+        _refused_replacements[group.namespace, group.name] = replacements
+        raise _create_wrapper_refusal(group, wrappers[0])
 
 
 def check_append(group: GroupBase) -> None:
     """Refuse an append during the rollback of a refused deletion, which would repeat the items."""
-    if refused := _refused_replacements.get((group.namespace, group.name)):
-        wrapper, generation = refused
-        if wrapper._mutation_generation == generation:
-            raise _create_wrapper_refusal(group, wrapper)
+    if replacements := _refused_replacements.get((group.namespace, group.name)):
+        for wrapper, generation in replacements:
+            if wrapper._mutation_generation == generation:
+                raise _create_wrapper_refusal(group, wrapper)
         _refused_replacements.pop((group.namespace, group.name), None)
 
 
@@ -110,56 +125,45 @@ def _create_wrapper_refusal(group: GroupBase, wrapper: Any) -> CompactionRefused
     return create_refusal(group, f"the SDK clears and appends through the class {class_name}")
 
 
-def _find_wrapper(stacks: Iterable[_Calls], method: str) -> Any:
-    """Return the wrapper, if any, whose compaction runs `method` on a class of the application."""
-    wrappers = (calls[method]["self"] for calls in stacks if {method, _RUN_METHOD} <= calls.keys())
-    return next((w for w in wrappers if _find_application_session(w) is not None), None)
+def _list_wrappers(method: str) -> list[Any]:
+    """Return the wrappers that run `method` on a class of the application, in any task or thread.
+
+    Each call of `method` is a coroutine that refers to its code object. Walking the tasks instead
+    would miss a call that an asynchronous generator or a custom awaitable has made.
+    """
+    function = inspect.unwrap(getattr(sdk_compaction.OpenAIResponsesCompactionSession, method))
+    # The search reads the whole heap. It is skipped if the only references are that of `function`
+    # and the argument of `getrefcount`, which is the case unless the SDK clears and appends.
+    if sys.getrefcount(function.__code__) == 2:
+        return []
+    referrers = gc.get_referrers(function.__code__)
+    if sys.version_info < (3, 11):  # A coroutine refers to the code only through its frame.
+        referrers = gc.get_referrers(*referrers)
+    frames = [referrer.cr_frame for referrer in referrers if inspect.iscoroutine(referrer)]
+    wrappers = [f.f_locals["self"] for f in frames if f and f.f_code is function.__code__]
+    return [wrapper for wrapper in wrappers if _find_application_session(wrapper) is not None]
 
 
-def _find_application_session(session: Any) -> Any:
-    """Return the first session below the wrappers of the SDK, or `None` for a store of the SDK."""
-    while type(session).__module__.startswith("agents."):
+def _find_application_session(wrapper: Any) -> Any:
+    """Return the first session, if any, below `wrapper` whose methods are not those of the SDK."""
+    session = wrapper.underlying_session
+    while session is not None and all(_is_sdk_method(session, name) for name in _SESSION_METHODS):
         session = getattr(session, "underlying_session", None)
     return session
 
 
+def _is_sdk_method(session: object, name: str) -> bool:
+    """Return whether a class of the SDK implements the method. `Session` only declares it."""
+    owner = next((base for base in type(session).__mro__ if name in vars(base)), Session)
+    return owner is not Session and owner.__module__.startswith("agents.")
+
+
 def _find_callers(module: str) -> _Calls:
-    return _select_calls(_walk_callers(inspect.currentframe()), module)
-
-
-def _list_calls() -> Iterator[_Calls]:
-    """Yield the calls of the compaction module in each thread and each suspended task."""
-    loops = {asyncio.get_running_loop()}
-    for innermost_frame in sys._current_frames().values():
-        frames = list(_walk_callers(innermost_frame))
-        yield _select_calls(frames, COMPACTION_MODULE)
-        loops.update(_find_event_loops(frames))
-    for loop in loops:
-        for task in asyncio.all_tasks(loop):
-            yield _select_calls(_walk_awaited(task.get_coro()), COMPACTION_MODULE)
-
-
-def _find_event_loops(frames: list[FrameType]) -> list[asyncio.AbstractEventLoop]:
-    """Return the loops that run in a thread. One of uvloop has no frame, but its runner has."""
-    runner_variables = _select_calls(reversed(frames), "asyncio.runners").get("run", {})
-    candidates = [
-        _select_calls(frames, "asyncio.base_events").get("run_forever", {}).get("self"),
-        getattr(runner_variables.get("self"), "_loop", None),
-    ]
-    return [loop for loop in candidates if loop is not None]
-
-
-def _select_calls(frames: Iterable[FrameType], module: str) -> _Calls:
-    return {f.f_code.co_name: f.f_locals for f in frames if f.f_globals.get("__name__") == module}
-
-
-def _walk_callers(frame: FrameType | None) -> Iterator[FrameType]:
+    """Return the calls of `module` in the current call stack, the outermost one for each name."""
+    calls: _Calls = {}
+    frame = inspect.currentframe()
     while frame:
-        yield frame
+        if frame.f_globals.get("__name__") == module:
+            calls[frame.f_code.co_name] = frame.f_locals
         frame = frame.f_back
-
-
-def _walk_awaited(coroutine: Any) -> Iterator[FrameType]:
-    while frame := getattr(coroutine, "cr_frame", None):
-        yield frame
-        coroutine = coroutine.cr_await
+    return calls

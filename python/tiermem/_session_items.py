@@ -193,7 +193,17 @@ def _find_last_expired(
 
 
 def replace_all(group: GroupBase, values: list[bytes], if_version: int | None) -> Operation[int]:
-    """Replace all items, keep the other objects, and return the new version."""
+    """Replace all items, keep the other objects, and return the new version.
+
+    The commit is conditional also without `if_version`, so that it cannot delete later items if it
+    is delayed.
+    """
+    backoff = Backoff(group)
+    while if_version is None:
+        version = (yield from _group.stat(group)).version
+        with suppress(ConflictError):
+            return (yield from replace_all(group, values, version))
+        yield from backoff.wait()
     ranges = [NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)]
     puts = _assign_names(values, 0)
     result = yield from _group.commit(group, puts, delete_ranges=ranges, if_version=if_version)

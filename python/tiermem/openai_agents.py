@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
@@ -152,14 +152,21 @@ class TiermemSession(SessionABC):
 
     async def _get_compaction_snapshot(
         self, limit: int, *, prune_prefix: Callable[[TResponseInputItem], bool] | None = None
-    ) -> _CompactionSnapshot:
+    ) -> _CompactionSnapshot | None:
         """Read the newest `limit` items, with a function that replaces them in one commit."""
         compaction = callers.find_compaction()
-        self._check_bypassed_methods(compaction.wrapper.underlying_session if compaction else self)
-        if _is_custom_method(self, "get_items"):
-            tail = await self._read_verified_tail(limit)
-        else:
-            tail = await run_async(session_items.read_tail(self._group, limit))
+        wrapped_session = compaction.wrapper.underlying_session if compaction else self
+        try:
+            self._check_bypassed_methods(wrapped_session)
+            if _is_custom_method(self, "get_items"):
+                tail = await self._read_verified_tail(limit)
+            else:
+                tail = await run_async(session_items.read_tail(self._group, limit))
+        except CompactionRefusedError:
+            # Without a snapshot, the SDK skips the compaction, which its trigger has declined.
+            if compaction and not compaction.is_due:
+                return None
+            raise
         items = _decode_items(self._item_codec, tail.items)
 
         def is_expired(value: Any) -> bool:
@@ -238,6 +245,11 @@ def _is_custom_method(session: object, name: str) -> bool:
 
 
 def _encode_items(codec: ItemCodec | None, items: list[TResponseInputItem]) -> list[bytes]:
+    # These would be stored as characters or keys, and reads skip a stored `None`.
+    if isinstance(items, str | bytes | Mapping):
+        raise create_type_error("items", "a list of items", items)
+    if None in (items := list(items)):
+        raise create_type_error("each element of items", "an item", None)
     return session_items.encode_items(items if codec is None else _apply_codec(codec.encode, items))
 
 
