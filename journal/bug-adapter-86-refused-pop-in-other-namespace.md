@@ -10,3 +10,6 @@ refused.
 **Test.** `test_compaction_ignores_the_same_id_in_another_namespace` with `has_edits`, seen to fail without the fix.
 
 **Cost.** That of ADAPTER-85.
+
+**Open again** since [the rule on compaction](session-atomic-compaction.md), now with `CompactionRefusedError`, and only beside a class that is not refused earlier, such as one with
+another store. [The refusal prevents a loss](session-undetectable-compaction.md). The expected failure is `test_compaction_of_an_unrelated_class_refuses_no_call`.

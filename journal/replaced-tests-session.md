@@ -65,3 +65,22 @@ refusal, failed in a worker, or timed out waiting for a step of the compaction. 
 | ADAPTER-70 | `skipped_clear_stores_summary_of_cleared_session` | the session stays empty. |
 | ADAPTER-83 | `two_processes_store_both_outputs` | one output. |
 | ADAPTER-109 | `unknown_outcome_loses_repeated_item` | the stored items equal those before the compaction. With --control, the output repeats no item. |
+
+## Verdict of the independent tester
+
+The list is complete: it names each test file, test of `wrappers` and script that was deleted since f5579644. I read the removed tests of `wrappers` and two scripts, and compared the others by name and description.
+The rule contradicts those that let a custom class compact. The replacements were less strict in these points:
+
+| Lost check | Now |
+|---|---|
+| An unrelated session is not refused (ADAPTER-86). The rule does not contradict that, and the known issues omitted it. | Restored for subclasses of the SDK's classes. The rest is an expected failure and a known issue. |
+| `test_queued_clear_of_a_cancelled_compaction_is_refused` had no counterpart for a class with a cache. | `test_queued_clear_of_a_cancelled_compaction_keeps_the_history` is an expected failure of ADAPTER-92. |
+| Random cancellations, a compaction after a cancelled one, and several processes | `test_openai_agents_faults.py` |
+| No replacement ran two refused compactions at once, or one in an asynchronous generator. | Both failed, and are fixed and tested. |
+
+The tester changed two tests. No other helper has reviewed these changes.
+
+| Test | It asserted | Reason and replacement |
+|---|---|---|
+| `test_delegating_class_works_until_a_compaction_is_due` | Turns run through a delegating class inside a compaction session. | [The first read is refused](session-undetectable-compaction.md). `test_delegating_class_works_outside_a_compaction_session` and `test_subclass_works_until_a_compaction_is_due` replace it. |
+| `Scenario.assert_history_is_intact` | The turn is stored after each refused automatic compaction. | The refusal can precede the turn. The turn must be stored if and only if the agent's model was called. |

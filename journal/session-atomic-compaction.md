@@ -54,3 +54,7 @@ is 1.3.2. All adapter tests passed with both sets. Three files took 211 of 447 s
 
 It was not reproduced. `test_openai_agents_runner.py` compares 120 random turns with `SQLiteSession`: tools, approvals, restored states, streams and compactions, with four limits.
 With 0.32.0, 1,440 further turns with four points of cancellation had no difference either.
+
+## Later changes
+
+The search of all tasks and threads was [replaced](session-undetectable-compaction.md) after [an independent test](tester-session.md).
