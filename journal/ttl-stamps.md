@@ -46,3 +46,16 @@ Only the chosen options were built; the others were rejected by reasoning.
 `data/ttl_start.rs` remains for shards below version 6, which keep TIME-14, 21 and 22 until `upgrade finalize`. It no longer corrects
 a commit that deletes its group, because that wrote the name to the log again. A first attempt skipped the correction of every absent
 group. The deterministic `before_apply` test showed that a cancelled commit can be applied after that check.
+
+## Checks
+
+Random runs without the fault `ClockSkew` have six groups with a TTL of 2 s (`simulation/ttl_audit.rs`). A linearizable read that
+misses a commit bounds its start from below, and all groups must expire at the end.
+
+| Check | Without stamps | With stamps |
+|---|---|---|
+| Random seeds | Forced to version 5, 1 of 40 failed: a group lived 818 ms. | Seeds 0 to 59 and 100 to 299 passed. |
+| `consensus/jump_in_partial_partition_delays_ttls` | 487 groups outlived their TTL on f5579644. | Passed |
+| The scenarios of `ttl_starts.rs`, `ttl_stamps.rs` and `slow_commits.rs` | | Passed with each of nine seed offsets |
+
+No random run has an upgrade or a paused machine with stopped clocks; only scenarios cover those.
