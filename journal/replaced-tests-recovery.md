@@ -12,3 +12,4 @@
 | `test_backup_is_restored`, `restore_of_a_version_4_backup_activates_version_5`, `check_backup_at`, `released_nodes_serve_in_restored_cluster.py` | A backup of version 4 restores without an option. | V3 | They pass `--archive-service-count 1`. |
 | `older_copy_erases_the_later_writes_of_its_original_at_version_4` | Expected failure of `erase` at version 4 | V2 | It requires a refusal, finalizes, and makes the same check. |
 | `loss_at_version_4_keeps_the_dropped_backups_for_their_retention`, event `erasure` | `erase` succeeds at version 4, and the group leaves later. | V2 | It finalizes first, and requires that the group has left when `erase` returns. |
+| `group_without_a_finite_ttl_needs_no_stamp` | Equal rows at the versions 4 and 6 | V2 | Equal rows at the versions 5 and 6 |

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tiermem_proto::boundary::encode_after_group;
-use tiermem_proto::codec::version::Feature;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 
 use crate::fixture::*;
 use crate::overrides::{
@@ -80,6 +80,8 @@ fn group_without_a_finite_ttl_needs_no_stamp() {
     for ttl_us in [None, Some(u64::MAX)] {
         let [old_rows, new_rows] = [false, true].map(|has_stamps| {
             let mut shard = Shard::new();
+            // An upgrade directly from version 4 would also record deletions.
+            shard.apply(Command::ActivateVersion(ClusterVersion::V5));
             set_ttl(&mut shard, &create_namespace_address(), ttl_us, 0);
             if has_stamps {
                 shard.apply(ACTIVATION);
