@@ -190,30 +190,30 @@ impl Client {
         Ok(Call::new(async move { client.create_request_id().await.map(format_request_id) }))
     }
 
-    /// Returns the time, its bounds, and whether it is confirmed. `for_deletion` selects `deletion_time`.
-    fn get_cluster_time(
+    fn estimate_time(&self, py: Python<'_>) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        Ok(Call::new(async move { client.estimate_cluster_time().await.map(export_time) }))
+    }
+
+    fn get_cached_time_estimate(&self, py: Python<'_>) -> PyResult<Option<f64>> {
+        Ok(self.get_client(py)?.get_cached_cluster_time().map(export_time))
+    }
+
+    fn sample_time_bounds(
         &self,
         py: Python<'_>,
         namespace: String,
-        read_group: Option<String>,
-        for_deletion: bool,
+        group: Option<String>,
     ) -> PyResult<Call> {
         let client = self.get_client(py)?;
         Ok(Call::new(async move {
-            let read_group = read_group.as_deref().map(|name| (&*namespace, name));
-            let now = client.refresh_cluster_time(read_group).await?;
-            if for_deletion && let Some(time) = now.deletion_time.map(export_time) {
-                return Ok((time, time, time, true));
-            }
-            let is_confirmed = now.is_confirmed && !for_deletion;
-            let [time, min_time, max_time] =
-                [now.time, now.min_time, now.max_time].map(export_time);
-            Ok((time, min_time, max_time, is_confirmed))
+            let group = group.as_deref().map(|name| (&*namespace, name));
+            client.refresh_cluster_time(group).await.map(export_time_bounds)
         }))
     }
 
-    fn get_cached_cluster_time(&self, py: Python<'_>) -> PyResult<Option<f64>> {
-        Ok(self.get_client(py)?.get_cached_cluster_time().map(export_time))
+    fn get_cached_time_bounds(&self, py: Python<'_>) -> PyResult<Option<TimeBoundsFields>> {
+        Ok(self.get_client(py)?.get_cached_time_bounds().map(export_time_bounds))
     }
 
     fn commit(
@@ -360,4 +360,12 @@ impl Client {
         let request = tiermem_client::api::DeleteNamespaceRequest { namespace, request_id };
         Ok(Call::new(async move { client.delete_namespace(request).await.map(drop) }))
     }
+}
+
+/// The fields of the Python class `TimeBounds`.
+type TimeBoundsFields = (f64, f64, f64, bool, bool);
+
+fn export_time_bounds(now: tiermem_client::ClusterTime) -> TimeBoundsFields {
+    let [earliest, latest, estimate] = [now.min_time, now.max_time, now.time].map(export_time);
+    (earliest, latest, estimate, now.is_confirmed, now.can_lower_times)
 }

@@ -7,7 +7,7 @@ import pytest
 from cluster_time import replace_cluster_time
 
 from tiermem import Client, UnavailableError
-from tiermem._adapter import DisputedTime
+from tiermem._adapter import Namespace, TimeBounds
 from tiermem.langgraph import TiermemStore
 
 
@@ -25,67 +25,101 @@ def test_wrong_client_clock_expires_no_item(client: Client, namespace: str, skew
     assert len(store.search(("user",))) == 2
 
 
-def test_sweep_waits_for_a_confirmed_time(
-    client: Client, namespace: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def list_keys(store):
+    return [item.key for item in store.search(("user",), refresh_ttl=False)]
+
+
+def test_sweep_deletes_by_the_earliest_time(client, namespace, monkeypatch):
     store = TiermemStore(client, namespace=namespace)
     store.put(("user",), "key", {}, ttl=60)
-    for is_confirmed, expected_count in [(False, 0), (True, 1)]:
-        replace_cluster_time(monkeypatch, lambda: time.time() + 86_400, is_confirmed)
+    for skew_seconds, expected_count in [(-86_400, 0), (86_400, 1)]:
+        replace_cluster_time(monkeypatch, lambda: time.time() + 86_400, skew_seconds)
         assert store.sweep_ttl() == expected_count
 
 
-@pytest.mark.parametrize("skew_seconds", [-86_400, 86_400])
-def test_unconfirmed_time_decides_no_ttl(client, namespace, monkeypatch, skew_seconds):
+def test_items_without_a_ttl_need_no_clock_samples(client, namespace, monkeypatch):
     store = TiermemStore(client, namespace=namespace)
-    for key in ("expiring", "replaced"):
-        store.put(("user",), key, {}, ttl=60)
-    with monkeypatch.context() as patch:
-        replace_cluster_time(patch, lambda: time.time() + skew_seconds, is_confirmed=False)
-        for run_operation in [
-            lambda: store.put(("user",), "refused", {}, ttl=60),
-            lambda: store.get(("user",), "expiring"),
-            lambda: store.search(("user",)),
-            store.list_namespaces,
-        ]:
-            with pytest.raises(UnavailableError, match="confirmed cluster time"):
-                run_operation()
-        store.put(("user",), "replaced", {"n": 1})
-        assert store.get(("user",), "replaced").value == {"n": 1}
-    assert [item.key for item in store.search(("user",))] == ["expiring", "replaced"]
+    store.put(("expiring",), "key", {}, ttl=60)
+    error = UnavailableError("no quorum of clocks")
+    monkeypatch.setattr(Namespace, "sample_time_bounds", mock.Mock(side_effect=error))
+    monkeypatch.setattr(Namespace, "get_cached_time_bounds", lambda _: None)
+    for run_operation in [
+        lambda: store.put(("user",), "refused", {}, ttl=60),
+        lambda: store.get(("expiring",), "key"),
+        lambda: store.search(("expiring",)),
+        store.list_namespaces,
+    ]:
+        with pytest.raises(UnavailableError, match="no quorum of clocks"):
+            run_operation()
+    store.put(("user",), "key", {"n": 1})
+    store.delete(("expiring",), "key")
+    assert store.get(("user",), "key").value == {"n": 1}
+    assert (list_keys(store), store.list_namespaces()) == (["key"], [("user",)])
 
 
 @pytest.mark.parametrize("skew_seconds", [-7200, 7200])
 def test_wrong_cached_time_deletes_no_item(client, namespace, monkeypatch, skew_seconds):
     store = TiermemStore(client, namespace=namespace)
     store.put(("user",), "before", {}, ttl=60)
-    native = mock.Mock(wraps=client._native)
-    native.get_cached_cluster_time = lambda: time.time() + skew_seconds
+    native, cached_time = mock.Mock(wraps=client._native), time.time() + skew_seconds
+    native.get_cached_time_estimate = lambda: cached_time
+    native.get_cached_time_bounds = lambda: TimeBounds(*3 * [cached_time], True, True)
     with monkeypatch.context() as patch:
         patch.setattr(client, "_native", native)
         store.put(("user",), "during", {}, ttl=60)
         store.get(("user",), "before", refresh_ttl=True)
         assert store.sweep_ttl() == 0
-    assert [item.key for item in store.search(("user",))] == ["before", "during"]
+    assert list_keys(store) == ["before", "during"]
 
 
-def replace_with_disputed_time(monkeypatch, skew_seconds):
-    """Half of the nodes have the correct time. The others and this client have `skew_seconds`."""
-
-    def get_time():
-        now = time.time()
-        return DisputedTime(now + skew_seconds, *sorted([now, now + skew_seconds]))
-
-    replace_cluster_time(monkeypatch, get_time)
-
-
-def test_refresh_keeps_a_later_expiry_time(client, namespace, monkeypatch):
+def test_refresh_by_a_node_of_version_5_keeps_a_later_expiry_time(client, namespace, monkeypatch):
     store = TiermemStore(client, namespace=namespace)
     store.put(("user",), "key", {}, ttl=60)
     with monkeypatch.context() as patch:
-        replace_cluster_time(patch, lambda: time.time() - 7200)
+        replace_cluster_time(patch, lambda: time.time() - 7200, can_lower_times=False)
         assert store.get(("user",), "key", refresh_ttl=True)
     assert store.get(("user",), "key")
+
+
+def test_refresh_lowers_an_expiry_time_in_the_future(client, namespace, monkeypatch):
+    store = TiermemStore(client, namespace=namespace)
+    with monkeypatch.context() as patch:
+        replace_cluster_time(patch, lambda: time.time() + 86_400)
+        store.put(("user",), "key", {}, ttl=60)
+    assert store.get(("user",), "key", refresh_ttl=True)
+    replace_cluster_time(monkeypatch, lambda: time.time() + 3700)
+    assert (list_keys(store), store.sweep_ttl()) == ([], 1)
+
+
+@pytest.mark.parametrize("is_refresh", [False, True])
+def test_sweep_lowers_an_expiry_time_from_disputed_clocks(
+    client, namespace, monkeypatch, is_refresh
+):
+    store = TiermemStore(client, namespace=namespace)
+    store.put(("user",), "key", {"n": 1}, ttl=60)
+    with monkeypatch.context() as patch:
+        replace_cluster_time(patch, time.time, 3000)
+        if is_refresh:
+            store.get(("user",), "key", refresh_ttl=True)
+        else:
+            store.put(("user",), "key", {"n": 1}, ttl=60)
+        assert store.sweep_ttl() == 0
+    assert store.sweep_ttl() == 0
+    replace_cluster_time(monkeypatch, lambda: time.time() + 3500)
+    assert store.get(("user",), "key", refresh_ttl=False).value == {"n": 1}
+    replace_cluster_time(monkeypatch, lambda: time.time() + 3700)
+    assert (list_keys(store), store.sweep_ttl()) == ([], 1)
+
+
+def test_sweep_checks_a_correct_expiry_time_only_once(client, namespace, monkeypatch):
+    store, group = TiermemStore(client, namespace=namespace), client.group(namespace, "user.")
+    with monkeypatch.context() as patch:
+        replace_cluster_time(patch, lambda: time.time() - 60, -86_400)
+        store.put(("user",), "key", {}, ttl=60)
+    results = [(store.sweep_ttl(), group.stat().version) for _ in range(2)]
+    assert results[0] == results[1]
+    replace_cluster_time(monkeypatch, lambda: time.time() + 3570)
+    assert store.sweep_ttl() == 1
 
 
 def test_disputed_time_starts_no_ttl_in_the_past(client, namespace, monkeypatch):
@@ -93,11 +127,11 @@ def test_disputed_time_starts_no_ttl_in_the_past(client, namespace, monkeypatch)
     with monkeypatch.context() as patch:
         replace_cluster_time(patch, lambda: time.time() - 3000)
         store.put(("user",), "refreshed", {}, ttl=60)
-        replace_with_disputed_time(patch, -7200)
+        replace_cluster_time(patch, time.time, -7200)
         store.put(("user",), "new", {}, ttl=60)
         assert store.get(("user",), "refreshed", refresh_ttl=True)
     replace_cluster_time(monkeypatch, lambda: time.time() + 3000)
-    assert [item.key for item in store.search(("user",))] == ["new", "refreshed"]
+    assert list_keys(store) == ["new", "refreshed"]
 
 
 def test_disputed_time_omits_no_live_item(client, namespace, monkeypatch):
@@ -105,7 +139,7 @@ def test_disputed_time_omits_no_live_item(client, namespace, monkeypatch):
     replace_cluster_time(monkeypatch, lambda: time.time() - 600)
     for label, ttl_minutes in [("expired", 1), ("disputed", 60), ("live", 600)]:
         store.put((label,), "key", {}, ttl=ttl_minutes)
-    replace_with_disputed_time(monkeypatch, 7200)
+    replace_cluster_time(monkeypatch, time.time, 7200)
     for run_operation in [
         lambda: store.get(("disputed",), "key"),
         lambda: store.search(("disputed",)),
@@ -117,17 +151,47 @@ def test_disputed_time_omits_no_live_item(client, namespace, monkeypatch):
     assert store.list_namespaces() == [("disputed",), ("live",)]
 
 
-def test_ttl_starts_at_the_time_of_the_leader_after_a_read(client, namespace, monkeypatch):
+def test_item_that_expires_within_precise_bounds_is_live(client, namespace, monkeypatch):
+    store = TiermemStore(client, namespace=namespace)
+    replace_cluster_time(monkeypatch, lambda: 1000)
+    store.put(("user",), "key", {}, ttl=1)
+    replace_cluster_time(monkeypatch, lambda: 1059.5, 1)
+    assert (store.sweep_ttl(), list_keys(store)) == (0, ["key"])
+
+
+@pytest.mark.parametrize(
+    "read_items",
+    [
+        lambda store: store.get(("user",), "key", refresh_ttl=False),
+        list_keys,
+        TiermemStore.list_namespaces,
+    ],
+)
+def test_refresh_between_a_read_and_its_time_hides_no_item(
+    client, namespace, monkeypatch, read_items
+):
+    store = TiermemStore(client, namespace=namespace)
+    replace_cluster_time(monkeypatch, lambda: 1000)
+    store.put(("user",), "key", {}, ttl=1)
+
+    def refresh_and_sample(self, group_name):
+        replace_cluster_time(monkeypatch, lambda: 1050)
+        assert store.get(("user",), "key", refresh_ttl=True)
+        replace_cluster_time(monkeypatch, lambda: 1070)
+        return self.sample_time_bounds(group_name)
+
+    monkeypatch.setattr(Namespace, "sample_time_bounds", refresh_and_sample)
+    assert read_items(store)
+
+
+def test_ttl_starts_at_a_time_that_is_sampled_after_the_read(client, namespace, monkeypatch):
     store = TiermemStore(client, namespace=namespace)
     native = mock.Mock(wraps=client._native)
-    native.get_cached_cluster_time = time.time
+    native.get_cached_time_bounds = lambda: TimeBounds(*3 * [time.time()], True, True)
     with monkeypatch.context() as patch:
         patch.setattr(client, "_native", native)
         store.put(("user",), "key", {}, ttl=60)
         store.get(("user",), "key", refresh_ttl=True)
-    assert [name for name, _, _ in native.method_calls] == 2 * [
-        "read",
-        "get_cluster_time",
-        "commit",
-    ]
-    assert native.get_cluster_time.call_args_list == 2 * [mock.call(namespace, "user.", False)]
+    call_names = [name for name, _, _ in native.method_calls]
+    assert call_names == 2 * ["read", "sample_time_bounds", "commit"]
+    assert native.sample_time_bounds.call_args_list == 2 * [mock.call(namespace, "user.")]

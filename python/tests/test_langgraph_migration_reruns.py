@@ -226,7 +226,7 @@ def test_rerun_follows_a_prune_of_the_source(backend, saver):
 def test_unconfirmed_time_omits_no_item(backend, store, monkeypatch):
     backend.store.put(("user",), "key", {"n": 1}, ttl=60)
     with monkeypatch.context() as patch:
-        replace_cluster_time(patch, lambda: 1e11, is_confirmed=False)
+        replace_cluster_time(patch, time.time, skew_seconds=1e11)
         assert main(backend.arguments) == 1
     assert (main(backend.arguments), list_values(store)) == (0, {"key": 1})
 

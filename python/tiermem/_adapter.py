@@ -6,7 +6,7 @@ import random
 import time
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Any, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar, cast
 
 from . import _group, _native
 from ._arguments import check_string, create_type_error
@@ -29,15 +29,23 @@ _MAX_DELAY_SECONDS = 1.0
 _jitter = random.SystemRandom()
 
 
-class DisputedTime(float):
-    """A cluster time on which the nodes disagree. The correct time is within `bounds`."""
+class TimeBounds(NamedTuple):
+    """An interval of Unix time that contains the correct time.
 
-    bounds: tuple[float, float]
+    Attributes:
+        earliest: Data may be hidden or deleted if its TTL has ended by this time.
+        latest: A TTL starts at this time.
+        estimate: The most likely time, for timestamps on which no TTL depends.
+        is_precise: The interval is at most 2 s wide, so the clocks of the nodes agree.
+        can_lower_times: A stored time may be lowered to `latest`. It is false if a node of cluster
+            version 5 has answered, whose `latest` can be in the past after a pause of two machines.
+    """
 
-    def __new__(cls, now: float, min_time: float, max_time: float) -> DisputedTime:
-        instance = super().__new__(cls, now)
-        instance.bounds = min_time, max_time
-        return instance
+    earliest: float
+    latest: float
+    estimate: float
+    is_precise: bool
+    can_lower_times: bool
 
 
 class Namespace:
@@ -52,25 +60,25 @@ class Namespace:
     def get_group(self, name: str) -> GroupBase:
         return GroupBase(self._client._native, self._name, name)
 
-    def get_cluster_time(
-        self, *, read_group: str | None = None, for_deletion: bool = False
-    ) -> Operation[tuple[float, bool]]:
-        """Return the Unix time of the cluster, and whether a quorum of clocks has confirmed it.
+    def estimate_time(self) -> Operation[float]:
+        """Return the most likely Unix time of the cluster. No TTL may depend on it."""
+        if (now := self._client._native.get_cached_time_estimate()) is not None:
+            return now
+        return (yield from run_call(self._client._native.estimate_time()))
 
-        The cached time can miss a pause of this machine, so both options bypass it.
+    def sample_time_bounds(self, group_name: str | None = None) -> Operation[TimeBounds]:
+        """Have a node compare the clocks of a quorum: the leader of `group_name`, or any node."""
+        call = self._client._native.sample_time_bounds(self._name, group_name)
+        return TimeBounds(*(yield from run_call(call)))
 
-        Args:
-            read_group: The group in which a TTL starts. The caller must just have read it, so that
-                its leader, which reports the time, has noticed any pause of its machine.
-            for_deletion: Return the earliest time of the sampled nodes. The local clock does not
-                count for the quorum.
-        """
-        may_use_cache = read_group is None and not for_deletion
-        if may_use_cache and (now := self._client._native.get_cached_cluster_time()) is not None:
-            return now, True
-        call = self._client._native.get_cluster_time(self._name, read_group, for_deletion)
-        now, min_time, max_time, is_confirmed = yield from run_call(call)
-        return DisputedTime(now, min_time, max_time) if min_time < max_time else now, is_confirmed
+    def get_cached_time_bounds(self) -> TimeBounds | None:
+        """Return bounds under 1 s old. They miss a pause of this machine, so they start no TTL."""
+        fields = self._client._native.get_cached_time_bounds()
+        return None if fields is None else TimeBounds(*fields)
+
+    def fetch_time_bounds(self, group_name: str) -> Operation[TimeBounds]:
+        """Return the cached bounds, or sample new ones."""
+        return self.get_cached_time_bounds() or (yield from self.sample_time_bounds(group_name))
 
     def list_groups(
         self, prefix: str = "", *, tags: NameRange | None = None, unmarked: bool = False

@@ -269,7 +269,7 @@ impl ControlBackups {
         let nonce = BootId(u128::from(member.draw_random()).to_be_bytes());
         let object =
             PackId::for_backup(ShardId::CONTROL, number, nonce, BackupObjectKind::Manifest, 0);
-        let (state, time_us) = (map.extract_restorable_state(), member.clock.get_event_time_us());
+        let (state, time_us) = (map.extract_restorable_state(), member.fetch_event_time_us().await);
         let (digest, mut builder) = (compute_digest(&state), PackBuilder::default());
         add_block(&mut builder, &ControlManifest { time_us, state });
         self.store.packs.upload(object, builder).await?;

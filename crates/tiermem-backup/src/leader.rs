@@ -271,7 +271,7 @@ async fn copy_payloads(
     }
     let mut attempt_count = 0;
     loop {
-        let time_us = host.store.member.clock.get_event_time_us();
+        let time_us = host.store.member.fetch_event_time_us().await;
         let (rows, keys) = take_changes(host, &mut all_keys).await;
         let Some(error) = copier.copy_snapshot_payloads(uploader, &rows, keys).await? else {
             return Ok((rows, time_us, all_keys));

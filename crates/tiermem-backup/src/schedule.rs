@@ -22,20 +22,20 @@ pub(crate) struct Schedule {
     pub interval: Duration,
     /// The time for which a replaced backup is kept.
     pub retention: Duration,
-    /// The cluster time, if a majority has confirmed it. No backup expires by any other time.
-    pub confirmed_time_us: Option<u64>,
+    /// The earliest time that may be correct, once a quorum has answered. No backup expires by any other time.
+    pub earliest_time_us: Option<u64>,
 }
 
 impl Schedule {
     /// Reads the policy and the time of `member`.
     pub fn new(member: &Member) -> Self {
-        let (config, confirmed_time_us) =
-            (member.policy.get_config(), member.clock.get_deletion_time_us());
+        let config = member.policy.get_config();
+        let earliest_time_us = member.clock.get_last_bounds().ok().map(|bounds| bounds.earliest_us);
         Self {
             is_enabled: config.are_backups_enabled(),
             interval: config.backup.compute_interval(),
             retention: config.compute_backup_retention(),
-            confirmed_time_us,
+            earliest_time_us,
         }
     }
 
@@ -46,7 +46,7 @@ impl Schedule {
 
     /// Whether the retention that began at `start_time_us` has ended.
     pub fn has_retention_ended(&self, start_time_us: u64) -> bool {
-        let age_us = self.confirmed_time_us.and_then(|time_us| time_us.checked_sub(start_time_us));
+        let age_us = self.earliest_time_us.and_then(|time_us| time_us.checked_sub(start_time_us));
         age_us.is_some_and(|age_us| Duration::from_micros(age_us) >= self.retention)
     }
 
@@ -179,11 +179,11 @@ mod tests {
             ("disabled within the retention", false, Some(349), none, &[1]),
             ("disabled after the retention", false, Some(350), none, &[1, 5, 9]),
         ];
-        for (case_name, is_enabled, confirmed_time_us, retained, expected) in cases {
+        for (case_name, is_enabled, earliest_time_us, retained, expected) in cases {
             let (interval, retention) = (Duration::ZERO, Duration::from_micros(50));
-            let schedule = Schedule { is_enabled, interval, retention, confirmed_time_us };
+            let schedule = Schedule { is_enabled, interval, retention, earliest_time_us };
             let record = create_record(retained);
-            let disabled_us = confirmed_time_us.unwrap_or(0).saturating_sub(300);
+            let disabled_us = earliest_time_us.unwrap_or(0).saturating_sub(300);
             let expired =
                 schedule.select_expired_backups(&record, Duration::from_micros(disabled_us));
             let actual = Vec::from_iter(expired.iter().map(|backup| backup.number));

@@ -12,7 +12,7 @@ use crate::api::{
     Routing, StatRequest, StatResponse,
 };
 use crate::channel::ChannelFactory;
-use crate::cluster_time::TimeSample;
+use crate::cluster_time::TimeCache;
 use crate::locks::Mutex;
 use crate::request_id::generate_request_id;
 use crate::retry::{RetryState, Semantics};
@@ -56,8 +56,7 @@ pub struct Client {
     pub(crate) forwarded_token_id: Option<u64>,
     /// Set by [`Client::with_forwarded_map_version`].
     pub(crate) forwarded_map_version: Option<u64>,
-    /// The latest confirmed time that [`Client::get_cluster_time`] has fetched.
-    pub(crate) time_sample: Arc<Mutex<Option<TimeSample>>>,
+    pub(crate) time_cache: Arc<Mutex<TimeCache>>,
 }
 
 impl fmt::Debug for Client {
@@ -89,7 +88,7 @@ impl Client {
             selected_tenant: None,
             forwarded_token_id: None,
             forwarded_map_version: None,
-            time_sample: Arc::default(),
+            time_cache: Arc::default(),
         })
     }
 
@@ -147,19 +146,9 @@ impl Client {
 
     /// Fetches the shard map and the cluster time from any node.
     pub async fn get_routing(&self) -> Result<Routing> {
-        self.fetch_routing(Target::AnyNode, 0).await
-    }
-
-    /// A node that answers instead of the leader of a [`Target::Key`] first verifies its time.
-    pub(crate) async fn fetch_routing(
-        &self,
-        target: Target<'_>,
-        known_map_version: u64,
-    ) -> Result<Routing> {
         let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(target, state, |attempt| async move {
-            let verify_time = matches!(target, Target::Key(_)) && attempt.route.leader_id.is_none();
-            let request = GetRoutingRequest { known_map_version, verify_time };
+        self.call_unary(Target::AnyNode, state, |attempt| async move {
+            let request = GetRoutingRequest::default();
             let response = attempt.create_memory_stub().get_routing(request).await?;
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
             Ok(response)

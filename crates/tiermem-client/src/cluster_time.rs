@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use tiermem_proto::TimeBounds;
 use tokio::time::{Instant, timeout};
 
 use crate::api::{GetRoutingRequest, Routing};
@@ -11,35 +12,44 @@ use crate::{Client, Error, Result};
 
 /// Two clocks that differ by less than this agree, as do those of the nodes.
 const TOLERANCE: Duration = Duration::from_secs(1);
+/// Bounds the effect of a jump of the local monotonic clock on the cached bounds.
+const MAX_BOUNDS_AGE: Duration = TOLERANCE;
 /// Bounds the drift of the monotonic clock.
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(60);
-/// How long a client looks for a node with a confirmed time, after one without it has answered.
+const MAX_ESTIMATE_AGE: Duration = Duration::from_secs(60);
+/// How long a client looks for a node with a current time, after one without it has answered.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The result of [`Client::get_cluster_time`].
+/// An interval that contains the correct time while at most two nodes have wrong clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterTime {
-    /// The time of the cluster, within a second.
-    pub time: SystemTime,
-    /// Whether a quorum of clocks has confirmed `time`. If not, no reachable node has a confirmed time,
-    /// and `time` may be that of a wrong clock.
-    pub is_confirmed: bool,
-    /// Whether the nodes alone form that quorum. Otherwise it includes the local clock, which counts
-    /// twice if this machine also runs a node, so nothing may be deleted by `time`.
-    pub is_confirmed_by_nodes: bool,
-    /// With `is_confirmed`, the earliest time that may be correct. A TTL ends by this time.
+    /// The start of the interval. Data may be hidden or deleted if its TTL has ended by this time.
     pub min_time: SystemTime,
-    /// With `is_confirmed`, the latest time that may be correct. A TTL starts at this time.
+    /// The end of the interval. A TTL starts at this time.
     pub max_time: SystemTime,
-    /// The time by which expired data may be deleted: the earliest one in the clock samples of the answering
-    /// node. It is `None` for a cached time, and without `is_confirmed_by_nodes`.
-    pub deletion_time: Option<SystemTime>,
+    /// The most likely time, for timestamps on which no TTL depends.
+    pub time: SystemTime,
+    /// Whether the interval is at most 2 s wide. Otherwise `time` may be that of a wrong clock.
+    pub is_confirmed: bool,
+    /// Whether a stored time may be lowered to `max_time`. It is false if a build of cluster version 5 has
+    /// answered, whose `max_time` can be in the past after a pause of two machines.
+    pub can_lower_times: bool,
 }
 
-/// A time that a node has reported, with both local clocks at its receipt.
+/// The times that the nodes have reported most recently.
+#[derive(Default)]
+pub(crate) struct TimeCache {
+    bounds: Option<TimeSample>,
+    /// The sample of [`Client::estimate_cluster_time`], and the age at which it expires.
+    estimate: Option<(TimeSample, Duration)>,
+}
+
+/// The times in the response of a node, with both local clocks at its receipt.
 #[derive(Clone, Copy)]
-pub(crate) struct TimeSample {
-    cluster_time: SystemTime,
+struct TimeSample {
+    min_time: SystemTime,
+    max_time: SystemTime,
+    likely_time: SystemTime,
+    can_lower_times: bool,
     local_time: SystemTime,
     receipt_time: Instant,
 }
@@ -48,145 +58,146 @@ fn is_within_tolerance(left: SystemTime, right: SystemTime) -> bool {
     left.duration_since(right).unwrap_or_else(|error| error.duration()) < TOLERANCE
 }
 
-/// Whether the nodes have confirmed the time of `routing`, alone or together with the local clock.
-pub(crate) fn has_confirmed_time(routing: &Routing) -> bool {
-    let TimeSample { cluster_time, local_time, .. } = TimeSample::new(routing);
-    !routing.is_time_unconfirmed
-        || routing.is_time_verifiable && is_within_tolerance(cluster_time, local_time)
-}
-
-/// The latest time that may be correct according to `routing`.
-fn compute_max_time(routing: &Routing) -> SystemTime {
-    TimeSample::new(routing).cluster_time + Duration::from_micros(routing.max_time_lag_us)
+/// Whether the node has lately compared its clocks with those of a quorum.
+pub(crate) fn has_current_time(routing: &Routing) -> bool {
+    !routing.is_time_unconfirmed || routing.time_bounds.is_some()
 }
 
 impl TimeSample {
-    fn new(routing: &Routing) -> Self {
-        let cluster_time = SystemTime::UNIX_EPOCH + Duration::from_micros(routing.unix_time_us);
-        Self { cluster_time, local_time: SystemTime::now(), receipt_time: Instant::now() }
+    /// The node has read its clocks at most `round_trip_time` before `local_time`.
+    fn new(routing: &Routing, round_trip_time: Duration, local_time: SystemTime) -> Self {
+        let (min_time_us, max_time_us) = match routing.time_bounds {
+            Some(bounds) => (bounds.earliest_us, bounds.latest_us),
+            None => (
+                routing.unix_time_us.saturating_sub(routing.max_time_lead_us),
+                routing.unix_time_us.saturating_add(routing.max_time_lag_us),
+            ),
+        };
+        let [min_time, max_time, node_time] = [min_time_us, max_time_us, routing.unix_time_us]
+            .map(|time_us| SystemTime::UNIX_EPOCH + Duration::from_micros(time_us));
+        // A plausible local clock is preferred, because the times of different nodes are not ordered.
+        let is_disputed = routing.is_time_unconfirmed && routing.time_bounds.is_some();
+        let is_local_time_plausible = is_within_tolerance(node_time, local_time)
+            || is_disputed
+                && is_within_tolerance(local_time.max(min_time).min(max_time), local_time);
+        Self {
+            min_time,
+            max_time: max_time + round_trip_time,
+            likely_time: if is_local_time_plausible { local_time } else { node_time },
+            can_lower_times: routing.time_bounds.is_some(),
+            local_time,
+            receipt_time: Instant::now(),
+        }
     }
 
-    fn get_current_time(&self) -> Option<SystemTime> {
-        let age = self.receipt_time.elapsed();
-        self.extrapolate_time(age, SystemTime::now()).filter(|_| age < MAX_SAMPLE_AGE)
+    /// Returns the times `age` after the receipt.
+    fn extrapolate_time(&self, age: Duration) -> ClusterTime {
+        ClusterTime {
+            min_time: self.min_time + age,
+            max_time: self.max_time + age,
+            time: self.likely_time + age,
+            is_confirmed: self.max_time <= self.min_time + TimeBounds::MAX_PRECISE_WIDTH,
+            can_lower_times: self.can_lower_times,
+        }
     }
 
-    /// Returns `None` if the wall clock has not advanced by the monotonic time `elapsed`. Either it
-    /// has been set, or the monotonic clock has stopped while the machine was suspended.
-    fn extrapolate_time(&self, elapsed: Duration, local_time: SystemTime) -> Option<SystemTime> {
-        let estimate = self.cluster_time + elapsed;
-        // A correct local clock is preferred, because samples of different nodes are not ordered.
-        let time = if is_within_tolerance(estimate, local_time) { local_time } else { estimate };
-        is_within_tolerance(self.local_time + elapsed, local_time).then_some(time)
+    /// Returns `None` from `max_age` on, or if the wall clock has not advanced with the monotonic clock.
+    /// Either it has been set, or the monotonic clock has stopped while the machine was suspended.
+    fn get_current_time(&self, max_age: Duration) -> Option<ClusterTime> {
+        let (age, local_time) = (self.receipt_time.elapsed(), SystemTime::now());
+        let mut now = self.extrapolate_time(age);
+        if self.likely_time == self.local_time {
+            now.time = local_time;
+        }
+        (age < max_age && is_within_tolerance(self.local_time + age, local_time)).then_some(now)
     }
 }
 
 impl Client {
-    /// Returns the time of the cluster, even if the local clock is wrong. It sends about one request
-    /// a minute.
+    /// Returns the time of the cluster, even if the local clock is wrong. It reuses a result for 1 s, and
+    /// fails with `Unavailable` if no node reaches two others.
     pub async fn get_cluster_time(&self) -> Result<ClusterTime> {
-        match self.get_cached_cluster_time() {
-            Some(time) => Ok(ClusterTime {
-                time,
-                is_confirmed: true,
-                is_confirmed_by_nodes: true,
-                min_time: time,
-                max_time: time,
-                deletion_time: None,
-            }),
+        match self.get_cached_time_bounds() {
+            Some(time) => Ok(time),
             None => self.refresh_cluster_time(None).await,
         }
     }
 
-    /// As [`Self::get_cluster_time`], but it always sends a request. The start of a TTL needs that, because
-    /// a pause of this machine can stop both its clocks.
+    /// As [`Self::get_cluster_time`], but a node always compares the clocks again. The start of a TTL needs
+    /// that, because a pause of a machine can stop both its clocks.
     ///
-    /// A node on this machine may not have noticed that pause either. The leader of `read_group`, the namespace
-    /// and name of a group that the caller has just read, has: that read has brought it the times of a quorum.
-    pub async fn refresh_cluster_time(
-        &self,
-        read_group: Option<(&str, &str)>,
-    ) -> Result<ClusterTime> {
-        let key = read_group
-            .map(|(namespace, name)| self.encode_group_key(namespace, name))
-            .transpose()?;
+    /// With the namespace and name of a `group`, the request goes to its leader, and so avoids slow nodes.
+    pub async fn refresh_cluster_time(&self, group: Option<(&str, &str)>) -> Result<ClusterTime> {
+        let key =
+            group.map(|(namespace, name)| self.encode_group_key(namespace, name)).transpose()?;
         let target = key.as_ref().map_or(Target::AnyNode, |key| Target::Key(key.as_bytes()));
-        let first = self.fetch_time(target).await?;
-        let leader_time = key.is_some().then(|| compute_max_time(&first));
-        let mut routing = self.replace_unconfirmed_time(first).await;
-        let (mut sample, mut is_confirmed) =
-            (TimeSample::new(&routing), has_confirmed_time(&routing));
-        let expected_time = self.get_cached_cluster_time().unwrap_or(sample.local_time);
-        let is_contradicted = !is_within_tolerance(sample.cluster_time, expected_time)
-            || leader_time > Some(compute_max_time(&routing) + TOLERANCE);
-        // Either the other clock is wrong, or the node has not noticed a pause of its machine yet.
-        if is_confirmed && is_contradicted {
-            let request = GetRoutingRequest { verify_time: true, ..Default::default() };
-            match self.fetch_confirmed_time(request).await {
-                Ok(verified) => (sample, routing) = (TimeSample::new(&verified), verified),
-                Err(_) => is_confirmed = false,
-            }
-        }
-        let is_confirmed_by_nodes = is_confirmed && !routing.is_time_unconfirmed;
-        *self.time_sample.lock() = is_confirmed_by_nodes.then_some(sample);
-        let time =
-            sample.get_current_time().filter(|_| is_confirmed).unwrap_or(sample.cluster_time);
-        let min_peer_time =
-            (time - Duration::from_micros(routing.max_time_lead_us)).max(SystemTime::UNIX_EPOCH);
-        let min_time = if is_confirmed_by_nodes { time } else { min_peer_time };
-        // Two wrong clocks confirm their time if they reach only one other node.
-        let deletion_time = is_confirmed_by_nodes.then_some(min_peer_time);
-        let max_time = time + Duration::from_micros(routing.max_time_lag_us);
-        Ok(ClusterTime {
-            time,
-            is_confirmed,
-            is_confirmed_by_nodes,
-            min_time,
-            max_time,
-            deletion_time,
-        })
+        let (_, sample) = self.fetch_time(target, true, |_| true).await?;
+        self.time_cache.lock().bounds = Some(sample);
+        Ok(sample.extrapolate_time(Duration::ZERO))
     }
 
-    /// Fetches the routing of a node with a confirmed time, or of another node if there is none.
+    /// Returns the result of [`Self::get_cluster_time`], if that needs no request.
+    pub fn get_cached_time_bounds(&self) -> Option<ClusterTime> {
+        self.time_cache.lock().bounds?.get_current_time(MAX_BOUNDS_AGE)
+    }
+
+    /// Returns the most likely time of the cluster, for timestamps on which no TTL depends. It sends about
+    /// one request a minute, for which no node compares clocks.
+    pub async fn estimate_cluster_time(&self) -> Result<SystemTime> {
+        if let Some(time) = self.get_cached_cluster_time() {
+            return Ok(time);
+        }
+        let routing = self.fetch_best_time().await?;
+        let sample = TimeSample::new(&routing, Duration::ZERO, SystemTime::now());
+        // Either the local clock is wrong, or the node has not noticed a pause of its machine yet.
+        let is_doubtful = routing.is_time_unconfirmed || sample.likely_time != sample.local_time;
+        let max_age = if is_doubtful { MAX_BOUNDS_AGE } else { MAX_ESTIMATE_AGE };
+        self.time_cache.lock().estimate = Some((sample, max_age));
+        Ok(sample.likely_time)
+    }
+
+    /// Returns the result of [`Self::estimate_cluster_time`], if that needs no request.
+    pub fn get_cached_cluster_time(&self) -> Option<SystemTime> {
+        let (sample, max_age) = self.time_cache.lock().estimate?;
+        Some(sample.get_current_time(max_age)?.time)
+    }
+
+    /// Fetches the routing of a node with a current time, or of another node if there is none.
     pub(crate) async fn fetch_best_time(&self) -> Result<Routing> {
-        let first = self.fetch_time(Target::AnyNode).await?;
-        Ok(self.replace_unconfirmed_time(first).await)
-    }
-
-    async fn fetch_time(&self, target: Target<'_>) -> Result<Routing> {
-        // A sample implies an earlier complete routing, which the selection of an identity needs.
-        let has_sample = self.get_cached_cluster_time().is_some();
-        let known_map_version = if has_sample { self.router.get_known_map_version() } else { 0 };
-        self.fetch_routing(target, known_map_version).await
-    }
-
-    /// Returns `first`, unless its time is unconfirmed and that of another node is confirmed.
-    async fn replace_unconfirmed_time(&self, first: Routing) -> Routing {
-        if has_confirmed_time(&first) {
-            return first;
+        let (first, _) = self.fetch_time(Target::AnyNode, false, |_| true).await?;
+        if has_current_time(&first) {
+            return Ok(first);
         }
-        let confirmed = self.fetch_confirmed_time(GetRoutingRequest::default());
-        let result = timeout(CONFIRMATION_TIMEOUT, confirmed).await;
-        result.ok().and_then(Result::ok).unwrap_or(first)
+        let current = self.fetch_time(Target::AnyNode, false, has_current_time);
+        let result = timeout(CONFIRMATION_TIMEOUT, current).await;
+        Ok(result.ok().and_then(Result::ok).map_or(first, |(routing, _)| routing))
     }
 
-    /// Sends `request` to one node after another, until one has a confirmed time.
-    async fn fetch_confirmed_time(&self, request: GetRoutingRequest) -> Result<Routing> {
+    /// Asks one node after another, until the routing of one satisfies `is_acceptable`.
+    async fn fetch_time(
+        &self,
+        target: Target<'_>,
+        verify_time: bool,
+        is_acceptable: fn(&Routing) -> bool,
+    ) -> Result<(Routing, TimeSample)> {
+        // A sample implies an earlier complete routing, which the selection of an identity needs.
+        let bounds = self.time_cache.lock().bounds;
+        let has_sample = bounds.is_some_and(|b| b.get_current_time(MAX_ESTIMATE_AGE).is_some());
+        let known_map_version = if has_sample { self.router.get_known_map_version() } else { 0 };
+        let request = GetRoutingRequest { known_map_version, verify_time };
         let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
+        self.call_unary(target, state, |attempt| async move {
+            let start_time = Instant::now();
             let response = attempt.create_memory_stub().get_routing(request).await?;
+            let sample =
+                TimeSample::new(response.get_ref(), start_time.elapsed(), SystemTime::now());
             self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
-            match has_confirmed_time(response.get_ref()) {
-                true => Ok(response),
+            match is_acceptable(response.get_ref()) {
+                true => Ok(response.map(|routing| (routing, sample))),
                 false => Err(Error::unavailable("the cluster time is unconfirmed").into()),
             }
         })
         .await
-    }
-
-    /// Returns the confirmed time of the cluster, if that needs no request.
-    pub fn get_cached_cluster_time(&self) -> Option<SystemTime> {
-        (*self.time_sample.lock())?.get_current_time()
     }
 }
 
@@ -194,20 +205,35 @@ impl Client {
 mod tests {
     use super::*;
 
+    fn create_time(seconds: u64) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+    }
+
     #[test]
-    fn local_clock_is_used_only_if_it_agrees() {
-        let create_time = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+    fn local_clock_is_used_only_if_it_is_plausible() {
         let cases = [
-            ("correct", 50_300, 60_300, Some(60_300)),
-            ("ahead", 900_000, 910_000, Some(60_000)),
-            ("behind", 0, 10_000, Some(60_000)),
-            ("set or suspended", 50_000, 900_000, None),
+            ("ahead", false, 900, 50),
+            ("undisputed", false, 45, 50),
+            ("within disputed bounds", true, 45, 45),
+            ("behind disputed bounds", true, 30, 50),
         ];
-        for (case_name, receipt_ms, now_ms, expected_ms) in cases {
-            let (cluster_time, local_time) = (create_time(50_000), create_time(receipt_ms));
-            let sample = TimeSample { cluster_time, local_time, receipt_time: Instant::now() };
-            let time = sample.extrapolate_time(Duration::from_secs(10), create_time(now_ms));
-            assert_eq!(time, expected_ms.map(create_time), "case: {case_name}");
+        for (case_name, is_time_unconfirmed, local_seconds, expected_seconds) in cases {
+            let bounds = TimeBounds { earliest_us: 40_000_000, latest_us: 50_000_000 };
+            let (time_bounds, unix_time_us) = (Some(bounds.into()), bounds.latest_us);
+            let routing =
+                Routing { time_bounds, unix_time_us, is_time_unconfirmed, ..Default::default() };
+            let sample = TimeSample::new(&routing, Duration::ZERO, create_time(local_seconds));
+            let actual = [sample.min_time, sample.likely_time, sample.max_time];
+            assert_eq!(actual, [40, expected_seconds, 50].map(create_time), "case: {case_name}");
+        }
+    }
+
+    #[test]
+    fn step_of_the_local_clock_invalidates_a_sample() {
+        for (step_seconds, expected) in [(0, true), (900, false)] {
+            let local_time = SystemTime::now() - Duration::from_secs(step_seconds);
+            let sample = TimeSample::new(&Routing::default(), Duration::ZERO, local_time);
+            assert_eq!(sample.get_current_time(MAX_ESTIMATE_AGE).is_some(), expected);
         }
     }
 }

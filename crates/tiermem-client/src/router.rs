@@ -290,7 +290,7 @@ impl Router {
         {
             return;
         }
-        let is_confirmed = crate::cluster_time::has_confirmed_time(routing);
+        let is_confirmed = crate::cluster_time::has_current_time(routing);
         if is_confirmed || state.clock.is_none() {
             state.clock = Some((routing.cluster_time_us, now));
             state.is_clock_confirmed = is_confirmed;

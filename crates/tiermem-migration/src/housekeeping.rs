@@ -118,7 +118,7 @@ impl Engine {
     /// Collects garbage for up to `COLLECTION_DURATION`. Returns the time until there is more.
     async fn collect_garbage(&self) -> Result<Option<Duration>> {
         // Without a time, the floor 0 leaves that of the shard unchanged.
-        let time_us = self.member.clock.get_deletion_time_us().unwrap_or(0);
+        let time_us = self.member.clock.get_last_bounds().map_or(0, |bounds| bounds.earliest_us);
         let window = self.member.policy.get_config().cluster.deduplication_window;
         let floor_us = self.member.get_map().compute_request_floor(time_us, window);
         let request_floor_us = floor_us - floor_us % REQUEST_FLOOR_STEP_US;

@@ -59,6 +59,8 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         map.extension.cluster_version >= tiermem_proto::codec::version::ClusterVersion::V5;
     node.member.clock.detect_wall_clock_step();
     let is_time_unconfirmed = !node.member.clock.is_undisputed();
+    let time_bounds =
+        node.member.clock.estimate_bounds().ok().filter(|_| node.member.clock.is_current());
     let unix_time_us = node.member.get_unix_time_us();
     api::Routing {
         map_version: map.version,
@@ -68,13 +70,16 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
             0
         },
         is_time_unconfirmed,
+        time_bounds: time_bounds.map(Into::into),
+        is_time_verifiable: time_bounds.is_some(),
+        max_time_lead_us: time_bounds.map_or(0, |b| unix_time_us.saturating_sub(b.earliest_us)),
+        max_time_lag_us: time_bounds.map_or(0, |b| b.latest_us.saturating_sub(unix_time_us)),
         cluster_time_us: map.convert_to_request_time(unix_time_us),
         unix_time_us,
         nodes: nodes.collect(),
         shards,
         is_partial,
         identity: Some(identity),
-        ..Default::default()
     }
 }
 

@@ -22,3 +22,9 @@ impl TimeBounds {
             <= Self::MAX_PRECISE_WIDTH
     }
 }
+
+impl From<TimeBounds> for crate::api::TimeBounds {
+    fn from(TimeBounds { earliest_us, latest_us }: TimeBounds) -> Self {
+        Self { earliest_us, latest_us }
+    }
+}

@@ -338,10 +338,12 @@ impl Memory for Gateway {
 
     async fn get_routing(&self, request: Request<api::GetRoutingRequest>) -> Reply<api::Routing> {
         let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
-        if request.get_ref().verify_time {
-            service.get_node()?.member.clock.sample_bounds().await?;
-        }
-        let routing = service.get_routing_since(request.get_ref().known_map_version)?;
+        let sampled_bounds = match request.get_ref().verify_time {
+            true => Some(service.get_node()?.member.clock.sample_bounds().await?.into()),
+            false => None,
+        };
+        let mut routing = service.get_routing_since(request.get_ref().known_map_version)?;
+        routing.time_bounds = sampled_bounds.or(routing.time_bounds);
         Ok(Response::new(principal.redact_routing(&service.get_node()?.member.get_map(), routing)))
     }
 }

@@ -41,6 +41,10 @@ def main(is_control):
         swept_count = sum(
             TiermemStore(tiermem.Client(node.endpoint)).sweep_ttl() for _ in range(WORKER_COUNT)
         )
+        # The other two clocks decide whether the item has expired.
+        for down_node in cluster.nodes[3:]:
+            down_node.start()
+        time.sleep(5)
         item = store.get(("bela",), "seat")
         print("expected: the item is readable, and the sweeps delete 0 items")
         print(f"actual:   get returns {item and item.value}, and the sweeps delete {swept_count}")

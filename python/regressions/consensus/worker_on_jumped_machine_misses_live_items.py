@@ -56,6 +56,9 @@ def main(is_control):
         command = [sys.executable, "-c", WORKER_SOURCE, cluster.endpoints]
         output = subprocess.check_output(command, env=environment, timeout=40)
         result_counts, swept_count = json.loads(output)
+        # The fifth clock decides whether the item has expired.
+        cluster.nodes[4].start()
+        time.sleep(5)
         is_stored = store.get(("bela",), "seat") is not None
         print("expected: result_counts=[1, 1, 1] or an error, swept_count=0, is_stored=True")
         print(f"actual:   {result_counts=}, {swept_count=}, {is_stored=}")

@@ -19,8 +19,7 @@ import ormsgpack
 from langgraph.store.base import Item, SearchItem
 
 from .. import _group
-from .._adapter import DisputedTime, Namespace
-from .._errors import InvalidArgumentError, UnavailableError
+from .._errors import InvalidArgumentError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, Put, RangeRead
@@ -43,52 +42,6 @@ def parse_labels(group_name: str) -> tuple[str, ...]:
 
 def format_item_name(key: str) -> str:
     return NAME_PREFIX + key
-
-
-class UnconfirmedTime(float):
-    """A cluster time that may be wrong by any amount, so no TTL may depend on it."""
-
-
-def read_time(namespace: Namespace, *, read_group: str | None = None) -> Operation[float]:
-    now, is_confirmed = yield from namespace.get_cluster_time(read_group=read_group)
-    return now if is_confirmed else UnconfirmedTime(now)
-
-
-def _get_time_bounds(now: float) -> tuple[float, float]:
-    """Return the earliest and the latest time that may be correct."""
-    if isinstance(now, UnconfirmedTime):
-        raise UnavailableError(
-            "no reachable node has a confirmed cluster time, which an item with a TTL needs"
-        )
-    return now.bounds if isinstance(now, DisputedTime) else (now, now)
-
-
-def compute_expiry_time(ttl_seconds: float, now: float) -> float:
-    return _get_time_bounds(now)[1] + ttl_seconds
-
-
-def has_expired(expiry_time: float, now: float) -> bool:
-    """Raise `UnavailableError` if the result depends on which clocks are correct."""
-    if expiry_time == math.inf:
-        return False
-    min_time, max_time = _get_time_bounds(now)
-    if min_time < expiry_time <= max_time:
-        raise UnavailableError(
-            f"an item expires at Unix time {expiry_time:.0f}, but the clocks of the nodes range "
-            f"from {min_time:.0f} to {max_time:.0f}; synchronize them, or start the other nodes"
-        )
-    return expiry_time <= min_time
-
-
-def is_live(stored: Object, now: float) -> bool:
-    return not has_expired(float(stored.metadata.get("expires", math.inf)), now)
-
-
-def may_be_live(stored: Object, now: float) -> bool:
-    try:
-        return is_live(stored, now)
-    except UnavailableError:
-        return True
 
 
 def encode_vector(vector: Sequence[float]) -> bytes:
@@ -135,14 +88,6 @@ def list_descriptions(group: GroupBase) -> Operation[list[Object]]:
         if not page.next_cursor:
             return objects
         selection = replace(selection, cursor=page.next_cursor)
-
-
-def extend_expiry(stored: Object, now: float) -> Put:
-    """Restart the TTL, but keep an expiry time that is later."""
-    expiry_time = compute_expiry_time(float(stored.metadata["ttl"]), now)
-    expires = repr(max(expiry_time, float(stored.metadata.get("expires", 0))))
-    kind: Any = stored.kind
-    return Put(stored.data, kind, metadata=stored.metadata | {"expires": expires})
 
 
 @dataclass(slots=True)

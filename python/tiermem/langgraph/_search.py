@@ -6,6 +6,7 @@ All reads of a search are from one version of the group, so it sees a batch enti
 from __future__ import annotations
 
 import bisect
+import itertools
 import math
 import operator
 from collections.abc import Callable, Iterable, Sequence
@@ -14,10 +15,10 @@ from dataclasses import replace
 from typing import Any
 
 from .. import _group
-from .._adapter import MAX_COUNT, read_ranges, select_prefix, split_list
-from .._group import GroupBase
+from .._adapter import MAX_COUNT, Namespace, TimeBounds, read_ranges, select_prefix, split_list
 from .._operation import Operation
 from .._types import Object, RangeRead, Snapshot
+from . import _expiry as expiry
 from . import _items as items
 from . import _vector_index as vector_index
 from ._items import PAGE_LENGTH, StoredItem
@@ -42,17 +43,22 @@ def keep_best(candidates: list[StoredItem], result_count: int) -> None:
 
 
 class GroupSearch:
-    """One search for the first `result_count` items of `group` that are live at `now`."""
+    """One search for the first `result_count` items of a group that are live at `now`.
+
+    Without `now`, it fetches the time once it has read an item that can expire.
+    """
 
     def __init__(
         self,
-        group: GroupBase,
+        namespace: Namespace,
+        group_name: str,
         query: bytes | None,
         matches_filter: Callable[[Any], bool] | None,
         result_count: int,
-        now: float,
+        now: TimeBounds | None,
     ) -> None:
-        self._group, self._query, self._matches_filter = group, query, matches_filter
+        self._namespace, self._group = namespace, namespace.get_group(group_name)
+        self._query, self._matches_filter = query, matches_filter
         self._result_count, self._now = result_count, now
         self._found: list[StoredItem] = []
         self._read_names: set[str] = set()
@@ -101,11 +107,21 @@ class GroupSearch:
         if self._version not in (None, snapshot.version):
             raise _GroupChangedError
         self._version = snapshot.version
+        pages = (page.objects for page in snapshot.ranges)
+        objects = list(itertools.chain(snapshot.objects.values(), *pages))
+        if self._now is None and expiry.can_any_expire(objects):
+            self._now = yield from self._namespace.fetch_time_bounds(self._group.name)
+            if min(map(expiry.get_expiry_time, objects)) <= self._now.earliest:
+                # Another worker may have refreshed that item between the read and `self._now`.
+                yield from self._read_version([], [])
         return snapshot
 
     def _read_all_items(self) -> Operation[None]:
         """Read the group in one call, with ranges that each fill half a page."""
-        names = [stored.name for stored in (yield from items.list_descriptions(self._group))]
+        descriptions = yield from items.list_descriptions(self._group)
+        if expiry.can_any_expire(descriptions):
+            self._now = yield from self._namespace.fetch_time_bounds(self._group.name)
+        names = [stored.name for stored in descriptions]
         bounds = names[MAX_COUNT // 2 :: MAX_COUNT // 2]
         ranges = [
             replace(select_prefix(items.NAME_PREFIX), start=start, end=end)
@@ -117,7 +133,7 @@ class GroupSearch:
     def _add_page(self, objects: Iterable[Object]) -> bool:
         """Add the matches among `objects`, and return whether no later name can be a result."""
         for stored in objects:
-            if items.is_live(stored, self._now):
+            if expiry.is_live(stored, self._now):
                 item = StoredItem.decode(self._group.name, stored)
                 if not self._matches_filter or self._matches_filter(item.value):
                     item.score = item.compute_score(self._query) if self._query else None

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 import logging
 import math
@@ -31,6 +32,7 @@ from .. import _group
 from .._adapter import (
     MAX_ATTEMPT_COUNT,
     Namespace,
+    TimeBounds,
     preserve_age,
     read_ranges,
     select_prefix,
@@ -49,6 +51,7 @@ from .._operation import (
     run_concurrently,
 )
 from .._types import Object, Put
+from . import _expiry as expiry
 from . import _items as items
 from . import _store_writes as writes
 from . import _tags as tags
@@ -77,13 +80,19 @@ class _Put(NamedTuple):
     vectors: list[bytes]
     ttl_minutes: float | None
 
-    def encode(self, old: Object | None, now: float) -> Put | None:
-        """Encode the item with the creation time of the live item `old` that it replaces."""
+    def encode(self, old: Object | None, updated: float, now: TimeBounds | None) -> Put | None:
+        """Encode the item with the creation time of the live item `old` that it replaces.
+
+        `now` is required if either item has a TTL.
+        """
         if self.value_json is None:
             return None
-        created = float(old.metadata["created"]) if old and items.may_be_live(old, now) else now
-        expires = self.ttl_minutes and items.compute_expiry_time(self.ttl_minutes * 60, now)
-        times = items.encode_times(created, now, self.ttl_minutes, expires)
+        if old and now and expiry.get_expiry_time(old) <= now.earliest:
+            old = None
+        created = float(old.metadata["created"]) if old else updated
+        times = items.encode_times(created, updated, self.ttl_minutes, None)
+        if self.ttl_minutes and now:
+            times |= expiry.encode_expiry(self.ttl_minutes * 60, now)
         return items.encode_item(self.value_json, self.vectors, times)
 
 
@@ -128,16 +137,10 @@ class TiermemStore(BaseStore):
 
     def _sweep_ttl(self) -> Operation[int]:
         """Delete expired items and empty groups, and return the count of the items."""
-        now, is_confirmed = yield from self._namespace.get_cluster_time(for_deletion=True)
-        if not is_confirmed:
-            return 0
-        return (
-            yield from tags.visit_groups(
-                self._namespace,
-                [(tags.EXPIRY_PREFIX, tags.format_expiry_tag(now))],
-                lambda group, is_unmarked: writes.sweep_group(group, now, is_unmarked),
-            )
-        )
+        now = yield from self._namespace.sample_time_bounds()
+        tag_bounds = tags.EXPIRY_PREFIX, tags.format_expiry_tag(now.earliest)
+        visit_group = functools.partial(writes.sweep_group, self._namespace, now.earliest)
+        return (yield from tags.visit_groups(self._namespace, [tag_bounds], visit_group))
 
     sweep_ttl = make_blocking(_sweep_ttl)
     asweep_ttl = make_async(_sweep_ttl)
@@ -212,18 +215,18 @@ class TiermemStore(BaseStore):
         return results
 
     def _commit_puts(self, group_name: str, puts: Sequence[_Put]) -> Operation[writes.Changes]:
-        read_group = group_name if any(put.ttl_minutes for put in puts) else None
-        now = math.nan
-
-        def read_time() -> Operation[None]:
-            nonlocal now
-            now = yield from items.read_time(self._namespace, read_group=read_group)
-
-        def encode_puts(old: Mapping[str, Object]) -> writes.Changes:
-            return {put.name: put.encode(old.get(put.name), now) for put in puts}
+        def encode_puts(old: Mapping[str, Object]) -> Operation[writes.Changes]:
+            replaced = [old[put.name] for put in puts if put.value_json and put.name in old]
+            now = None
+            if any(put.ttl_minutes for put in puts):
+                now = yield from self._namespace.sample_time_bounds(group_name)
+            elif expiry.can_any_expire(replaced):
+                now = yield from self._namespace.fetch_time_bounds(group_name)
+            updated = now.estimate if now else (yield from self._namespace.estimate_time())
+            return {put.name: put.encode(old.get(put.name), updated, now) for put in puts}
 
         group, names = self._namespace.get_group(group_name), [put.name for put in puts]
-        return writes.update_items(group, names, encode_puts, after_first_read=read_time)
+        return writes.update_items(group, names, encode_puts)
 
     def _prepare_puts(
         self, ops: list[PutOp], embedder: _Embedder | None
@@ -267,9 +270,12 @@ class TiermemStore(BaseStore):
             return None
         group = self._namespace.get_group(items.format_group_name(op.namespace))
         name = items.format_item_name(op.key)
-        stored = (yield from _group.read(group, [name])).objects.get(name)
-        now = yield from items.read_time(self._namespace)
-        if stored is None or not items.is_live(stored, now):
+
+        def read_item() -> Operation[list[Object]]:
+            return list((yield from _group.read(group, [name])).objects.values())
+
+        stored = yield from expiry.find_live_item(self._namespace, group.name, read_item)
+        if stored is None:
             return None
         item = StoredItem.decode(group.name, stored)
         if op.refresh_ttl:
@@ -286,14 +292,15 @@ class TiermemStore(BaseStore):
         if embedder and op.query:
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
         prefix = items.format_group_name(op.namespace_prefix)
-        now = yield from items.read_time(self._namespace)
+        now = self._namespace.get_cached_time_bounds()
         for _ in range(MAX_ATTEMPT_COUNT):
             matches = yield from self._search_groups(prefix, query, matches_filter, end, now)
             # An item may have expired during the reads, and another one then takes its rank.
-            now = yield from items.read_time(self._namespace)
-            if all(items.is_live(item.stored, now) for item in matches):
+            if expiry.can_any_expire(item.stored for item in matches):
+                now = yield from self._namespace.fetch_time_bounds(matches[0].group_name)
+            if all(expiry.is_live(item.stored, now) for item in matches):
                 break
-        results = [item for item in matches[op.offset :] if items.is_live(item.stored, now)]
+        results = [item for item in matches[op.offset :] if expiry.is_live(item.stored, now)]
         if op.refresh_ttl:
             yield from self._refresh_items(results)
         return [item.create_search_item() for item in results]
@@ -304,14 +311,16 @@ class TiermemStore(BaseStore):
         query: bytes | None,
         matches_filter: Callable[[Any], bool] | None,
         end: int,
-        now: float,
+        now: TimeBounds | None,
     ) -> Operation[list[StoredItem]]:
         matches: list[StoredItem] = []
         group_names = yield from self._namespace.list_groups(prefix)
         for batch in split_list(group_names, _CONCURRENT_GROUP_COUNT):
             if end and (query or len(matches) < end):
-                groups = map(self._namespace.get_group, batch)
-                searches = [GroupSearch(group, query, matches_filter, end, now) for group in groups]
+                searches = [
+                    GroupSearch(self._namespace, name, query, matches_filter, end, now)
+                    for name in batch
+                ]
                 for found in (yield from run_concurrently([s.find_items() for s in searches])):
                     matches += found
                 keep_best(matches, end)
@@ -328,18 +337,9 @@ class TiermemStore(BaseStore):
             if all(matches_condition(labels, condition) for condition in conditions)
         )
         found: dict[tuple[str, ...], None] = {}
-        now = yield from items.read_time(self._namespace)
 
         def add_if_live(labels: tuple[str, ...]) -> Operation[None]:
-            group = self._namespace.get_group(items.format_group_name(labels))
-            selection = select_prefix(items.NAME_PREFIX, metadata_only=True)
-            (page,) = (
-                yield from _group.read(group, ranges=[replace(selection, limit=1)], touch=False)
-            ).ranges
-            objects = page.objects
-            if page.next_cursor and not items.is_live(objects[0], now):
-                _, (objects,) = yield from read_ranges(group, [selection], touch=False)
-            if any(items.is_live(stored, now) for stored in objects):
+            if (yield from self._has_live_item(items.format_group_name(labels))):
                 found[labels[: op.max_depth]] = None
 
         for batch in split_list(candidates, _CONCURRENT_GROUP_COUNT):
@@ -347,6 +347,22 @@ class TiermemStore(BaseStore):
                 unknown = [labels for labels in batch if labels[: op.max_depth] not in found]
                 yield from run_concurrently(list(map(add_if_live, unknown)))
         return sorted(found)[op.offset : end]
+
+    def _has_live_item(self, group_name: str) -> Operation[bool]:
+        group = self._namespace.get_group(group_name)
+        selection = select_prefix(items.NAME_PREFIX, metadata_only=True)
+
+        def read_all_items() -> Operation[list[Object]]:
+            return (yield from read_ranges(group, [selection], touch=False))[1][0]
+
+        snapshot = yield from _group.read(group, ranges=[replace(selection, limit=1)], touch=False)
+        if not expiry.can_any_expire(objects := snapshot.ranges[0].objects):
+            return bool(objects)
+        now = yield from self._namespace.fetch_time_bounds(group_name)
+        if expiry.get_expiry_time(objects[0]) > now.latest:
+            return True
+        stored = yield from expiry.find_live_item(self._namespace, group_name, read_all_items)
+        return stored is not None
 
     def _refresh_items(self, read_items: list[StoredItem]) -> Operation[None]:
         """Restart the TTL of the items. One that has changed since got its expiry from that.
@@ -362,14 +378,13 @@ class TiermemStore(BaseStore):
             while batches:
                 batch = batches.pop()
                 try:
-                    now = yield from items.read_time(self._namespace, read_group=group_name)
-                    if isinstance(now, items.UnconfirmedTime):
-                        return
-                    if not (batch := [s for s in batch if items.may_be_live(s, now)]):
+                    now = yield from self._namespace.sample_time_bounds(group_name)
+                    batch = [s for s in batch if expiry.get_expiry_time(s) > now.earliest]
+                    if not batch:
                         continue
                     yield from _group.commit(
                         self._namespace.get_group(group_name),
-                        {stored.name: items.extend_expiry(stored, now) for stored in batch},
+                        expiry.restart_ttls(batch, now),
                         if_object_versions={stored.name: stored.version for stored in batch},
                     )
                 except ConflictError:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeAlias
 
@@ -10,6 +10,7 @@ from .. import _group
 from .._adapter import (
     MAX_COUNT,
     Backoff,
+    Namespace,
     has_overrides,
     preserve_age,
     read_ranges,
@@ -20,6 +21,7 @@ from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemE
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import NameRange, Object, ObjectRead, Put, RangeRead
+from . import _expiry as expiry
 from . import _items as items
 from . import _tags as tags
 from . import _vector_index as vector_index
@@ -38,8 +40,7 @@ _SLOTS_SELECTION = select_prefix(vector_index.SLOTS_PREFIX, metadata_only=True)
 def update_items(
     group: GroupBase,
     names: Sequence[str],
-    plan_changes: Callable[[Mapping[str, Object]], Changes],
-    after_first_read: Callable[[], Operation[None]] | None = None,
+    plan_changes: Callable[[Mapping[str, Object]], Operation[Changes]],
 ) -> Operation[Changes]:
     """Commit and return what `plan_changes` derives from the descriptions of the items `names`."""
     selections = [ObjectRead(name, metadata_only=True) for name in names]
@@ -52,13 +53,11 @@ def update_items(
     backoff = Backoff(group)
     while True:
         snapshot = yield from _group.read(group, selections, ranges=ranges, touch=False)
-        if after_first_read:
-            yield from after_first_read()
-            after_first_read = None
         slots, first_items, first_tags = (page.objects for page in snapshot.ranges)
         old = snapshot.objects
         state, marker = old.pop(vector_index.STATE_NAME, None), old.pop(tags.MARKER, None)
-        changes = {name: put for name, put in plan_changes(old).items() if put or name in old}
+        planned_changes = yield from plan_changes(old)
+        changes = {name: put for name, put in planned_changes.items() if put or name in old}
         if not changes:
             return changes
         versions = {name: old[name].version if name in old else 0 for name in changes}
@@ -196,40 +195,78 @@ class _Commit:
         )
 
 
-def sweep_group(group: GroupBase, now: float, is_unmarked: bool) -> Operation[int]:
-    """Delete the items that have expired at `now`, and return their count."""
+def sweep_group(
+    namespace: Namespace, earliest_time: float, group: GroupBase, is_unmarked: bool
+) -> Operation[int]:
+    """Delete the items that have expired by `earliest_time`, and return their count."""
 
-    def select_expired(current: Mapping[str, Object]) -> Changes:
-        return {name: None for name, stored in current.items() if not items.is_live(stored, now)}
+    def list_expired_names(objects: Iterable[Object]) -> list[str]:
+        return [s.name for s in objects if expiry.get_expiry_time(s) <= earliest_time]
+
+    def plan_deletions(current: Mapping[str, Object]) -> Operation[Changes]:
+        yield from ()
+        return dict.fromkeys(list_expired_names(current.values()))
 
     objects = yield from items.list_descriptions(group)
-    expired_names = list(select_expired({stored.name: stored for stored in objects}))
     deleted_count = 0
-    for names in split_list(expired_names, items.PAGE_LENGTH):
-        yield from remove_expired_entries(group, names, now)
-        deleted_count += len((yield from update_items(group, names, select_expired)))
+    for names in split_list(list_expired_names(objects), items.PAGE_LENGTH):
+        yield from remove_expired_entries(group, names, earliest_time)
+        deleted_count += len((yield from update_items(group, names, plan_deletions)))
     if not objects:
         yield from _delete_if_empty(group)
     if is_unmarked and not deleted_count:
         yield from tags.backfill_tags(group, _reset_tags)
     else:
         idle_seconds = (yield from _group.stat(group)).idle_time.total_seconds()
-        yield from _reset_tags(preserve_age(group, idle_time=idle_seconds))
+        group = preserve_age(group, idle_time=idle_seconds)
+        checked_versions = yield from _correct_provisional_items(namespace, group, objects)
+        yield from _reset_tags(group, checked_versions)
     return deleted_count
 
 
+def _correct_provisional_items(
+    namespace: Namespace, group: GroupBase, descriptions: list[Object]
+) -> Operation[set[tuple[str, int]]]:
+    """Lower provisional expiry times, and return the names and versions of correct ones."""
+    if not (descriptions := list(filter(expiry.is_provisional, descriptions))):
+        return set()
+    now = yield from namespace.sample_time_bounds(group.name)
+    if not (now.is_precise and now.can_lower_times):
+        return set()
+    for description in descriptions:
+        if expiry.exceeds_ttl(description, now):
+            versions = {description.name: description.version}
+            stored = (yield from _group.read(group, versions)).objects.get(description.name)
+            if stored and stored.version == description.version:
+                puts = expiry.restart_ttls([stored], now)
+                with suppress(ConflictError, QuotaExceededError, TierFullError):
+                    yield from _group.commit(group, puts, if_object_versions=versions)
+    return {(s.name, s.version) for s in descriptions if not expiry.exceeds_ttl(s, now)}
+
+
 def _select_expiry_tags(item_times: Iterable[Mapping[str, str]]) -> list[str]:
-    """Return the tag of the earliest expiry time, if an item has one."""
-    times = [float(metadata["expires"]) for metadata in item_times if "expires" in metadata]
-    return [tags.format_expiry_tag(min(times))] if times else []
+    """Return the tag of the first sweep that must visit the items, if any can expire."""
+    names = [expiry.format_sweep_tag(metadata) for metadata in item_times if "expires" in metadata]
+    return [min(names)] if names else []
 
 
-def _reset_tags(group: GroupBase) -> Operation[None]:
-    """Derive the tags from all items. After a refusal, the next sweep visits the group again."""
+def _reset_tags(
+    group: GroupBase, checked_versions: Container[tuple[str, int]] = ()
+) -> Operation[None]:
+    """Derive the tags from all items. After a refusal, the next sweep visits the group again.
+
+    The provisional items in `checked_versions` need no visit before their expiry time.
+    """
     ranges = [select_prefix(p, metadata_only=True) for p in (items.NAME_PREFIX, tags.EXPIRY_PREFIX)]
     with suppress(ConflictError, QuotaExceededError, TierFullError):
         version, (objects, old_tags) = yield from read_ranges(group, ranges, touch=False)
-        puts = tags.encode_tags([tags.MARKER, *_select_expiry_tags(s.metadata for s in objects)])
+        item_times = [
+            {"expires": s.metadata["expires"]}
+            if (s.name, s.version) in checked_versions
+            else s.metadata
+            for s in objects
+        ]
+        puts = tags.encode_tags([tags.MARKER, *_select_expiry_tags(item_times)])
         deletes = [stored.name for stored in old_tags[:ITEMS_PER_COMMIT] if stored.name not in puts]
         if version:
             yield from _group.commit(group, puts, deletes=deletes, if_version=version)

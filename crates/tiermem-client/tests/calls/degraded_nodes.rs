@@ -46,25 +46,28 @@ async fn unconfirmed_time_of_the_seed_is_not_used() {
     let now = cluster.connect().get_cluster_time().await.unwrap();
     let limit = SystemTime::UNIX_EPOCH + Duration::from_micros(2 * CLUSTER_TIME_US);
     assert!(now.is_confirmed && now.time < limit, "{now:?}");
+    assert!(cluster.connect().estimate_cluster_time().await.unwrap() < limit);
 }
 
 #[tokio::test]
-async fn verifiable_time_is_confirmed_only_by_a_matching_local_clock() {
-    let cluster = MockCluster::start([]).await;
-    cluster.state.lock().verifiable_skews = Some([3600, 3600, 0].map(Duration::from_secs));
-    let now = cluster.connect().get_cluster_time().await.unwrap();
-    assert!(now.is_confirmed && now.time <= SystemTime::now(), "{now:?}");
-    assert!(!now.is_confirmed_by_nodes);
-}
-
-#[tokio::test]
-async fn disputed_time_has_the_bounds_of_the_nodes_and_is_not_cached() {
-    let cluster = MockCluster::start([]).await;
-    cluster.state.lock().verifiable_skews = Some([0, 3600, 3600].map(Duration::from_secs));
-    let client = cluster.connect();
-    let now = client.get_cluster_time().await.unwrap();
-    assert_eq!((now.min_time, now.max_time), (now.time, now.time + Duration::from_secs(3600)));
-    assert_eq!(client.get_cached_cluster_time(), None);
+async fn disputed_time_has_the_bounds_of_the_nodes() {
+    const SKEW: Duration = Duration::from_secs(3600);
+    for skews in [[SKEW, SKEW, Duration::ZERO], [Duration::ZERO, SKEW, SKEW]] {
+        for omits_time_bounds in [false, true] {
+            let cluster = MockCluster::start([]).await;
+            cluster.state.lock().disputed_skews = Some(skews);
+            cluster.state.lock().omits_time_bounds = omits_time_bounds;
+            let start_time = SystemTime::now();
+            let client = cluster.connect();
+            // The second result comes from the cache.
+            for _ in 0..2 {
+                let now = client.get_cluster_time().await.unwrap();
+                assert!(now.min_time <= SystemTime::now(), "{now:?}");
+                assert!(now.max_time >= start_time + SKEW, "{now:?}");
+                assert_eq!((now.is_confirmed, now.can_lower_times), (false, !omits_time_bounds));
+            }
+        }
+    }
 }
 
 #[tokio::test]

@@ -48,8 +48,10 @@ pub struct State {
     pub time_offsets_us: [u64; 3],
     /// Each node reports the time 0 as confirmed, unless the request has `verify_time`.
     pub has_outdated_time: bool,
-    /// Each node reports the local time plus its skew, as unconfirmed but verifiable.
-    pub verifiable_skews: Option<[Duration; 3]>,
+    /// Each node reports the local time plus its skew as unconfirmed, with the skews of the others as bounds.
+    pub disputed_skews: Option<[Duration; 3]>,
+    /// The nodes report their bounds as builds of cluster version 5 do.
+    pub omits_time_bounds: bool,
     /// The identities in the routing of nodes 1, 2 and 3.
     pub identities: [Option<routing::Identity>; 3],
     /// The cluster identity in the latest call that was no probe, and not in a pipeline.
@@ -205,7 +207,8 @@ impl Memory for MockNode {
         if self.cluster.state.lock().empty_node_id == self.node_id {
             return Err(Error::unavailable("this node belongs to no cluster").into());
         }
-        let is_time_unconfirmed = self.cluster.state.lock().unconfirmed_node_id == self.node_id;
+        let is_time_unconfirmed = self.cluster.state.lock().unconfirmed_node_id == self.node_id
+            && !request.get_ref().verify_time;
         let time_us = CLUSTER_TIME_US * if is_time_unconfirmed { 100 } else { 1 };
         let is_outdated =
             self.cluster.state.lock().has_outdated_time && !request.get_ref().verify_time;
@@ -225,24 +228,36 @@ impl Memory for MockNode {
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
         let nodes = nodes.collect();
         let identity = self.cluster.state.lock().identities[self.node_id as usize - 1].clone();
-        let skews = self.cluster.state.lock().verifiable_skews;
+        let skews = self.cluster.state.lock().disputed_skews;
         let skews_us = skews.unwrap_or_default().map(|skew| skew.as_micros() as u64);
         let skew_us = skews_us[self.node_id as usize - 1];
         let time_us = skews.map_or(time_us, |skews| {
             (UNIX_EPOCH.elapsed().unwrap() + skews[self.node_id as usize - 1]).as_micros() as u64
         });
+        let lead_us = skew_us - skews_us.iter().min().unwrap();
+        let lag_us = skews_us.iter().max().unwrap() - skew_us;
+        let bounds = tiermem_proto::TimeBounds {
+            earliest_us: time_us - lead_us,
+            latest_us: time_us + lag_us,
+        };
+        let time_fields = match self.cluster.state.lock().omits_time_bounds {
+            true => {
+                Routing { max_time_lead_us: lead_us, max_time_lag_us: lag_us, ..Routing::default() }
+            }
+            false => Routing {
+                time_bounds: (!is_time_unconfirmed).then(|| bounds.into()),
+                ..Routing::default()
+            },
+        };
         Ok(Response::new(Routing {
             identity,
             map_version: 1,
             cluster_time_us: time_us,
             unix_time_us: time_us,
             is_time_unconfirmed: is_time_unconfirmed || skews.is_some(),
-            is_time_verifiable: skews.is_some(),
-            max_time_lead_us: skew_us - skews_us.iter().min().unwrap(),
-            max_time_lag_us: skews_us.iter().max().unwrap() - skew_us,
             nodes,
             shards,
-            ..Routing::default()
+            ..time_fields
         }))
     }
 

@@ -58,7 +58,7 @@ pub(super) struct Estimate {
     /// far as later `bounds` prove it wrong. It is thus correct unless the local monotonic clock is not.
     pub confirmed_offset_us: Option<i64>,
     /// The offset that is correct if most of the sampled machines are.
-    pub likely_offset_us: i64,
+    pub median_offset_us: i64,
 }
 
 impl Estimate {
@@ -91,7 +91,7 @@ impl Estimate {
         let confirmed_offset_us = previous_offset_us
             .or((!bounds.exceeds_tolerance()).then_some(local_offset_us))
             .map(|offset_us| bounds.clamp_offset(offset_us));
-        let likely_offset_us = match confirmed_offset_us {
+        let median_offset_us = match confirmed_offset_us {
             Some(offset_us) if dispute.is_none() => offset_us,
             Some(offset_us) => {
                 let peer_offsets_us = samples[1..].iter().filter_map(|s| s.confirmed_offset_us);
@@ -103,8 +103,8 @@ impl Estimate {
                 compute_ranges(samples, majority, get_node_offset).0.clamp_offset(local_offset_us)
             }
         };
-        let likely_offset_us = bounds.clamp_offset(likely_offset_us);
-        Self { bounds, dispute, confirmed_offset_us, likely_offset_us }
+        let median_offset_us = bounds.clamp_offset(median_offset_us);
+        Self { bounds, dispute, confirmed_offset_us, median_offset_us }
     }
 }
 

@@ -124,12 +124,18 @@ impl ClusterClock {
         self.state.read().get_confirmed_offset_us().is_some()
     }
 
-    /// Whether a quorum of clocks has agreed within `MAX_ROUND_AGE`, after the latest sign of a pause.
-    pub fn is_undisputed(&self) -> bool {
+    /// Whether the time is confirmed, and a quorum has answered within `MAX_ROUND_AGE`, after the latest
+    /// sign of a pause.
+    pub fn is_current(&self) -> bool {
         let state = self.state.read();
-        state.is_undisputed()
+        state.get_confirmed_offset_us().is_some()
             && state.has_valid_round()
             && self.measure_age(state.round.start_time) <= MAX_ROUND_AGE
+    }
+
+    /// Whether the time is current, and the clocks of a quorum agree on it.
+    pub fn is_undisputed(&self) -> bool {
+        self.is_current() && self.state.read().is_undisputed()
     }
 
     /// Whether stored times may be lowered: the time is undisputed, and has had no step for
@@ -152,13 +158,9 @@ impl ClusterClock {
 
     /// Waits until a quorum has answered.
     pub async fn wait_for_estimate(&self) {
-        self.wait_for_round(1).await;
-    }
-
-    async fn wait_for_round(&self, min_round_number: u64) {
         loop {
             let state_change = self.state_change.notified();
-            if self.state.read().round.number >= min_round_number {
+            if self.check_estimate().is_ok() {
                 return;
             }
             state_change.await;
@@ -167,13 +169,22 @@ impl ClusterClock {
 
     async fn wait_for_bounds(&self, min_round_number: u64) -> Result<TimeBounds> {
         let deadline = Instant::now() + ROUND_TIMEOUT;
-        while Instant::now() < deadline {
-            self.sampling_request.notify_one();
-            if timeout(ROUND_RETRY_INTERVAL, self.wait_for_round(min_round_number)).await.is_ok() {
-                return self.get_last_bounds();
+        loop {
+            let state_change = self.state_change.notified();
+            let state = *self.state.read();
+            if state.round.number >= min_round_number {
+                return self.compute_bounds(&state);
+            } else if Instant::now() >= deadline {
+                return Err(create_unconfirmed_error());
+            }
+            // All callers that arrive during one round share the next one.
+            if state.round.number + 1 == state.next_round_number {
+                self.sampling_request.notify_one();
+            }
+            if timeout(ROUND_RETRY_INTERVAL, state_change).await.is_err() {
+                self.sampling_request.notify_one();
             }
         }
-        Err(create_unconfirmed_error())
     }
 
     fn compute_bounds(&self, state: &State) -> Result<TimeBounds> {
@@ -185,10 +196,16 @@ impl ClusterClock {
         Ok(bounds)
     }
 
-    /// The most likely time within the bounds. It is the local wall clock until a quorum has answered.
+    /// The time of this node, which is within the bounds. It is the local wall clock until a quorum has answered.
     pub(crate) fn estimate_time_us(&self) -> u64 {
+        let offset_us = self.state.read().get_confirmed_offset_us();
+        offset_us.map_or_else(|| self.get_median_time_us(), |us| self.convert_to_time(us))
+    }
+
+    /// The time that most nodes of the latest round have.
+    pub(crate) fn get_median_time_us(&self) -> u64 {
         match self.state.read().estimate {
-            Some(estimate) => self.convert_to_time(estimate.likely_offset_us),
+            Some(estimate) => self.convert_to_time(estimate.median_offset_us),
             None => self.wall_clock.get_unix_time_us(),
         }
     }

@@ -64,3 +64,14 @@ impl ClusterClock {
         Ok(Box::pin(self.sample_bounds()).await?.latest_us)
     }
 }
+
+impl crate::Member {
+    /// The time to store for an event, such as a backup, for which neither bound is safe. It is the median
+    /// of a recent round. Without one it is the latest time, so that no retention ends early.
+    pub async fn fetch_event_time_us(&self) -> u64 {
+        match (self.clock.fetch_recent_bounds().await, self.clock.estimate_bounds()) {
+            (Err(_), Ok(bounds)) => bounds.latest_us,
+            _ => self.clock.get_median_time_us(),
+        }
+    }
+}

@@ -25,11 +25,7 @@ pub(crate) async fn run_observer(migrator: Arc<Migrator>) {
 fn observe_node(migrator: &Migrator, mut policy: Policy) -> NodeObservation {
     let (member, store, map) = (&migrator.member, &migrator.store, migrator.member.get_map());
     policy.set_archive_p99(store.packs.get_latency_p99().unwrap_or(Policy::DEFAULT_ARCHIVE_P99));
-    let times_us = [
-        member.clock.get_confirmed_time_us(),
-        member.clock.get_deletion_time_us(),
-        member.clock.get_stable_time_us(),
-    ];
+    let clock = &member.clock;
     let observe_holder = |holder| {
         let health = member.get_peer_health(holder);
         // The warm copies of a slow holder are rebuilt like those of an unresponsive one.
@@ -44,7 +40,7 @@ fn observe_node(migrator: &Migrator, mut policy: Policy) -> NodeObservation {
         cluster_fingerprint: compute_fingerprint((
             (map_version, member.cluster.get_lost_nodes()),
             (member.policy.is_current(&map.extension.policy), policy.compute_fingerprint()),
-            times_us.map(|time_us| time_us.is_some()),
+            [clock.is_confirmed(), clock.is_undisputed(), clock.is_stable()],
         )),
         holders: member
             .list_contacts()

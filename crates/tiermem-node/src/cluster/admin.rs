@@ -15,8 +15,7 @@ pub(crate) async fn set_time_scale(
     scale: f64,
     request_id: Option<api::RequestId>,
 ) -> Result<()> {
-    let wall_time_us =
-        node.member.clock.get_confirmed_time_us().ok_or_else(create_unconfirmed_error)?;
+    let wall_time_us = node.member.get_confirmed_time_us().ok_or_else(create_unconfirmed_error)?;
     if !node.member.get_map().has_ttl_clock() {
         submit_and_broadcast(&node.replicas, Command::AnchorClocks { time_us: wall_time_us })
             .await?;

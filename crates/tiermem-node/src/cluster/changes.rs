@@ -25,9 +25,10 @@ pub fn convert_to_unknown_outcome(error: Error) -> Error {
 
 /// Refuses an `id` from the future, which would stay in the request log and could raise its floor.
 fn check_issue_time(node: &Node, id: api::RequestId) -> Result<()> {
-    let Some(time_us) = node.member.clock.get_confirmed_time_us() else { return Ok(()) };
+    let Ok(bounds) = node.member.clock.estimate_bounds() else { return Ok(()) };
     let map = node.member.get_map();
-    let now_us = map.convert_to_request_time(time_us).max(map.extension.request_log.floor_us);
+    let now_us =
+        map.convert_to_request_time(bounds.latest_us).max(map.extension.request_log.floor_us);
     if id.issue_time_us.saturating_sub(now_us) <= MAX_ISSUE_TIME_LEAD_US {
         return Ok(());
     }

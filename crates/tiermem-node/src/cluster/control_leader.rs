@@ -173,10 +173,10 @@ impl ControlLeader {
                 commands.push(Command::MarkDown(id));
             }
         }
-        let Some(wall_time_us) = node.member.clock.get_confirmed_time_us() else { return commands };
+        let Some(wall_time_us) = node.member.get_confirmed_time_us() else { return commands };
         let lead = Duration::from_micros(map.clock.wall_origin_us.saturating_sub(wall_time_us));
         let has_future_origin = lead > MAX_STORED_TIME_LEAD;
-        if has_future_origin && node.member.clock.get_stable_time_us().is_none() {
+        if has_future_origin && !node.member.clock.is_stable() {
             return commands;
         }
         if has_future_origin || !map.has_ttl_clock() {

@@ -11,11 +11,12 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from ... import _group
-from ..._adapter import Namespace, preserve_age, split_list
+from ..._adapter import Namespace, TimeBounds, preserve_age, split_list
 from ..._errors import ConflictError, TiermemError
 from ..._group import GroupBase
-from ..._operation import run_blocking
+from ..._operation import Operation, run_blocking
 from ..._types import Object, Put
+from .. import _expiry as expiry
 from .. import _items as items
 from .._store_writes import Changes, update_items
 from ._ledger import (
@@ -124,10 +125,20 @@ def _encode_row(row: dict[str, Any], vectors: list[bytes]) -> Put:
     return items.encode_item(items.encode_value(value), vectors, times)
 
 
+def _sample_time_bounds(ledger: Ledger) -> TimeBounds:
+    return run_blocking(Namespace(ledger.client, ledger.namespace).sample_time_bounds())
+
+
+def _may_have_expired(expiry_time: float, now: TimeBounds) -> bool:
+    """Return whether a sweep before `now` may have deleted an item with `expiry_time`."""
+    return expiry.has_expired(expiry_time, now) or expiry_time <= now.latest
+
+
 def _apply_changes(group: GroupBase, found: Mapping[str, Object], changes: Changes) -> None:
     """Commit `changes`, except to the items that the application has changed since `found`."""
 
-    def select_changes(current: Mapping[str, Object]) -> Changes:
+    def select_changes(current: Mapping[str, Object]) -> Operation[Changes]:
+        yield from ()
         old, new = ({n: s.version for n, s in objects.items()} for objects in (found, current))
         return {name: put for name, put in changes.items() if old.get(name) == new.get(name)}
 
@@ -151,7 +162,7 @@ def _import_page(
     old_entries = ledger.read_entries(entry_names.values())
     found = run_blocking(_group.read(group, puts)).objects
     # `now` must not precede the time of any sweep that has affected `found`.
-    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
+    now = _sample_time_bounds(ledger)
     changes: dict[str, Put | None] = {}
     entries: dict[str, Entry] = {}
     provisional_entries: dict[str, Entry] = {}
@@ -191,15 +202,15 @@ def _import_page(
                     "only in tiermem, so it stays although updated_at is later in the source\n"
                 )
             if is_outdated:
-                changes[name] = None if items.has_expired(version.expires, now) else puts[name]
-        elif items.has_expired(version.expires, now):
+                changes[name] = None if expiry.has_expired(version.expires, now) else puts[name]
+        elif expiry.has_expired(version.expires, now):
             continue
         elif old_entry and old_entry.content:
             if ledger.may_have_lost_copy(entry_names[name], group.name):
                 skipped.lost.append(key)
             elif entry.content not in (old_entry.content, old_entry.pending):
                 skipped.deleted.append(key)
-            elif items.has_expired(float(old_entry.expires), now):
+            elif _may_have_expired(float(old_entry.expires), now):
                 skipped.expired.append(key)
             else:
                 ledger.absent_copy_names.add(entry_names[name])
@@ -265,14 +276,14 @@ def list_unrecorded_items(source: Source, ledger: Ledger) -> dict[str, str]:
     or if the cluster may have dropped an entry or a deletion.
     """
     names, descriptions = ledger.read_entries().keys() | _list_source_names(source), {}
-    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
+    now = _sample_time_bounds(ledger)
     for group_name in ledger.client.list_groups(ledger.namespace):
         group = ledger.client.group(ledger.namespace, group_name)
         if keys := [
             stored.name.removeprefix(items.NAME_PREFIX)
             for stored in run_blocking(items.list_descriptions(group))
             if format_entry_name(group_name, stored.name) not in names
-            and items.is_live(stored, now)
+            and expiry.is_live(stored, now)
         ]:
             descriptions[group_name[:-1]] = f"the items {keys}, which a run may have copied"
     if descriptions and ledger.read_unrecorded_state() == "none":
@@ -310,7 +321,7 @@ def _delete_items(ledger: Ledger, group_name: str, missing: Mapping[str, Entry])
             ledger.check_same_source(entry)
             entries[stored.name] = entry
     conflicts: list[str] = []
-    now = run_blocking(items.read_time(Namespace(ledger.client, ledger.namespace)))
+    now = _sample_time_bounds(ledger)
     for names in split_list(list(entries), items.PAGE_LENGTH):
         found = run_blocking(_group.read(target, names)).objects
         changes: dict[str, None] = {}
@@ -318,7 +329,7 @@ def _delete_items(ledger: Ledger, group_name: str, missing: Mapping[str, Entry])
             version, entry = _Version.compute(stored), entries[name]
             # A refresh of the TTL is no change, but the source may have swept the item as expired.
             expires = float(entry.expires)
-            is_extended = version.expires > expires and items.has_expired(expires, now)
+            is_extended = version.expires > expires and _may_have_expired(expires, now)
             if version.content in (entry.content, entry.pending) and not is_extended:
                 changes[name] = None
         _apply_changes(target, found, changes)
