@@ -10,7 +10,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
 | BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
 | QUORUM | A survivor that answers `declare-lost` may have a split only as an unapplied log entry, and no map may have its request. No shard would then own the keys of the child, as in QUORUM-71. |
-| TIME | Holds that count monotonic time end early after a jump of that clock. `check_request_age` uses the time of one node. Restarted nodes may adopt the past time of two paused machines. |
+| TIME | Holds that count monotonic time end early after a jump of that clock. |
 | ERASE | A new process that has seen no version ID, and may neither read the versioning state nor list versions, deletes without a probe. With suspended versioning, a version may stay. |
 | ERASE | Twice, `status` reported an overdue erasure, with a deadline of 15 s, after `erase` had succeeded. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |

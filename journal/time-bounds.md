@@ -34,6 +34,17 @@ f5579644 ignores the key. If its sweep resets the tag, the item is late until it
 Request IDs, `updated_at` and the time of a backup need one value, and neither bound is safe for `restore --at`. The first two take the time of one node, and a backup takes the
 median of the confirmed times. If most of the reachable machines share one error, the time of a backup is wrong, as it was before.
 
+## The leads
+
+| Lead | Result |
+|---|---|
+| `check_request_age` uses the time of one node. | After a jump beyond the deduplication window, it would refuse valid IDs. A refusal now needs a recent round: `jumped_leader_refuses_no_request_id_as_expired`. |
+| Restarted nodes adopt the past time of two paused machines. | The adoption allowed any past time, which then had three votes. It is gone: `restarted_node_adopts_no_past_time`. |
+| A rerun of the migration deletes an outdated item whose source row has expired. | That is the deletion in the script of TIME-27. |
+| 165 puts in 12 s during a tie with a hung node | Each round waited 2 s for that node, and 16 run at once. A round now waits only for as many nodes as last answered. Only a direct client was measured. |
+
+The first two tests were not run against f5579644; those two failures are from reading.
+
 ## Measurements
 
 One sequential worker, five local nodes of a debug build, one run each. The old client is optimized and the new one is not.
@@ -54,3 +65,6 @@ the request floor, which may take 20 s. The check is again made only for clients
 
 The second version no longer set `Routing.is_time_verifiable`. During a dispute, each store call of a released client then took 2 s, also without a
 TTL. Nodes therefore still derive that field and the two offsets from the interval; no new code reads the flag.
+
+The request floor first took the start of the latest round, and so rose up to 9 s late. `times_in_the_future_heal_and_no_retry_is_applied_twice`, whose
+window is 5 s, failed. The collection now takes a recent round whenever a result seems due.

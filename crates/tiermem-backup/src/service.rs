@@ -70,7 +70,7 @@ impl Term {
         let (rows, time_us) = (self.shard.take_snapshot().rows, member.get_unix_time_us());
         let record = member.check_index(get_backups(&rows))?;
         let origin_us = member.get_map().clock.wall_origin_us;
-        let confirmed_us = member.clock.get_confirmed_time_us().unwrap_or(origin_us);
+        let confirmed_us = member.get_confirmed_time_us().unwrap_or(origin_us);
         let cluster_age = Duration::from_micros(confirmed_us.saturating_sub(origin_us));
         let age = self.change_clock.lock().measure_age(&rows, &record, time_us, cluster_age);
         Ok((record, member.check_index(age)?))

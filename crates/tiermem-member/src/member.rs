@@ -118,6 +118,15 @@ impl Member {
         self.clock.is_confirmed().then(|| self.get_unix_time_us())
     }
 
+    /// The time to store for an event, such as a backup, for which neither bound is safe. It is the median
+    /// of a recent round. Without one it is the latest time, so that no retention ends early.
+    pub async fn fetch_event_time_us(&self) -> u64 {
+        match (self.clock.fetch_recent_bounds().await, self.clock.estimate_bounds()) {
+            (Err(_), Ok(bounds)) => bounds.latest_us,
+            _ => self.clock.get_median_time_us(),
+        }
+    }
+
     /// The issue time of a new request ID.
     pub fn get_request_time_us(&self) -> u64 {
         self.get_map().convert_to_request_time(self.get_unix_time_us())
@@ -126,7 +135,7 @@ impl Member {
     /// The time from which the TTL of a new write counts. It is too early only if the machine has resumed
     /// since the latest messages of a quorum.
     pub async fn get_ttl_start_time(&self) -> Result<TtlTime> {
-        let time_us = self.clock.wait_for_upper_bound_us().await?;
+        let time_us = self.clock.fetch_recent_bounds().await?.latest_us;
         Ok(self.get_map().convert_to_ttl_time(time_us))
     }
 

@@ -115,12 +115,23 @@ impl Engine {
         Ok(())
     }
 
+    /// The issue time below which the results of requests may be deleted. It samples the clocks only if a
+    /// result seems due, so that an idle shard causes no calls.
+    async fn fetch_request_floor(&self) -> Result<u64> {
+        let (clock, map) = (&self.member.clock, self.member.get_map());
+        let window = self.member.policy.get_config().cluster.deduplication_window;
+        let estimate_us = map.compute_request_floor(clock.estimate_bounds()?.earliest_us, window);
+        let oldest_us = query::find_oldest_request_time_us(&self.shard.take_snapshot().rows);
+        let bounds = match self.member.check_index(oldest_us)?.is_some_and(|us| us < estimate_us) {
+            true => clock.fetch_recent_bounds().await.or_else(|_| clock.get_last_bounds()),
+            false => clock.get_last_bounds(),
+        };
+        Ok(map.compute_request_floor(bounds?.earliest_us, window))
+    }
+
     /// Collects garbage for up to `COLLECTION_DURATION`. Returns the time until there is more.
     async fn collect_garbage(&self) -> Result<Option<Duration>> {
-        // Without a time, the floor 0 leaves that of the shard unchanged.
-        let time_us = self.member.clock.get_last_bounds().map_or(0, |bounds| bounds.earliest_us);
-        let window = self.member.policy.get_config().cluster.deduplication_window;
-        let floor_us = self.member.get_map().compute_request_floor(time_us, window);
+        let floor_us = self.fetch_request_floor().await?;
         let request_floor_us = floor_us - floor_us % REQUEST_FLOOR_STEP_US;
         let start_time = Instant::now();
         while start_time.elapsed() < COLLECTION_DURATION {

@@ -77,7 +77,7 @@ impl Engine {
         if archive_count == deletion_count {
             return Ok(TaskReport::DONE);
         }
-        let confirmed_time_us = self.member.clock.get_confirmed_time_us();
+        let confirmed_time_us = self.member.get_confirmed_time_us();
         let observed_wait = self.store.erasure.measure_archive_wait(self.shard.id, archive_count);
         let wait = match (archive_wait_start_us, confirmed_time_us) {
             (Some(start_us), Some(_)) => measure_age(&migrator.store, start_us),
@@ -88,7 +88,7 @@ impl Engine {
             }
             // A provisional time is not stored, because it may be far from the confirmed one.
             (start_us, None) => {
-                let now_us = self.member.clock.get_lower_bound_us()?;
+                let now_us = self.member.clock.estimate_bounds()?.earliest_us;
                 let wait_us = start_us.map_or(0, |start_us| now_us.saturating_sub(start_us));
                 observed_wait.max(Duration::from_micros(wait_us))
             }

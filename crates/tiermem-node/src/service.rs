@@ -230,11 +230,7 @@ impl NodeService {
     /// The `cluster_time_us` of the routing, if it is confirmed. It wakes no idle replica.
     pub fn get_confirmed_request_time_us(&self) -> Option<u64> {
         let node = self.node.get()?;
-        Some(
-            node.member
-                .get_map()
-                .convert_to_request_time(node.member.clock.get_confirmed_time_us()?),
-        )
+        Some(node.member.get_map().convert_to_request_time(node.member.get_confirmed_time_us()?))
     }
 
     /// Serves `Admin.GetNodeStatus`, except for `cpu_time_us`.

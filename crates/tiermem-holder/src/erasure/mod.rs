@@ -131,7 +131,7 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
     if let Ok(None) = load_pass_time(&store) {
         let offset_us = store.member.draw_random() % (get_interval().as_micros() as u64 / 2).max(1);
         store_pass_time(&store, store.member.get_unix_time_us().saturating_sub(offset_us));
-        let is_provisional = store.member.clock.get_confirmed_time_us().is_none();
+        let is_provisional = store.member.get_confirmed_time_us().is_none();
         state.progress.lock().provisional_pass_time = is_provisional.then(Instant::now);
     }
     let mut retry_delay = POLL_INTERVAL;
@@ -142,8 +142,7 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
                 .await;
             continue;
         };
-        let (start_time, start_time_us) =
-            (Instant::now(), store.member.clock.get_confirmed_time_us());
+        let (start_time, start_time_us) = (Instant::now(), store.member.get_confirmed_time_us());
         let result = run_pass(&store, is_forced).await;
         store.replicas.log_floors.lock().clear();
         state.hold_limits.remove_old_limits();
@@ -271,7 +270,7 @@ fn describe_archive_activity(store: &PayloadStore, shard: ShardId) -> String {
 
 /// One message for each part of `store` that has missed `erasure.deadline`.
 pub(crate) fn describe_overdue_erasures(store: &PayloadStore) -> Vec<String> {
-    if store.member.clock.get_confirmed_time_us().is_none() {
+    if store.member.get_confirmed_time_us().is_none() {
         return Vec::new();
     }
     let deadline = store.member.policy.get_config().erasure.deadline;

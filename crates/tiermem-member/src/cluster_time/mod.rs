@@ -16,7 +16,6 @@
 
 mod estimate;
 mod sampling;
-mod single_times;
 mod skew;
 mod state;
 

@@ -104,7 +104,7 @@ async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> 
     } else if hold.replaced_term_sum < term_sum {
         let replacement = tiermem_backup::replace_all_backups(&manager.replicas);
         timeout(remaining_time, replacement).await.unwrap_or(Ok(()))?;
-        let replacement_time_us = member.clock.get_event_time_us();
+        let replacement_time_us = member.clock.estimate_bounds()?.latest_us;
         let hold = LossHold { replaced_term_sum: term_sum, replacement_time_us, ..hold };
         return record_progress(manager, hold).await;
     }
@@ -112,7 +112,7 @@ async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> 
     // The monotonic clock also ends a hold that began, or runs, under a wrong cluster time.
     if observation.replacement_time.get_or_insert_with(Instant::now).elapsed() >= retention
         || has_stored_hold
-            && member.clock.get_deletion_time_us().is_some_and(|now_us| now_us >= end_us)
+            && member.clock.get_last_bounds().is_ok_and(|now| now.earliest_us >= end_us)
     {
         release_hold(manager, term_sum).await?;
     }

@@ -31,7 +31,7 @@ pub(super) async fn run_restart_hold(manager: Arc<ClaimManager>) {
         let end_us = start_us.saturating_add(hold.as_micros() as u64);
         // The monotonic clock also ends a hold that began, or runs, under a wrong cluster time.
         let has_expired = observation_time.get_or_insert_with(Instant::now).elapsed() >= hold
-            || member.clock.get_lower_bound_us().is_ok_and(|now_us| now_us >= end_us);
+            || member.clock.get_last_bounds().is_ok_and(|now| now.earliest_us >= end_us);
         if has_expired && manager.replicas.is_control_leader()
             || is_erasure_forced(&manager)
             || is_archive_full(&manager)
@@ -83,6 +83,6 @@ fn list_led_erasures(manager: &ClaimManager) -> Vec<ErasureRecord> {
 
 fn is_overdue(manager: &ClaimManager, erasure: &ErasureRecord) -> bool {
     let deadline_us = manager.member.policy.get_config().erasure.deadline.as_micros() as u64;
-    let times = erasure.archive_wait_start_us.zip(manager.member.clock.get_confirmed_time_us());
+    let times = erasure.archive_wait_start_us.zip(manager.member.get_confirmed_time_us());
     times.is_some_and(|(start_us, now_us)| now_us.saturating_sub(start_us) > deadline_us)
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::reconciler::removal_checks::{LAST_CHECK_AGE_US, list_due_removal_times};
-use tiermem_proto::{FileId, PackId, Result};
+use tiermem_proto::{FileId, PackId, Result, TimeBounds};
 use tiermem_shard::uploads::removals::{PackRemoval, list_removals};
 use tiermem_shard::uploads::{UploadStep, list_newest_fenced_uploads};
 use tiermem_shard::{Command, query};
@@ -39,7 +39,9 @@ impl Leadership {
 impl Engine {
     /// Records that `packs` have just been deleted or fenced.
     pub async fn record_removal(&self, packs: Vec<PackId>) -> Result<()> {
-        let removal = PackRemoval { time_us: self.member.clock.get_event_time_us(), packs };
+        self.member.clock.wait_for_estimate().await;
+        let removal =
+            PackRemoval { time_us: self.member.clock.estimate_bounds()?.latest_us, packs };
         self.shard.propose(&Command::Upload(UploadStep::RecordRemoval(removal))).await.map(drop)
     }
 
@@ -55,7 +57,11 @@ impl Engine {
                 let has_expired_removal = age_us == LAST_CHECK_AGE_US && !packs.is_empty();
                 self.register_existing_packs(packs).await?;
                 // Forgetting is irreversible, so it needs the time of a quorum.
-                if has_expired_removal && self.member.clock.get_deletion_time_us() >= Some(now_us) {
+                if has_expired_removal
+                    && let Ok(TimeBounds { earliest_us, .. }) =
+                        self.member.clock.fetch_recent_bounds().await
+                    && (TimeBounds { earliest_us, latest_us: now_us }).is_precise()
+                {
                     let step = UploadStep::ExpireRemovals { last_time_us };
                     self.shard.propose(&Command::Upload(step)).await?;
                 }

@@ -97,16 +97,21 @@ pub(super) fn resolve_failure(
 
 /// Refuses an ID that is older than the deduplication window. The floor of a shard rises only when it
 /// removes results, so a shard without writes would accept it.
-fn check_request_age(node: &Node, request: api::RequestId) -> Result<()> {
-    let time_us = node.member.clock.get_last_bounds()?.earliest_us;
+async fn check_request_age(node: &Node, request: api::RequestId) -> Result<()> {
+    let estimate_us = node.member.clock.estimate_bounds()?.earliest_us;
     let (map, window) =
         (node.member.get_map(), node.member.policy.get_config().cluster.deduplication_window);
+    if request.issue_time_us >= map.compute_request_floor(estimate_us, window) {
+        return Ok(());
+    }
+    // The clocks of this machine may have jumped, so a refusal needs those of a quorum.
+    let time_us = Box::pin(node.member.clock.fetch_recent_bounds()).await?.earliest_us;
     let floor_us = map.compute_request_floor(time_us, window);
     if request.issue_time_us >= floor_us {
         return Ok(());
     }
     let mut error = Error::request_expired(request.issue_time_us, floor_us);
-    error.detail.cluster_time_us = map.convert_to_request_time(time_us);
+    error.detail.cluster_time_us = node.member.get_request_time_us();
     Err(error)
 }
 
@@ -117,7 +122,7 @@ pub(super) async fn propose_write(
     request: api::RequestId,
     command: &Command,
 ) -> Result<WriteOutcome> {
-    check_request_age(node, request)?;
+    check_request_age(node, request).await?;
     match node
         .propose_following_split(shard, command, scope.token_id)
         .await

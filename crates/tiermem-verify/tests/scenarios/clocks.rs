@@ -2,6 +2,7 @@
 
 mod machine_pauses;
 mod slow_commits;
+mod time_bounds;
 mod ttl_stamps;
 mod ttl_starts;
 

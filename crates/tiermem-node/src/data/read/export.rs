@@ -82,7 +82,7 @@ pub(crate) async fn export_group(
     let last_access_time =
         node.migrator.get_leadership(&shard)?.get_last_access_time(&group, &record);
     // No access is later than the upper bound, so the subtraction of `idle_time` loses nothing.
-    let now_us = node.member.clock.get_upper_bound_us()?;
+    let now_us = node.member.clock.estimate_bounds()?.latest_us;
     let idle_time = node.member.get_map().clock.convert(now_us).duration_since(last_access_time);
     let header = api::ExportHeader {
         namespace: request.namespace.clone(),
