@@ -8,9 +8,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
-| BACKUP | One 507 still ends the restart hold. The hold of a restore counts from its plan, so a long load shortens it. |
 | QUORUM | A survivor that answers `declare-lost` may have a split only as an unapplied log entry, and no map may have its request. No shard would then own the keys of the child, as in QUORUM-71. |
-| TIME | Holds that count monotonic time end early after a jump of that clock. |
 | ERASE | A new process that has seen no version ID, and may neither read the versioning state nor list versions, deletes without a probe. With suspended versioning, a version may stay. |
 | ERASE | Twice, `status` reported an overdue erasure, with a deadline of 15 s, after `erase` had succeeded. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// The progress of that hold. Its sums are results of `CommitFloors::sum_resume_terms`, and deletions
 /// are held while that result exceeds `released_term_sum`. A restore, or a loss without a resume term, has the sum 1.
+/// The first control leader of a restored cluster raises it to 2. Each resume term is above `RESUME_STEP`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossHold {
     /// The losses after which every shard has written a backup.
@@ -15,10 +16,21 @@ pub struct LossHold {
 }
 
 impl LossHold {
-    /// The hold of a cluster that was restored at `time_us`. The backups of its source may belong to shards
+    /// The hold in a restore plan of `time_us`. The backups of its source may belong to shards
     /// that its map lacks.
     pub fn for_restore(time_us: u64) -> Self {
         Self { replaced_term_sum: 1, replacement_time_us: time_us, released_term_sum: 0 }
+    }
+
+    /// Whether this is still the result of [`Self::for_restore`].
+    pub fn is_from_restore_plan(&self) -> bool {
+        *self == Self::for_restore(self.replacement_time_us)
+    }
+
+    /// The hold of a restored cluster that first runs at `time_us`. It supersedes that of the plan, because
+    /// loading the replicas may take longer than the retention.
+    pub fn for_restored_cluster(time_us: u64) -> Self {
+        Self { replaced_term_sum: 2, ..Self::for_restore(time_us) }
     }
 
     /// Adopts the parts of `other` that concern later losses.

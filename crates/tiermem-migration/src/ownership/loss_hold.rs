@@ -4,46 +4,43 @@
 //! to a dropped one or to the map, so the whole cluster deletes nothing until their retention has ended.
 //! At cluster version 4, each boot has its own hold.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use tiermem_control::{Command, LossHold};
 use tiermem_proto::Result;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::claims::CHECK_INTERVAL;
+use super::holds::has_elapsed;
 use super::{ClaimManager, has_version_5};
 
 pub(super) const HOLD_CAUSE: &str =
     "no pack is deleted for backup.retention after an accepted loss or a restore";
-/// An archive that keeps refusing uploads as full for this time ends the hold.
-const MAX_FULL_DURATION: Duration = Duration::from_secs(90);
-const CAPACITY_PROBE_INTERVAL: Duration = Duration::from_secs(8);
+pub(super) const HOLD_REMEDY: &str =
+    "wait; or, unless you need the dropped writes, run `tiermem erase`";
 
 /// What this boot has seen of the hold with `term_sum`.
 struct Observation {
     term_sum: u64,
     /// When this boot began to wait for the replacement.
     start_time: Instant,
-    /// When it first saw that the retention had begun.
-    replacement_time: Option<Instant>,
+    /// The cluster time at which the retention began, which a map of cluster version 4 cannot store.
+    local_replacement_time_us: Option<u64>,
 }
 
-pub(super) async fn run_loss_hold(manager: Arc<ClaimManager>) {
+pub(super) async fn run_loss_hold(manager: &ClaimManager) {
     let end_after_retention = async {
         let mut observation: Option<Observation> = None;
         loop {
             sleep(CHECK_INTERVAL).await;
             if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
-                && (manager.replicas.is_control_leader() || !has_version_5(&manager))
+                && (manager.replicas.is_control_leader() || !has_version_5(manager))
             {
                 observation.take_if(|observation| observation.term_sum != term_sum);
                 let observation = observation.get_or_insert(Observation {
                     term_sum,
                     start_time: Instant::now(),
-                    replacement_time: None,
+                    local_replacement_time_us: None,
                 });
-                if let Err(error) = advance_hold(&manager, observation).await {
+                if let Err(error) = advance_hold(manager, observation).await {
                     tracing::debug!(%error, "cannot replace the backups that a loss has dropped");
                 }
             }
@@ -55,44 +52,25 @@ pub(super) async fn run_loss_hold(manager: Arc<ClaimManager>) {
             if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
                 && manager.store.erasure.has_recent_call()
             {
-                let _ = release_hold(&manager, term_sum).await;
-            }
-        }
-    };
-    futures::future::join3(end_after_retention, end_for_erasure, run_capacity_probes(&manager))
-        .await;
-}
-
-/// Ends the hold if the archive stays full. This node may upload no pack between two refusals, so only
-/// probes distinguish one long period of a full archive from several brief ones.
-async fn run_capacity_probes(manager: &ClaimManager) {
-    let (packs, mut may_have_probe) = (&manager.store.packs, false);
-    loop {
-        sleep(CAPACITY_PROBE_INTERVAL).await;
-        if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
-            && let Some(refused_bytes) = packs.get_health().get_min_refused_bytes()
-        {
-            may_have_probe = true;
-            let is_full = packs.upload_capacity_probe(refused_bytes).await;
-            if is_full && packs.get_health().get_full_duration() >= MAX_FULL_DURATION {
                 let _ = release_hold(manager, term_sum).await;
             }
         }
-        may_have_probe = may_have_probe && packs.delete_capacity_probe().await.is_err();
-    }
+    };
+    futures::future::join(end_after_retention, end_for_erasure).await;
 }
 
 /// Has all shards backed up, or releases the hold if the retention has ended since then. At cluster version 4,
 /// the retention begins once the lost nodes are replaced.
 async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> Result<()> {
     let (member, term_sum) = (&manager.member, observation.term_sum);
-    let has_stored_hold = has_version_5(manager);
     let (map, config) = (member.get_map(), member.policy.get_config());
     let (hold, retention) = (map.extension.loss_hold, config.compute_backup_retention());
     // A shard may never get a leader again, and the others must still meet `erasure.deadline`.
     let remaining_time =
         (config.erasure.deadline / 8).saturating_sub(observation.start_time.elapsed());
-    if !has_stored_hold {
+    let sample_start_us =
+        async || member.clock.sample_bounds().await.map(|bounds| bounds.latest_us);
+    let start_us = if !has_version_5(manager) {
         let is_replaced = member
             .cluster
             .get_lost_nodes()
@@ -101,19 +79,23 @@ async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> 
         if !is_replaced && !remaining_time.is_zero() {
             return Ok(());
         }
+        match observation.local_replacement_time_us {
+            Some(time_us) => time_us,
+            None => *observation.local_replacement_time_us.insert(sample_start_us().await?),
+        }
     } else if hold.replaced_term_sum < term_sum {
         let replacement = tiermem_backup::replace_all_backups(&manager.replicas);
         timeout(remaining_time, replacement).await.unwrap_or(Ok(()))?;
-        let replacement_time_us = member.clock.estimate_bounds()?.latest_us;
+        let replacement_time_us = sample_start_us().await?;
         let hold = LossHold { replaced_term_sum: term_sum, replacement_time_us, ..hold };
         return record_progress(manager, hold).await;
-    }
-    let end_us = hold.replacement_time_us.saturating_add(retention.as_micros() as u64);
-    // The monotonic clock also ends a hold that began, or runs, under a wrong cluster time.
-    if observation.replacement_time.get_or_insert_with(Instant::now).elapsed() >= retention
-        || has_stored_hold
-            && member.clock.get_last_bounds().is_ok_and(|now| now.earliest_us >= end_us)
-    {
+    } else if map.extension.restore_origin.is_some() && hold.is_from_restore_plan() {
+        let hold = LossHold::for_restored_cluster(sample_start_us().await?);
+        return record_progress(manager, hold).await;
+    } else {
+        hold.replacement_time_us
+    };
+    if has_elapsed(member, start_us, retention).await {
         release_hold(manager, term_sum).await?;
     }
     Ok(())

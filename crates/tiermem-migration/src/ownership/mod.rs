@@ -14,6 +14,7 @@ mod copy_check;
 mod dropped_claims;
 mod fingerprints;
 mod foreign_sweep;
+mod holds;
 mod loss_hold;
 mod operator;
 mod restart_hold;
@@ -123,8 +124,7 @@ impl ClaimManager {
         starts::register_calls(&self.member);
         sequence::start(self);
         tasks.spawn(adoption::run_adoption_checks(self.clone()));
-        tasks.spawn(loss_hold::run_loss_hold(self.clone()));
-        tasks.spawn(restart_hold::run_restart_hold(self.clone()));
+        tasks.spawn(holds::run_holds(self.clone()));
         tasks.spawn(fingerprints::run_comparisons(self.clone()));
         tasks.spawn(claims::run_claim_maintenance(self.clone()));
         tasks.spawn(operator::run_warning_updates(self.clone()));

@@ -255,8 +255,7 @@ impl ArchiveClient {
             result = run_attempts(&description, Overlap::default(), progress, start_attempt) => result,
             never = self.probe_liveness(path, progress) => match never {},
         };
-        let result =
-            self.health.record_with_size(ArchiveOperation::Write, body.content_length(), result);
+        let result = self.health.record(ArchiveOperation::Write, result);
         // An automatic upload has no client that would see the error.
         result.inspect_err(|error| tracing::warn!(%path, %error, "cannot upload a pack"))
     }

@@ -1,7 +1,5 @@
 //! Tracks which kinds of archive requests fail, from the results of the requests that a node makes.
 
-mod capacity_probe;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -33,18 +31,8 @@ struct Failure {
     ttl: Duration,
 }
 
-/// Writes that were refused as full, each within `FAILURE_TTL` of the previous one.
-#[derive(Clone, Copy)]
-struct FullPeriod {
-    start_time: Instant,
-    end_time: Instant,
-    /// The size of the smallest refused write. A nearly full archive accepts smaller ones.
-    min_refused_bytes: usize,
-}
-
 #[derive(Default)]
 struct State {
-    full_period: Option<FullPeriod>,
     failures: BTreeMap<ArchiveOperation, Failure>,
     failed_probe_count: u32,
     read_success_time: Option<Instant>,
@@ -63,30 +51,7 @@ fn find_failure<T>(result: &Result<T>) -> Option<&StorageError> {
 impl ArchiveHealth {
     /// Records the `result` of a request after all its retries, and passes it on.
     pub(super) fn record<T>(&self, operation: ArchiveOperation, result: Result<T>) -> Result<T> {
-        self.record_with_size(operation, 0, result)
-    }
-
-    /// As [`Self::record`], for a request that uploads a pack of `pack_bytes`, or none if that is 0.
-    pub(super) fn record_with_size<T>(
-        &self,
-        operation: ArchiveOperation,
-        pack_bytes: usize,
-        result: Result<T>,
-    ) -> Result<T> {
         let (mut state, time) = (self.0.lock(), Instant::now());
-        state.full_period.take_if(|period| {
-            time - period.end_time >= FAILURE_TTL
-                || result.is_ok() && pack_bytes >= period.min_refused_bytes.max(1)
-        });
-        if operation == ArchiveOperation::Write && matches!(result, Err(StorageError::Full(_))) {
-            let period = state.full_period.get_or_insert(FullPeriod {
-                start_time: time,
-                end_time: time,
-                min_refused_bytes: pack_bytes,
-            });
-            period.end_time = time;
-            period.min_refused_bytes = period.min_refused_bytes.min(pack_bytes);
-        }
         if let Some(error) = find_failure(&result) {
             state
                 .failures
@@ -117,21 +82,6 @@ impl ArchiveHealth {
         let state = self.0.lock();
         let failure = state.failures.get(&operation)?;
         (failure.time.elapsed() < failure.ttl).then(|| failure.error.clone())
-    }
-
-    /// The time from the first to the last of the current refusals as full. It restarts after `FAILURE_TTL`
-    /// without a refusal, and when the archive accepts a pack or a probe as large as a refused write.
-    pub fn get_full_duration(&self) -> Duration {
-        self.get_full_period().map_or(Duration::ZERO, |period| period.end_time - period.start_time)
-    }
-
-    /// The size of the smallest write among the current refusals as full, or 0 if one of them was no pack.
-    pub fn get_min_refused_bytes(&self) -> Option<usize> {
-        self.get_full_period().map(|period| period.min_refused_bytes)
-    }
-
-    fn get_full_period(&self) -> Option<FullPeriod> {
-        self.0.lock().full_period.filter(|period| period.end_time.elapsed() < FAILURE_TTL)
     }
 
     /// Whether any kind of request fails.
@@ -165,30 +115,6 @@ mod tests {
         assert_eq!(list_failing(), [false, true]);
         tokio::time::advance(FAILURE_TTL).await;
         assert_eq!(list_failing(), [false, false]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn full_duration_restarts_after_a_pause_or_an_upload_of_the_refused_size() {
-        for (accepted_bytes, pause_seconds, expected_seconds) in
-            [(99, 50, 50), (100, 50, 0), (99, 60, 0)]
-        {
-            let health = ArchiveHealth::default();
-            let refuse_upload = || {
-                drop(health.record_with_size::<()>(
-                    Write,
-                    100,
-                    Err(StorageError::Full("507".into())),
-                ))
-            };
-            refuse_upload();
-            health.record_with_size(Write, accepted_bytes, Ok(())).unwrap();
-            tokio::time::advance(Duration::from_secs(pause_seconds)).await;
-            assert_eq!(health.get_full_duration(), Duration::ZERO);
-            refuse_upload();
-            assert_eq!(health.get_full_duration(), Duration::from_secs(expected_seconds));
-            tokio::time::advance(FAILURE_TTL).await;
-            assert_eq!(health.get_full_duration(), Duration::ZERO);
-        }
     }
 
     #[tokio::test(start_paused = true)]

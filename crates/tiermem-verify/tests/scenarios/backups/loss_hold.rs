@@ -32,10 +32,26 @@ async fn wait_until_dropped_group_is_deleted(
 
 #[test]
 fn restore_keeps_the_backups_of_a_dropped_shard_for_their_retention() -> Result<()> {
+    check_hold_after_restore(0)
+}
+
+#[test]
+fn slow_restore_does_not_shorten_its_hold() -> Result<()> {
+    check_hold_after_restore(RETENTION_SECONDS - 30)
+}
+
+fn check_hold_after_restore(load_seconds: u64) -> Result<()> {
     run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
         let (max_time_us, expected) = drop_backed_up_group(scenario, true).await?;
         scenario.cluster.create_backup().await?;
-        let target = replace_cluster(scenario, &scenario.cluster, 0).await?;
+        let breakpoint = scenario.breakpoints.set("Restore.before_admission");
+        let delay_load = async {
+            let _hit = breakpoint.wait_for_hit().await?;
+            sleep_seconds(load_seconds).await;
+            Ok(())
+        };
+        let (target, ()) =
+            futures::try_join!(replace_cluster(scenario, &scenario.cluster, 0), delay_load)?;
         sleep_seconds(RETENTION_SECONDS - 60).await;
         let clone = scenario.cluster.create_empty_nodes(5, target.archive.fork(0));
         clone.restore(api::RestoreRequest { max_time_us, ..CLONE }).await?;
@@ -113,54 +129,38 @@ fn brief_refusals_without_uploads_between_them_keep_the_hold() -> Result<()> {
             sleep_seconds(50).await;
         }
         ensure!(!is_hold_released(scenario)?, "brief refusals have ended the hold");
-        let objects = scenario.cluster.archive.list_objects();
-        let probe = objects.iter().find(|object| object.location.as_ref().contains("probe"));
-        ensure!(probe.is_none(), "the probe was not deleted: {probe:?}");
         check_backup_at(scenario, max_time_us, &expected).await?;
         force_erasure(&scenario.cluster).await
     })
 }
 
-async fn request_oversized_backup_during_hold(scenario: &Scenario) -> Result<()> {
-    start_hold_with_default_policy(scenario).await?;
-    let faults = ObjectFaults { max_upload_bytes: Some(100_000), ..Default::default() };
-    scenario.cluster.archive.set_object_faults(faults);
-    scenario.commit(2, scenario.build_puts(&[(0, 200_000)])).await?;
-    request_backup_of_first_shard(scenario).await
-}
-
 #[test]
-fn refused_backups_end_the_hold() -> Result<()> {
+fn refused_backups_name_the_hold_and_erasure_ends_it() -> Result<()> {
     run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
-        request_oversized_backup_during_hold(scenario).await?;
+        let (max_time_us, expected) = start_hold_with_default_policy(scenario).await?;
+        let faults = ObjectFaults { max_upload_bytes: Some(100_000), ..Default::default() };
+        scenario.cluster.archive.set_object_faults(faults);
+        scenario.commit(2, scenario.build_puts(&[(0, 200_000)])).await?;
+        request_backup_of_first_shard(scenario).await?;
+        sleep_seconds(150).await;
+        ensure!(!is_hold_released(scenario)?, "the refused backups have ended the hold");
+        check_backup_at(scenario, max_time_us, &expected).await?;
+        let condition = scenario.wait_for_condition("archive_space_held").await?;
+        ensure!(
+            condition.cause.contains("backup.retention")
+                && condition.remedy.contains("tiermem erase"),
+            "condition={condition:?}"
+        );
+        scenario.get_service(0)?.erase(1).await?;
         let is_released = async || is_hold_released(scenario).unwrap_or(false);
-        wait_until("the refused backups have ended the hold", 150, is_released).await?;
+        wait_until("the erasure has ended the hold", 10, is_released).await?;
         scenario.cluster.archive.set_object_faults(ObjectFaults::default());
         force_erasure(&scenario.cluster).await
     })
 }
 
 #[test]
-#[should_panic(expected = "slow backups have not ended the hold")]
-fn slow_refused_backups_end_the_hold() {
-    run_script_once(create_hold_options(ClusterVersion::V5), async |scenario| {
-        request_oversized_backup_during_hold(scenario).await?;
-        for _ in 0..6 {
-            let hit = scenario.breakpoints.set("Backup.after_snapshot").wait_for_hit().await?;
-            sleep_seconds(60).await;
-            drop(hit);
-            if is_hold_released(scenario)? {
-                scenario.cluster.archive.set_object_faults(ObjectFaults::default());
-                return force_erasure(&scenario.cluster).await;
-            }
-        }
-        anyhow::bail!("the refusals of 6 slow backups have not ended the hold")
-    })
-    .unwrap();
-}
-
-#[test]
-fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
+fn archive_that_stays_full_keeps_the_hold() -> Result<()> {
     for accepts_small_uploads in [false, true] {
         let mut options = create_hold_options(ClusterVersion::V5);
         options.config.backup.retention = Duration::from_secs(600);
@@ -190,7 +190,8 @@ fn only_an_archive_that_stays_full_ends_the_hold() -> Result<()> {
             } else {
                 fill_archive(scenario, 150).await?;
             }
-            ensure!(is_hold_released(scenario)?, "150 s of refusals have not ended the hold");
+            ensure!(!is_hold_released(scenario)?, "150 s of refusals have ended the hold");
+            check_backup_at(scenario, max_time_us, &expected).await?;
             force_erasure(&scenario.cluster).await
         })
         .with_context(|| format!("accepts_small_uploads={accepts_small_uploads}"))?;

@@ -120,9 +120,8 @@ fn packs_are_deleted_on_two_slow_services() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "take-ownership has failed")]
-fn moved_cluster_takes_the_ownership_of_an_archive_that_refuses_empty_objects() {
-    let result = run_script(async |scenario| {
+fn take_ownership_is_refused_while_the_archive_refuses_empty_objects() -> Result<()> {
+    run_script(async |scenario| {
         archive_groups(scenario, 0..1).await?;
         scenario.cluster.archive.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
         scenario.cluster.power_off_all();
@@ -131,11 +130,17 @@ fn moved_cluster_takes_the_ownership_of_an_archive_that_refuses_empty_objects() 
             scenario.cluster.power_on(index);
         }
         sleep_seconds(20).await;
+        let objects = scenario.cluster.archive.objects();
+        let (claims, packs) = (list_claims(objects).await?, scenario.list_stored_packs());
         let result = scenario.get_service(0)?.take_archive_ownership().await;
-        ensure!(result.is_ok(), "take-ownership has failed: {result:?}");
-        Ok(())
-    });
-    result.unwrap();
+        let error = result.err().context("take-ownership has succeeded without a claim")?;
+        ensure!(error.kind() == tiermem_proto::ErrorKind::TierFull, "error={error:?}");
+        ensure!(list_claims(objects).await? == claims, "the refusal has changed the claims");
+        ensure!(scenario.list_stored_packs() == packs, "the refusal has deleted a pack");
+        scenario.cluster.archive.set_faults(ArchiveFaults::default());
+        scenario.get_service(0)?.take_archive_ownership().await?;
+        archive_groups(scenario, 1..2).await
+    })
 }
 
 /// Creates a claim again after the map has dropped its ID, and after `inject_fault`.

@@ -113,6 +113,43 @@ fn forced_erasure_ends_the_restart_hold() -> Result<()> {
     })
 }
 
+#[test]
+fn full_archive_keeps_the_restart_hold_until_an_erasure() -> Result<()> {
+    run_with_restart_hold(get_default_hold(), async |scenario| {
+        let packs = scenario.list_stored_packs();
+        start_cluster(&scenario.cluster).await?;
+        scenario.delete_group(1).await?;
+        scenario.cluster.archive.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
+        scenario.write_turn(5).await?;
+        ensure!(scenario.move_group(5, Tier::Archive).await.is_err(), "the archive is not full");
+        sleep_seconds(30).await;
+        ensure!(scenario.list_stored_packs() == packs, "a pack was deleted during the hold");
+        let cause = scenario.wait_for_condition("archive_space_held").await?.cause;
+        ensure!(cause.contains("erasure.restart_hold"), "cause={cause}");
+        scenario.get_service(0)?.erase(1).await?;
+        scenario.wait_for_pack_collection(COLLECTION_SECONDS).await
+    })
+}
+
+#[test]
+fn timers_that_outrun_the_cluster_time_do_not_end_the_restart_hold() -> Result<()> {
+    run_with_restart_hold(Duration::from_secs(100), async |scenario| {
+        let packs = scenario.list_stored_packs();
+        start_cluster(&scenario.cluster).await?;
+        scenario.delete_group(1).await?;
+        // The timers advance by 140 s, and the clocks by 70 s.
+        for second in 1..=140 {
+            sleep_seconds(1).await;
+            for machine in scenario.cluster.list_machines() {
+                machine.set_clock_skew(second * -500_000);
+                machine.set_monotonic_skew(second * -500_000);
+            }
+        }
+        ensure!(scenario.list_stored_packs() == packs, "a pack was deleted during the hold");
+        scenario.wait_for_pack_collection(30 + COLLECTION_SECONDS).await
+    })
+}
+
 /// Starts a copy of `kind` whose original has deleted one of its packs. With `has_run`, the copy has
 /// already run without access to the archive.
 fn check_missing_pack_is_reported(kind: CopyKind, has_run: bool) -> Result<()> {

@@ -1,0 +1,78 @@
+//! The rules that the two holds on deletions in the archive share; see `restart_hold` and `loss_hold`.
+//!
+//! Invariant: only its duration or an operator ends a hold. The duration counts from the latest possible
+//! cluster time at its start to the earliest possible one at its end, so two wrong clocks cannot shorten
+//! it. A full archive ends no hold, although only deletions can make space in it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_member::{Member, Warning, get_ownership};
+use tiermem_shard::erasure::{ErasureRecord, get_erasure};
+use tiermem_storage::StorageError;
+use tiermem_storage::pack::ArchiveOperation;
+use tokio::time::sleep;
+
+use super::claims::CHECK_INTERVAL;
+use super::{ClaimManager, loss_hold, restart_hold};
+
+/// Ends the holds in time or for `Admin.Erase`, and reports what they delay.
+pub(super) async fn run_holds(manager: Arc<ClaimManager>) {
+    let run_warning_updates = async {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            update_warnings(&manager);
+        }
+    };
+    let (restart_hold, loss_hold) =
+        (restart_hold::run_restart_hold(&manager), loss_hold::run_loss_hold(&manager));
+    futures::future::join3(restart_hold, loss_hold, run_warning_updates).await;
+}
+
+/// Whether a quorum of clocks confirms that `duration` has passed since the cluster time `start_us`.
+pub(super) async fn has_elapsed(member: &Member, start_us: u64, duration: Duration) -> bool {
+    let (clock, end_us) = (&member.clock, start_us.saturating_add(duration.as_micros() as u64));
+    // The estimate needs no message, so an idle cluster samples its clocks only near the end.
+    duration.is_zero()
+        || clock.estimate_bounds().is_ok_and(|bounds| bounds.earliest_us >= end_us)
+            && clock.fetch_recent_bounds().await.is_ok_and(|bounds| bounds.earliest_us >= end_us)
+}
+
+/// The cause of the current hold, and the remedy for what it delays.
+fn describe_hold(member: &Member) -> Option<(&'static str, &'static str)> {
+    if get_ownership(&member.get_map()).restart_hold_start_us.is_some() {
+        return Some((restart_hold::HOLD_CAUSE, restart_hold::HOLD_REMEDY));
+    }
+    member.cluster.find_held_term_sum().map(|_| (loss_hold::HOLD_CAUSE, loss_hold::HOLD_REMEDY))
+}
+
+fn update_warnings(manager: &ClaimManager) {
+    let (warnings, hold) = (&manager.member.warnings, describe_hold(&manager.member));
+    let update_warning = |code, symptom: &str, applies: fn(&ClaimManager) -> bool| match hold {
+        Some((cause, remedy)) if applies(manager) => {
+            warnings.set(Warning::new(code, format!("{symptom}, because {cause}"), remedy));
+        }
+        _ => warnings.clear(code),
+    };
+    let symptom = "erasure in the archive is behind its deadline";
+    update_warning("erasure_held", symptom, has_overdue_erasure);
+    let symptom = "the archive is full, and the cluster frees no space in it";
+    update_warning("archive_space_held", symptom, has_refused_upload);
+}
+
+fn has_refused_upload(manager: &ClaimManager) -> bool {
+    let write_failure = manager.store.packs.get_health().get_failure(ArchiveOperation::Write);
+    matches!(write_failure, Some(StorageError::Full(_)))
+}
+
+fn has_overdue_erasure(manager: &ClaimManager) -> bool {
+    let Some(now_us) = manager.member.get_confirmed_time_us() else { return false };
+    let deadline_us = manager.member.policy.get_config().erasure.deadline.as_micros() as u64;
+    let is_overdue = |erasure: ErasureRecord| {
+        let start_us = erasure.archive_wait_start_us;
+        start_us.is_some_and(|start_us| now_us.saturating_sub(start_us) > deadline_us)
+    };
+    manager.replicas.list_data_shards().iter().any(|shard| {
+        shard.is_leading() && get_erasure(&shard.take_snapshot().rows).is_ok_and(is_overdue)
+    })
+}
