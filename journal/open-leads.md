@@ -15,7 +15,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
 | TIME | A rerun of the store migration deletes an outdated item whose source row has expired, without the bound of TIME-23. |
 | TIME | In one run with a tie of four clocks and a hung fifth node, a forwarded client made 165 store puts in 12 s, against 3,073 before the fix of TIME-16. |
-| ARCHIVE | In a model tester's runs, a damaged duplicate of a pack on another service made up to half of its reads `UNAVAILABLE`. |
 | PLACEMENT | Continuous reads may delay the placement of a group. After a split, a commit replaces stale copies on the holders of the parent. |
 | EXPORT | A resumed export does not name the incomplete groups of earlier runs again. |
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |

@@ -11,3 +11,4 @@
 | `brief_refusals_without_uploads_between_them_keep_the_hold` | Among other things, no capacity probe remains. | A2 | The same without that assertion; there are no probes. |
 | `full_duration_restarts_after_a_pause_or_an_upload_of_the_refused_size` | The arithmetic of `get_full_duration` | A2 | None; the function is deleted. |
 | `moved_cluster_takes_the_ownership_of_an_archive_that_refuses_empty_objects` (expected failure) | The command succeeds. | A2 | `take_ownership_is_refused_while_the_archive_refuses_empty_objects` |
+| `damaged_duplicate_does_not_hide_the_pack_of_a_slow_preferred_service` | One of two orders of the services reads the pack. | None; it is stricter now. | `damaged_duplicate_does_not_hide_the_intact_pack_of_any_service` |

@@ -21,7 +21,7 @@ use super::overload::UploadLimiter;
 use super::retry::{
     AttemptError, Overlap, PROGRESS_TIMEOUT, Progress, is_empty_object_error, run_attempts,
 };
-use super::striped::AnyService;
+use super::striped::ServiceSelection;
 use crate::{Result, StorageError};
 
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
@@ -74,17 +74,13 @@ impl ArchiveClient {
         Overlap { stall_delay: Some(stall_delay), hedge: None }
     }
 
-    pub async fn get(&self, path: &Path, range: GetRange, is_urgent: bool) -> Result<FetchedRange> {
-        self.get_from_services(path, range, is_urgent, false).await
-    }
-
-    /// As [`Self::get`]. `accepts_any_service` sets [`AnyService`].
+    /// Downloads `range` of `path` from the service that `selection` names.
     pub async fn get_from_services(
         &self,
         path: &Path,
         range: GetRange,
         is_urgent: bool,
-        accepts_any_service: bool,
+        selection: ServiceSelection,
     ) -> Result<FetchedRange> {
         let _permit = self.admit_request(is_urgent).await?;
         let try_acquire_hedge = || self.latency.lock().try_acquire_hedge();
@@ -98,7 +94,7 @@ impl ArchiveClient {
         let fetched =
             run_attempts(&|| format!("GET {path}"), overlap, &progress, |attempt_index| {
                 self.traffic.lock().hedge_requests += u64::from(attempt_index > 0);
-                self.attempt_overlapping_get(path, range.clone(), accepts_any_service, &progress)
+                self.attempt_overlapping_get(path, range.clone(), selection, &progress)
             })
             .await;
         let fetched = self.health.record(ArchiveOperation::Read, fetched)?;
@@ -145,11 +141,11 @@ impl ArchiveClient {
         &self,
         path: &Path,
         range: GetRange,
-        accepts_any_service: bool,
+        selection: ServiceSelection,
         progress: &Progress,
     ) -> Result<FetchedRange, AttemptError> {
         let start_time = Instant::now();
-        let response = self.send_get(path, range.clone(), accepts_any_service).await?;
+        let response = self.send_get(path, range.clone(), selection).await?;
         let is_recent = |time: Instant| time > start_time && time.elapsed() < MIN_STALL_DELAY / 2;
         if progress.get_last_time().is_some_and(is_recent) {
             drop(response);
@@ -164,7 +160,7 @@ impl ArchiveClient {
         range: GetRange,
         progress: &Progress,
     ) -> Result<FetchedRange, AttemptError> {
-        let response = self.send_get(path, range.clone(), false).await?;
+        let response = self.send_get(path, range.clone(), ServiceSelection::Preferred).await?;
         self.receive_body(path, range, response, progress).await
     }
 
@@ -172,13 +168,13 @@ impl ArchiveClient {
         &self,
         path: &Path,
         range: GetRange,
-        accepts_any_service: bool,
+        selection: ServiceSelection,
     ) -> Result<GetResult, AttemptError> {
         self.traffic.lock().get_requests += 1;
         let is_suffix = matches!(range, GetRange::Suffix(_));
         let mut options = GetOptions { range: Some(range), ..GetOptions::default() };
-        if accepts_any_service {
-            options.extensions.insert(AnyService);
+        if selection != ServiceSelection::Preferred {
+            options.extensions.insert(selection);
         }
         let result = self.store.get_opts(path, options).await;
         if is_suffix

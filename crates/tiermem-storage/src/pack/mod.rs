@@ -9,6 +9,7 @@ mod backups;
 mod claims;
 mod client;
 mod connect;
+mod duplicates;
 mod format;
 #[cfg(test)]
 mod fuzzing;
@@ -31,6 +32,7 @@ mod tombstone;
 mod verification;
 mod versions;
 
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +57,7 @@ pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
 pub use self::sequence::{SequenceAdvance, SequenceMarkers, SequenceWriter};
 use self::single_flight::SingleFlight;
+use self::striped::ServiceSelection;
 pub use self::tombstone::OpenRequests;
 pub use self::verification::SentPack;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
@@ -195,7 +198,7 @@ impl PackStore {
     }
 
     /// As [`Self::read`], for a damaged or truncated pack. Only the corrupt extents fail, and they cause at most
-    /// one further GET for each range.
+    /// one further GET for each range, and one read of the duplicates on other services.
     pub async fn salvage_extents(
         &self,
         pack: PackId,
@@ -212,8 +215,9 @@ impl PackStore {
         for mut planned in plan_ranges(&stored, GET_LIMITS) {
             // The second GET rules out damage in transit.
             for _ in 0..2 {
-                let fetched =
-                    self.fetch_range(pack, planned.range.clone(), priority, false).await?;
+                let fetched = self
+                    .fetch_range(pack, planned.range.clone(), priority, ServiceSelection::Preferred)
+                    .await?;
                 planned.extent_indexes.retain(|index| {
                     let result = self.extract_payload(pack, &fetched, stored[*index]);
                     results[indexes[*index]] = result.map(|data| Bytes::copy_from_slice(&data));
@@ -222,6 +226,19 @@ impl PackStore {
                 if planned.extent_indexes.is_empty() {
                     break;
                 }
+            }
+        }
+        if self.get_service_count() > 1 {
+            let (failed_results, failed_extents): (Vec<_>, Vec<Extent>) =
+                results.iter_mut().zip(extents).filter(|(result, _)| result.is_err()).unzip();
+            match self.read(pack, &failed_extents, priority).await {
+                Ok(payloads) => {
+                    for (result, data) in failed_results.into_iter().zip(payloads) {
+                        *result = Ok(data);
+                    }
+                }
+                Err(StorageError::Corrupt(_) | StorageError::NotFound(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok(results)
@@ -252,22 +269,27 @@ impl PackStore {
             };
             planned.extent_indexes.iter().copied().map(extract).collect()
         };
-        let fetch_range =
-            |may_reuse| self.fetch_range(pack, planned.range.clone(), priority, may_reuse);
+        let read_from = |selection| {
+            let fetch = self.fetch_range(pack, planned.range.clone(), priority, selection);
+            fetch.and_then(|fetched| ready(extract_payloads(fetched)))
+        };
         // A background read may be a check of the stored bytes.
-        match extract_payloads(fetch_range(is_urgent(priority)).await?) {
-            Ok(payloads) => Ok(payloads),
+        let selection =
+            if is_urgent(priority) { ServiceSelection::Any } else { ServiceSelection::Preferred };
+        match read_from(selection).await {
             // Damage in transit must not be reported as damage to the only durable copy.
-            Err(_) => extract_payloads(fetch_range(false).await?),
+            Err(StorageError::Corrupt(_)) => Box::pin(self.read_intact_duplicate(read_from)).await,
+            result => result,
         }
     }
 
+    /// With [`ServiceSelection::Any`], the result may be that of a completed GET.
     async fn fetch_range(
         &self,
         pack: PackId,
         range: Range<u64>,
         priority: Priority,
-        may_reuse: bool,
+        selection: ServiceSelection,
     ) -> Result<FetchedRange> {
         let is_urgent = is_urgent(priority);
         let _permit = if is_urgent {
@@ -280,12 +302,15 @@ impl PackStore {
         };
         let (client, cluster_id) = (self.client.clone(), self.cluster_id);
         let get_range = GetRange::Bounded(range.clone());
-        // After a wrong checksum, the caller repeats the GET without `may_reuse`.
+        let may_reuse = selection == ServiceSelection::Any;
         let accepts_any_service = may_reuse && self.get_service_count() > 1;
         let fetch = async move {
             let path = format_pack_path(cluster_id, pack);
-            client.get_from_services(&path, get_range, is_urgent, accepts_any_service).await
+            client.get_from_services(&path, get_range, is_urgent, selection).await
         };
+        if matches!(selection, ServiceSelection::Only(_)) {
+            return Box::pin(fetch).await;
+        }
         let fetch = self.single_flight.join_or_start(
             pack,
             range,
@@ -318,13 +343,21 @@ impl PackStore {
 
     /// Lists the payloads of a pack.
     pub async fn read_directory(&self, pack: PackId) -> Result<Vec<DirectoryEntry>> {
+        self.read_intact_duplicate(|selection| self.fetch_directory(pack, selection)).await
+    }
+
+    async fn fetch_directory(
+        &self,
+        pack: PackId,
+        selection: ServiceSelection,
+    ) -> Result<Vec<DirectoryEntry>> {
         let path = format_pack_path(self.cluster_id, pack);
-        let suffix = self.client.get(&path, GetRange::Suffix(DIRECTORY_PREFETCH_BYTES), false);
-        let mut suffix = self.confirm_absence(suffix.await).await?;
+        let get_range = |range| self.client.get_from_services(&path, range, false, selection);
+        let suffix = get_range(GetRange::Suffix(DIRECTORY_PREFETCH_BYTES)).await;
+        let mut suffix = self.confirm_absence(suffix).await?;
         let footer = Footer::decode(&path, &suffix.data)?;
         if footer.directory_offset < suffix.offset {
-            suffix =
-                self.client.get(&path, GetRange::Offset(footer.directory_offset), false).await?;
+            suffix = get_range(GetRange::Offset(footer.directory_offset)).await?;
         }
         let start = footer.directory_offset.saturating_sub(suffix.offset) as usize;
         let end = suffix.data.len().saturating_sub(FOOTER_BYTES);

@@ -35,10 +35,16 @@ pub(super) struct AllServices;
 #[derive(Clone)]
 pub(super) struct ServiceIndex(pub usize);
 
-/// An extension of `GetOptions` that accepts the first reply with the whole bounded range, so that an
-/// unresponsive service blocks no read of another. That reply may be from a damaged duplicate.
-#[derive(Clone)]
-pub(super) struct AnyService;
+/// An extension of `GetOptions` that selects the reply.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ServiceSelection {
+    /// That of the most preferred service with the object.
+    Preferred,
+    /// The first one with the whole bounded range, so that an unresponsive service blocks no read of another.
+    Any,
+    /// That of the service with this index.
+    Only(usize),
+}
 
 /// Presents `stores`, of which there is at least one, as one store.
 pub fn stripe_stores(stores: Vec<Arc<dyn ObjectStore>>) -> Arc<dyn ObjectStore> {
@@ -109,6 +115,10 @@ impl ObjectStore for StripedStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let selection = options.extensions.get::<ServiceSelection>().copied();
+        if let Some(ServiceSelection::Only(index)) = selection {
+            return self.0[index].get_opts(path, options).await;
+        }
         let (mut reported_error, mut tombstone) = (None, None);
         let (stores, mut requests) = (self.rank_stores(path), FuturesUnordered::new());
         let send_get = |rank: usize| {
@@ -120,7 +130,7 @@ impl ObjectStore for StripedStore {
         requests.extend((1..stores.len()).map(send_get));
         let mut results = stream::iter(first_result).chain(requests);
         let is_sufficient = |object: &GetResult| {
-            options.extensions.get::<AnyService>().is_some()
+            selection == Some(ServiceSelection::Any)
                 && options.range == Some(GetRange::Bounded(object.range.clone()))
         };
         let mut received = BTreeMap::new();

@@ -317,7 +317,7 @@ async fn paused_service_does_not_block_the_read_of_a_pack_on_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn damaged_duplicate_does_not_hide_the_pack_of_a_slow_preferred_service() {
+async fn damaged_duplicate_does_not_hide_the_intact_pack_of_any_service() {
     for is_truncated in [false, true] {
         let ([intact, damaged], stores) = create_striped_stores().await;
         let damage_pack = |bytes: &mut Vec<u8>| match is_truncated {
@@ -326,10 +326,25 @@ async fn damaged_duplicate_does_not_hide_the_pack_of_a_slow_preferred_service() 
         };
         damaged.modify_pack(damage_pack).await;
         intact.set_get_latency(Duration::from_secs(3));
-        let mut payloads = Vec::new();
-        for packs in stores {
-            payloads.extend(packs.read(PACK, &intact.extents, Priority::Foreground).await);
+        for packs in &stores {
+            for priority in [Priority::Foreground, Priority::Scrub] {
+                let payloads = packs.read(PACK, &intact.extents, priority).await.unwrap();
+                assert_eq!(payloads, intact.payloads, "is_truncated={is_truncated}");
+            }
+            assert_eq!(packs.read_directory(PACK).await.unwrap(), intact.entries);
+            let salvaged = packs.salvage_extents(PACK, &intact.extents, Priority::Repair).await;
+            assert_eq!(salvaged.unwrap().remove(0).unwrap(), intact.payloads[0]);
         }
-        assert!(payloads.contains(&intact.payloads), "is_truncated={is_truncated}");
+        intact.set_get_latency(HANG);
+        for packs in &stores {
+            let result = packs.read(PACK, &intact.extents, Priority::Scrub).await;
+            assert!(matches!(result, Err(StorageError::Unavailable(_))), "result={result:?}");
+        }
+        intact.set_get_latency(LATENCY);
+        intact.modify_pack(damage_pack).await;
+        for packs in &stores {
+            let result = packs.read(PACK, &intact.extents, Priority::Scrub).await;
+            assert!(matches!(result, Err(StorageError::Corrupt(_))), "result={result:?}");
+        }
     }
 }
