@@ -12,3 +12,5 @@
 | `full_duration_restarts_after_a_pause_or_an_upload_of_the_refused_size` | The arithmetic of `get_full_duration` | A2 | None; the function is deleted. |
 | `moved_cluster_takes_the_ownership_of_an_archive_that_refuses_empty_objects` (expected failure) | The command succeeds. | A2 | `take_ownership_is_refused_while_the_archive_refuses_empty_objects` |
 | `damaged_duplicate_does_not_hide_the_pack_of_a_slow_preferred_service` | One of two orders of the services reads the pack. | None; it is stricter now. | `damaged_duplicate_does_not_hide_the_intact_pack_of_any_service` |
+| `operations/full_archive_service_stops_sequence.py` (ARCHIVE-22) | Its set-up moves a group while one service refuses all objects. | A1 | That move must fail. The service gets space before the last move, so only the markers can refuse it. |
+| `backup/restored_cluster_keeps_archive_full.py` (BACKUP-35), `backup/backup_retries_never_end_loss_hold.py` (BACKUP-48) | The move or the backup succeeds without an operator. | A2 | `status` names the hold, and it succeeds after `tiermem erase`. |

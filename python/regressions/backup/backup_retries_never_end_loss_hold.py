@@ -1,10 +1,10 @@
-"""Promise X1; operations.md: an archive that keeps refusing uploads as full for 90 s ends the hold
-of a restored cluster, so deletions make space without an operator.
+"""Promise X1; operations.md: if the archive fills during the hold of a restored cluster, `status`
+names the hold, and `tiermem erase` ends it, so that deletions make space.
 
 Trigger: as in restored_cluster_keeps_archive_full.py, but the refused upload is a backup, which the
 cluster retries by itself. With the default `backup.max_age`, the retry delay grows to 60 s.
 
-Expected: the backup reaches the archive within TIMEOUT_S.
+Expected: the backup reaches the archive within TIMEOUT_S of the first refusal.
 With --control, `backup.max_age` is 1 min, which limits the retry delay to 20 s.
 """
 
@@ -42,6 +42,12 @@ def check_backup(is_control: bool) -> bool:
         with contextlib.suppress(subprocess.TimeoutExpired):
             cluster.run_command("backup", timeout_s=5)
             raise RuntimeError("the archive is not full")
+        time.sleep(5)
+        status_text = cluster.try_command("status").stdout
+        if "frees no space" not in status_text or "tiermem erase" not in status_text:
+            print(f"expected: a warning that names the hold\nactual:   {status_text}")
+            return True
+        cluster.run_command("erase", timeout_s=TIMEOUT_S)
         while (elapsed_s := time.monotonic() - start_time) < TIMEOUT_S:
             if deployment.find_archive_files(value[1000:1032]):
                 print(f"the backup reached the archive after {elapsed_s:.0f} s")

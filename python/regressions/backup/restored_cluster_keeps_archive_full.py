@@ -1,14 +1,15 @@
-"""operations.md: an archive that stays full for 90 s ends the hold with which a restored cluster
-starts, so deletions make space without an operator.
+"""operations.md: if the archive fills during the hold of a restored cluster, `status` names the hold,
+and `tiermem erase` ends it, so that deletions make space.
 
 Trigger: the archive of a restored cluster has no space for another pack. An archived group is
 deleted to make space, and a client repeats the move of another group. Small commits continue, whose
 backups still fit.
 
-Expected: the move succeeds within TIMEOUT_S.
+Expected: the move succeeds within TIMEOUT_S after that command.
 With --control, there are no small commits.
 """
 
+import contextlib
 import os
 import time
 
@@ -35,6 +36,15 @@ def check_move(is_control: bool) -> bool:
         time.sleep(3)
         cluster.run_command("backup")
         client.group("app", "new").commit(puts={"state": os.urandom(5 << 20)})
+        with contextlib.suppress(tiermem.TierFullError):
+            client.group("app", "new").move("archive")
+            raise RuntimeError("the archive is not full")
+        time.sleep(5)
+        status_text = cluster.try_command("status").stdout
+        if "frees no space" not in status_text or "tiermem erase" not in status_text:
+            print(f"expected: a warning that names the hold\nactual:   {status_text}")
+            return True
+        cluster.run_command("erase", timeout_s=TIMEOUT_S)
         start_time = time.monotonic()
         while (elapsed_s := time.monotonic() - start_time) < TIMEOUT_S:
             try:

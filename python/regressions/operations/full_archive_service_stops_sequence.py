@@ -4,8 +4,8 @@ Promises: B1 (a write survives any migration), and docs/archive.md: "An outdated
 directory beneath a mount point, is refused", "within about 10 s of each change".
 
 Trigger: service 1 answers each upload with 507. The operator copies the directory of service 2, which then
-receives further packs. After COPY_AGE_S, service 2 restarts on that copy by mistake, and one group moves to
-the archive. The operator then corrects the directory. The control group has a quorum throughout.
+receives further requests. After COPY_AGE_S, service 2 restarts on that copy by mistake, service 1 gets space,
+and one group moves to the archive. The operator then corrects the directory. The control group has a quorum throughout.
 
 Expected: the copy takes no pack, and all groups are readable with the real archive.
 With `--control`, service 1 is not full.
@@ -23,7 +23,6 @@ from _cluster import (
     run_reproduction,
     send_http_request,
     start_cluster,
-    wait_until,
     write_groups,
 )
 
@@ -37,7 +36,6 @@ def restart_archive(cluster, archive, directory) -> None:
 
 
 def try_move(cluster, group: str) -> bool:
-    """The name of a pack selects its service, so about half of the attempts reach the full one."""
     try:
         return cluster.run_command("move", group, "archive", timeout_s=20).returncode == 0
     except subprocess.TimeoutExpired:
@@ -56,10 +54,13 @@ def reproduce_bug(is_control: bool) -> bool:
         shutil.copytree(real_directory, copy_directory)
         cluster.start_archive(archive)
         values |= write_groups(client, "second", 1, 5_000)
-        wait_until(lambda: try_move(cluster, "second-0/group"), 60, "a move to service 2")
+        if poll_until(lambda: try_move(cluster, "second-0/group"), 10) != is_control:
+            print("expected: the second move succeeds only if both services take markers")
+            return True
         time.sleep(COPY_AGE_S)
 
         restart_archive(cluster, archive, copy_directory)
+        send_http_request(full_archive.port, "/_tiermem/faults", "PUT", b"{}")
         values |= write_groups(client, "third", 1, 5_000)
         is_moved = poll_until(lambda: try_move(cluster, "third-0/group"), 19)
         restart_archive(cluster, archive, real_directory)
