@@ -28,6 +28,10 @@ PUT for each service and advance, and advances are serial. The only new request 
 The first form checked the claim before the outage. A move on an unconfirmed boot then waited 5 s in each of its five attempts, and blocked the next
 move of that group until its client timed out. A failed confirmation now starts the outage too.
 
+That change sent the retries of a move straight to an advance, also on a wrong archive. When the right archive returned between the PUT of the marker
+and its check, the map recorded a marker that the right archive lacked, and refused it. Two existing tests showed that after the first commit. Each caller
+now checks the archive before an urgent advance, and so does the control leader after a failed one.
+
 ## What remains
 
 - Cluster version 4 has no markers. A control leader of f5579644 still reports an advance that has skipped a full service as a success.

@@ -194,7 +194,7 @@ impl<'a> Copier<'a> {
         let records: Vec<_> = tasks.iter().map(|task| select_archive_copy(task)).collect();
         let payloads: Vec<_> = tasks.iter().map(|task| &task.group).zip(&records).collect();
         let migrator = &self.engine.migrator;
-        migrator.ownership.require_marker(self.engine.last_upload.get_time()).await?;
+        migrator.ownership.check_and_require_marker(self.engine.last_upload.get_time()).await?;
         let total_bytes = records.iter().map(|payload| payload.size).sum();
         let _permit = self.reserve_memory(Resource::UploadMemory, total_bytes).await;
         // A pack that was uploaded without a marker may exist only in an archive that is now outdated.

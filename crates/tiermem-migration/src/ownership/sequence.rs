@@ -127,6 +127,9 @@ impl SequenceState {
 impl ClaimManager {
     /// Succeeds once a recorded advance has followed `change_time`. All callers of a node share one
     /// `ELECTION_TIMEOUT`, after which each fails at its first unanswered call.
+    ///
+    /// The caller must just have checked the archive. An urgent advance checks it only after its PUT, so it
+    /// would record a marker from a wrong archive that is replaced by the right one in between.
     pub(crate) async fn require_marker(&self, change_time: Instant) -> Result<(), StorageError> {
         loop {
             let Err(error) = request_advance(self, change_time, true).await else { return Ok(()) };
@@ -146,12 +149,26 @@ impl ClaimManager {
         }
     }
 
+    /// As [`Self::require_marker`], for a caller that has not checked the archive.
+    pub(crate) async fn check_and_require_marker(
+        &self,
+        change_time: Instant,
+    ) -> Result<(), StorageError> {
+        let packs = &self.store.packs;
+        if !self.sequence.is_marked(change_time)
+            && let Err(error) = packs.require_recent_sequence_check().await
+        {
+            return packs.record_blocked_request(ArchiveOperation::Write, error);
+        }
+        self.require_marker(change_time).await
+    }
+
     /// As [`authorize_upload`], for a pack that needs a marker. It fails while advances fail, because each
     /// retry of the upload would leave an orphan that cannot be deleted without a control leader.
     pub(crate) async fn authorize_marked_upload(self: &Arc<Self>) -> Result<(), StorageError> {
         let outage_start_time = *self.sequence.outage_start_time.lock();
         if let Some(time) = outage_start_time {
-            self.require_marker(time).await?;
+            self.check_and_require_marker(time).await?;
         }
         let result = authorize_upload(self).await;
         if result.is_err() {
@@ -232,9 +249,10 @@ async fn advance_markers(
         _ => {}
     }
     let start_time = Instant::now();
+    let has_failed = matches!(state.last_advance, Some((_, Err(_))));
     let advance = async {
         // A wrong archive must not get a PUT every few seconds.
-        if !is_urgent {
+        if !is_urgent || has_failed {
             manager.store.packs.check_sequence().await?;
         }
         record_new_markers(manager, &mut state, false).await
