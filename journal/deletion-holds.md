@@ -14,6 +14,10 @@ permitted an irreversible deletion. Five fixes (BACKUP-32, 35, 42, 47, 48) had t
 
 `erase` now also ends the restart hold if no deletion is pending, because the garbage in a full archive may be only expired backups.
 
+The rule accepted that a start in the future needs `erase`. `deletion_under_a_provisional_time_is_erased_neither_early_nor_late` then failed: a start
+with clocks that were 90 days ahead held erasure for that long. The control leader therefore lowers such a start, in its memory, to the `latest_us` of a new
+round. The hold began before that round, so this cannot shorten it.
+
 ## The start of the hold of a restore
 
 | Option | Decision |
@@ -24,5 +28,5 @@ permitted an irreversible deletion. Five fixes (BACKUP-32, 35, 42, 47, 48) had t
 
 ## Cost
 
-A full archive stays full for up to `backup.retention` or `erasure.restart_hold` without an operator. A hold that began under clocks that were far
-ahead needs `erase`. Before all nodes are upgraded, a node of f5579644 can still end a hold by its old rules.
+A full archive stays full for up to `backup.retention` or `erasure.restart_hold` without an operator.
+Before all nodes are upgraded, a node of f5579644 can still end a hold by its old rules.

@@ -29,13 +29,40 @@ pub(super) async fn run_holds(manager: Arc<ClaimManager>) {
     futures::future::join3(restart_hold, loss_hold, run_warning_updates).await;
 }
 
-/// Whether a quorum of clocks confirms that `duration` has passed since the cluster time `start_us`.
-pub(super) async fn has_elapsed(member: &Member, start_us: u64, duration: Duration) -> bool {
-    let (clock, end_us) = (&member.clock, start_us.saturating_add(duration.as_micros() as u64));
-    // The estimate needs no message, so an idle cluster samples its clocks only near the end.
-    duration.is_zero()
-        || clock.estimate_bounds().is_ok_and(|bounds| bounds.earliest_us >= end_us)
-            && clock.fetch_recent_bounds().await.is_ok_and(|bounds| bounds.earliest_us >= end_us)
+/// Measures the duration of a hold in the cluster time.
+#[derive(Default)]
+pub(super) struct HoldTimer {
+    /// The start of the measured hold according to the map.
+    stored_start_us: u64,
+    /// That start, or the lowest upper bound of a time at which this boot has seen the hold. A start that
+    /// wrong clocks have put into the future would otherwise hold erasure until then.
+    start_us: u64,
+}
+
+impl HoldTimer {
+    /// Whether a quorum of clocks confirms that the hold with `stored_start_us` has lasted for `duration`.
+    pub async fn has_elapsed(
+        &mut self,
+        member: &Member,
+        stored_start_us: u64,
+        duration: Duration,
+    ) -> bool {
+        if self.stored_start_us != stored_start_us {
+            *self = Self { stored_start_us, start_us: stored_start_us };
+        }
+        // The estimate needs no message, so an idle cluster samples its clocks only when they matter.
+        let clock = &member.clock;
+        let Ok(estimate) = clock.estimate_bounds() else { return false };
+        if estimate.latest_us < self.start_us
+            && let Ok(bounds) = clock.sample_bounds().await
+        {
+            self.start_us = self.start_us.min(bounds.latest_us);
+        }
+        let end_us = self.start_us.saturating_add(duration.as_micros() as u64);
+        duration.is_zero()
+            || estimate.earliest_us >= end_us
+                && clock.fetch_recent_bounds().await.is_ok_and(|now| now.earliest_us >= end_us)
+    }
 }
 
 /// The cause of the current hold, and the remedy for what it delays.

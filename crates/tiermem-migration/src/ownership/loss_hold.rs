@@ -9,7 +9,7 @@ use tiermem_proto::Result;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::claims::CHECK_INTERVAL;
-use super::holds::has_elapsed;
+use super::holds::HoldTimer;
 use super::{ClaimManager, has_version_5};
 
 pub(super) const HOLD_CAUSE: &str =
@@ -22,8 +22,8 @@ struct Observation {
     term_sum: u64,
     /// When this boot began to wait for the replacement.
     start_time: Instant,
-    /// The cluster time at which the retention began, which a map of cluster version 4 cannot store.
-    local_replacement_time_us: Option<u64>,
+    /// Measures the retention.
+    timer: HoldTimer,
 }
 
 pub(super) async fn run_loss_hold(manager: &ClaimManager) {
@@ -38,7 +38,7 @@ pub(super) async fn run_loss_hold(manager: &ClaimManager) {
                 let observation = observation.get_or_insert(Observation {
                     term_sum,
                     start_time: Instant::now(),
-                    local_replacement_time_us: None,
+                    timer: HoldTimer::default(),
                 });
                 if let Err(error) = advance_hold(manager, observation).await {
                     tracing::debug!(%error, "cannot replace the backups that a loss has dropped");
@@ -79,10 +79,8 @@ async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> 
         if !is_replaced && !remaining_time.is_zero() {
             return Ok(());
         }
-        match observation.local_replacement_time_us {
-            Some(time_us) => time_us,
-            None => *observation.local_replacement_time_us.insert(sample_start_us().await?),
-        }
+        // The map cannot store the start, so the timer counts from its first call.
+        u64::MAX
     } else if hold.replaced_term_sum < term_sum {
         let replacement = tiermem_backup::replace_all_backups(&manager.replicas);
         timeout(remaining_time, replacement).await.unwrap_or(Ok(()))?;
@@ -95,7 +93,7 @@ async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> 
     } else {
         hold.replacement_time_us
     };
-    if has_elapsed(member, start_us, retention).await {
+    if observation.timer.has_elapsed(member, start_us, retention).await {
         release_hold(manager, term_sum).await?;
     }
     Ok(())

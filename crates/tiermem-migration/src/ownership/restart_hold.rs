@@ -7,7 +7,7 @@ use tiermem_member::get_ownership;
 use tokio::time::sleep;
 
 use super::claims::CHECK_INTERVAL;
-use super::holds::has_elapsed;
+use super::holds::HoldTimer;
 use super::{ClaimManager, OwnershipCall, call_control_leader};
 
 pub(super) const HOLD_CAUSE: &str =
@@ -16,7 +16,7 @@ pub(super) const HOLD_REMEDY: &str =
     "wait; or, unless this cluster is a snapshot or has been copied, run `tiermem erase`";
 
 pub(super) async fn run_restart_hold(manager: &ClaimManager) {
-    let member = &manager.member;
+    let (member, mut timer) = (&manager.member, HoldTimer::default());
     loop {
         sleep(CHECK_INTERVAL).await;
         let Some(start_us) = get_ownership(&member.get_map()).restart_hold_start_us else {
@@ -24,7 +24,8 @@ pub(super) async fn run_restart_hold(manager: &ClaimManager) {
         };
         let duration = member.policy.get_config().erasure.compute_restart_hold();
         if manager.store.erasure.has_recent_call()
-            || manager.replicas.is_control_leader() && has_elapsed(member, start_us, duration).await
+            || manager.replicas.is_control_leader()
+                && timer.has_elapsed(member, start_us, duration).await
         {
             let _ = call_control_leader(manager, OwnershipCall::EndRestartHold).await;
         }
