@@ -3,7 +3,7 @@
 //! Invariant: a pack is deleted only if `is_pack_released` holds in an applied state in which no backup
 //! pins it, and the same holds in the shards that share it since a split. That stays
 //! true for ever, so a deposed leader or a late DELETE cannot remove live data.
-//! Each deletion also needs the authorization of `ownership`, because a copy of the cluster may need
+//! The deletion queue of `PackStore` also asks `ownership`, because a copy of the cluster may need
 //! the pack.
 
 mod orphans;
@@ -24,15 +24,17 @@ use tiermem_shard::backup::get_backups;
 use tiermem_shard::uploads::needs_tombstone;
 use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
+use tiermem_storage::pack::PackDeletion;
 
 use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY};
-use crate::ownership::{DELETION_BATCH_LENGTH, authorize_deletions};
 use crate::shared_packs::SharedPacks;
 
 /// The time from a change of leader to the first listing of a shard that has had none.
 /// The entry that records the listing wakes an idle shard, once in its life, so it comes early.
 pub(crate) const FIRST_LISTING_DELAY: Duration = Duration::from_secs(5);
 pub(crate) const REQUEST_CONCURRENCY: usize = 8;
+/// The most packs whose removal one entry records.
+const REMOVAL_BATCH_LENGTH: usize = 64;
 /// The limits of one round of compaction.
 const COMPACTED_BYTES: u64 = 6 * PACK_BYTES;
 const COMPACTED_PACK_COUNT: usize = 64;
@@ -150,22 +152,20 @@ impl Engine {
     /// `packs` must be released. Those that another shard still needs are left to that shard.
     async fn delete_packs(&self, packs: Vec<PackId>) -> Result<()> {
         let packs = self.migrator.select_deletable_packs(&self.shard, packs).await?;
-        for batch in packs.chunks(DELETION_BATCH_LENGTH) {
-            authorize_deletions(&self.migrator.ownership).await?;
-            let deletions = stream::iter(batch.to_vec()).map(|pack| self.delete_pack(pack));
-            let results: Vec<_> = deletions.buffer_unordered(REQUEST_CONCURRENCY).collect().await;
-            results.into_iter().collect::<Result<()>>()?;
+        for batch in packs.chunks(REMOVAL_BATCH_LENGTH) {
+            self.store.packs.delete_packs(self.plan_deletions(batch)?).await?;
             self.record_removal(batch.to_vec()).await?;
         }
         Ok(())
     }
 
-    async fn delete_pack(&self, pack: PackId) -> Result<()> {
-        let keeps_name = needs_tombstone(&self.shard.take_snapshot().rows, pack);
-        match self.member.check_index(keeps_name)? {
-            true => Ok(self.store.packs.replace_with_tombstone(pack).await?),
-            false => Ok(self.store.packs.delete(pack).await?),
-        }
+    fn plan_deletions(&self, packs: &[PackId]) -> Result<Vec<PackDeletion>> {
+        let rows = self.shard.take_snapshot().rows;
+        let plan_deletion = |&pack| {
+            let keeps_name = self.member.check_index(needs_tombstone(&rows, pack))?;
+            Ok(PackDeletion { pack, keeps_name })
+        };
+        packs.iter().map(plan_deletion).collect()
     }
 
     /// Rewrites the sparsest packs until they account for `excess_bytes`. Returns whether it could.

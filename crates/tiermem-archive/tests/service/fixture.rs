@@ -13,6 +13,16 @@ use tiermem_config::EmulatorConfig;
 use tiermem_storage::pack;
 use tokio::{sync::oneshot, task::JoinHandle};
 
+/// Returns a store whose deletions need no cluster.
+pub fn create_pack_store(
+    objects: Arc<dyn ObjectStore>,
+    cluster_id: tiermem_proto::BootId,
+) -> pack::PackStore {
+    let packs = pack::PackStore::new(objects, cluster_id);
+    packs.set_deletion_validator(|| Box::pin(async { Ok(()) }));
+    packs
+}
+
 pub fn create_options(data_directory: &Path) -> ArchiveOptions {
     let (latency_min, latency_p99) = (Duration::ZERO, Duration::ZERO);
     ArchiveOptions {

@@ -21,7 +21,7 @@ pub fn connect_packs(endpoint: &str, variables: &str) -> Result<PackStore> {
     let variables =
         keys.chain(parse_pairs(variables)).map(|(name, value)| (name.into(), value.into()));
     let store = connect_with_variables("s3://bucket/a prefix", Some(endpoint), variables)?;
-    Ok(PackStore::new(store, BOOT).with_scheduler(Arc::default()))
+    Ok(crate::fixture::create_pack_store(store, BOOT).with_scheduler(Arc::default()))
 }
 
 #[tokio::test]

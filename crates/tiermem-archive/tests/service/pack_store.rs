@@ -12,7 +12,7 @@ use tiermem_proto::{BootId, Epoch, GroupKey, PackId, PayloadId, ShardId};
 use tiermem_storage::pack::{self, PackBuilder, PackStore};
 use tiermem_storage::{Extent, Payload, Result, StorageError, scheduler::Priority};
 
-use crate::fixture::{Service, generate_data, wait_until};
+use crate::fixture::{Service, create_pack_store, generate_data, wait_until};
 
 const SHARD: ShardId = ShardId(3);
 const BOOT: BootId = BootId([7; 16]);
@@ -56,7 +56,7 @@ impl TestPack {
 }
 
 fn connect_packs(service: &Service, url: &str) -> PackStore {
-    PackStore::new(pack::connect(url, Some(&service.endpoint)).unwrap(), BOOT)
+    create_pack_store(pack::connect(url, Some(&service.endpoint)).unwrap(), BOOT)
 }
 
 async fn start_service() -> (Service, PackStore) {
@@ -208,7 +208,7 @@ async fn closed_port_is_unavailable() {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
-    let packs = PackStore::new(pack::connect("s3://tiermem", Some(&endpoint)).unwrap(), BOOT);
+    let packs = create_pack_store(pack::connect("s3://tiermem", Some(&endpoint)).unwrap(), BOOT);
     assert_unavailable(TestPack::new(0, 1, 10).upload(&packs).await, "Connection refused");
 }
 
@@ -336,7 +336,7 @@ async fn status_404_of_another_http_server_is_not_a_lost_pack() {
             lines.get_mut().write_all(reply.as_bytes()).await.unwrap();
         }
     });
-    let packs = PackStore::new(pack::connect("s3://bucket", Some(&endpoint)).unwrap(), BOOT);
+    let packs = create_pack_store(pack::connect("s3://bucket", Some(&endpoint)).unwrap(), BOOT);
     let pack = TestPack::new(0, 1, 100);
     for result in [pack.verify(&packs).await, packs.delete(pack.id).await] {
         let error = result.unwrap_err();
@@ -348,7 +348,7 @@ async fn status_404_of_another_http_server_is_not_a_lost_pack() {
 #[tokio::test]
 async fn claim_identifies_the_bundled_service() {
     let service = Service::start().await;
-    let other_store = PackStore::new(Arc::new(object_store::memory::InMemory::new()), BOOT);
+    let other_store = create_pack_store(Arc::new(object_store::memory::InMemory::new()), BOOT);
     for (packs, expected) in
         [(connect_packs(&service, "s3://tiermem/a"), true), (other_store, false)]
     {
@@ -383,7 +383,7 @@ async fn unrelated_keys_hide_no_cluster() {
         Some(&service.endpoint),
         variables,
     );
-    let packs = PackStore::new(store.unwrap(), cluster_id);
+    let packs = create_pack_store(store.unwrap(), cluster_id);
     assert_eq!(packs.list_cluster_ids().await.unwrap(), [cluster_id]);
 }
 

@@ -1,18 +1,15 @@
 //! Expires backups, and deletes the objects that no retained backup uses.
 
-use futures::future::try_join_all;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BackupObjectKind, PackId, Result};
 use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
 use tiermem_shard::query;
+use tiermem_storage::pack::PackDeletion;
 
 use crate::calls::{BackupCall, call_owners};
-use crate::format::is_manifest;
 use crate::host::ShardHost;
 use crate::schedule::Schedule;
 
-/// The objects that one authorization covers, and that are deleted concurrently.
-const DELETION_BATCH_LENGTH: usize = 16;
 const PACK_PAGE_LENGTH: usize = 256;
 
 /// Stops retaining the backups that `schedule` has expired.
@@ -63,28 +60,17 @@ pub(super) async fn free_archive_space(host: &ShardHost) -> Result<()> {
     Ok(())
 }
 
-/// Deletes `objects`. Manifests come first, because a restore relies on the objects that they name.
 async fn delete_objects(
     host: &ShardHost,
     record: &BackupRecord,
     objects: Vec<PackId>,
 ) -> Result<()> {
-    let (manifests, others): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_manifest);
-    let delete_object = |object: PackId| async move {
-        match record.open_uploads.contains(&object) || record.fenced_uploads.contains(&object) {
-            true => host.store.packs.replace_with_tombstone(object).await,
-            false => host.store.packs.delete(object).await,
-        }
+    let plan_deletion = |pack| PackDeletion {
+        pack,
+        keeps_name: record.open_uploads.contains(&pack) || record.fenced_uploads.contains(&pack),
     };
-    let objects = [manifests, others].concat();
-    for batch in objects.chunks(DELETION_BATCH_LENGTH) {
-        host.authority.authorize_deletions().await?;
-        let manifest_count = batch.partition_point(is_manifest);
-        for part in [&batch[..manifest_count], &batch[manifest_count..]] {
-            try_join_all(Vec::from_iter(part.iter().copied().map(delete_object))).await?;
-        }
-    }
-    Ok(())
+    let deletions = objects.into_iter().map(plan_deletion).collect();
+    Ok(host.store.packs.delete_packs(deletions).await?)
 }
 
 /// Deletes the objects of expired and abandoned backups.

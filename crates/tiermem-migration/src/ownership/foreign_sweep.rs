@@ -3,15 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::try_join_all;
 use tiermem_control::{ArchiveOwnership, OwnershipCommand};
 use tiermem_proto::{Error, Result, ShardId};
 use tokio::time::sleep;
 
 use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, SweepForeignPacks, find_last_shard_id};
-use super::{
-    ClaimManager, DELETION_BATCH_LENGTH, authorize_deletions, get_ownership, propose_command,
-};
+use super::{ClaimManager, get_ownership, propose_command};
 
 pub(super) async fn run_foreign_sweeps(manager: &Arc<ClaimManager>) {
     // The shards that this leader has swept since the ownership last changed.
@@ -85,9 +82,6 @@ async fn sweep_shard(manager: &Arc<ClaimManager>, shard: ShardId) -> Result<()> 
     if is_reserved() {
         return Err(Error::unavailable(format!("shard {shard} is being created")));
     }
-    for batch in packs.chunks(DELETION_BATCH_LENGTH) {
-        authorize_deletions(manager).await?;
-        try_join_all(batch.iter().map(|(pack, _)| manager.store.packs.delete(*pack))).await?;
-    }
-    Ok(())
+    let deletions = packs.into_iter().map(|(pack, _)| pack.into()).collect();
+    Ok(manager.store.packs.delete_packs(deletions).await?)
 }

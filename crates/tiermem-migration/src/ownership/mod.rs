@@ -43,8 +43,6 @@ pub(crate) use self::adoption::MarkMissingPacks;
 pub(crate) use self::claims::SweepForeignPacks;
 pub(crate) use self::sequence::LastChange;
 
-/// The most packs that one call of [`authorize_deletions`] covers, so that its listing is recent.
-pub(crate) const DELETION_BATCH_LENGTH: usize = 64;
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Exceeds the time after which a request to an unreachable archive fails.
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -122,6 +120,7 @@ impl ClaimManager {
         calls.register(self, |manager, call| async move { serve_call(&manager, call).await });
         fingerprints::register_calls(&self.member, is_founding_boot);
         starts::register_calls(&self.member);
+        install_deletion_validator(self);
         sequence::start(self);
         tasks.spawn(adoption::run_adoption_checks(self.clone()));
         tasks.spawn(holds::run_holds(self.clone()));
@@ -260,8 +259,21 @@ async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> 
     Ok(())
 }
 
-/// Must succeed between the selection of up to [`DELETION_BATCH_LENGTH`] packs and their deletion
-/// or replacement by tombstones.
+/// Makes the deletion queue of the node call [`authorize_deletions`] before each batch.
+fn install_deletion_validator(manager: &Arc<ClaimManager>) {
+    // The manager owns the store, so a strong reference would keep both alive after the end of the boot.
+    let weak_manager = Arc::downgrade(manager);
+    manager.store.packs.set_deletion_validator(move || {
+        let manager =
+            weak_manager.upgrade().ok_or_else(|| Error::unavailable("the node has stopped"));
+        Box::pin(async move {
+            let result = async { authorize_deletions(&manager?).await }.await;
+            result.map_err(|error| StorageError::Unavailable(error.message))
+        })
+    });
+}
+
+/// Fails during a hold, or unless a new listing of the claims shows no other history.
 pub(crate) async fn authorize_deletions(manager: &Arc<ClaimManager>) -> Result<()> {
     let reply = call_control_leader(manager, OwnershipCall::AuthorizeDeletions).await?;
     let ownership = reply.or_else(|error| {
@@ -288,24 +300,36 @@ async fn serve_call(manager: &Arc<ClaimManager>, call: OwnershipCall) -> Result<
     {
         return Err(Error::unavailable("pack deletions wait for the claims of other clusters"));
     }
+    if !matches!(call, OwnershipCall::AuthorizeDeletions) {
+        return serve_with_keeper(manager, call, call_time).await;
+    }
+    // The reply must show the reason for which the listing is skipped, even if that ends meanwhile.
+    let ownership = get_ownership(manager);
+    if ownership.is_shared() {
+        return Ok(Ok(ownership));
+    }
+    // The caller may know earlier sequence markers. This check must not delay the other callers.
+    let (reply, sequence_check) = futures::join!(
+        serve_with_keeper(manager, call, call_time),
+        manager.store.packs.require_sequence()
+    );
+    Ok(reply?.and_then(|ownership| sequence_check.map(|()| ownership)))
+}
+
+async fn serve_with_keeper(
+    manager: &Arc<ClaimManager>,
+    call: OwnershipCall,
+    call_time: Instant,
+) -> Result<OwnershipReply> {
     let mut keeper = manager.keeper.lock().await;
     let result = match call {
         OwnershipCall::ConfirmClaim if keeper.has_claim() => Ok(()),
-        OwnershipCall::AuthorizeDeletions if get_ownership(manager).is_shared() => Ok(()),
         OwnershipCall::AuthorizeDeletions if manager.member.is_archive_shared() => {
             return Err(Error::unavailable(loss_hold::HOLD_CAUSE));
         }
-        OwnershipCall::ConfirmClaim | OwnershipCall::ListClaims => {
-            keeper.refresh_claims(manager, call_time).await
-        }
-        // The caller may know earlier sequence markers.
-        OwnershipCall::AuthorizeDeletions => {
-            let (listing, sequence) = futures::join!(
-                keeper.refresh_claims(manager, call_time),
-                manager.store.packs.require_sequence()
-            );
-            listing.and(sequence.map_err(Into::into))
-        }
+        OwnershipCall::ConfirmClaim
+        | OwnershipCall::ListClaims
+        | OwnershipCall::AuthorizeDeletions => keeper.refresh_claims(manager, call_time).await,
         OwnershipCall::ForgetClaim(id) => keeper.forget_claims(manager, Some(id)).await,
         OwnershipCall::CreateHold(id) => keeper.create_hold(manager, id).await,
         OwnershipCall::TakeOwnership => keeper.forget_claims(manager, None).await,

@@ -113,7 +113,8 @@ impl PackStore {
             return check.and_then(|()| upload).await;
         }
         match futures::join!(upload, check) {
-            // No erasure would find the pack in another archive.
+            // No erasure would find the pack in another archive. No cluster refers to it yet, so this
+            // deletion needs no validation.
             (Ok(()), Err(error)) => self.client.delete(path).await.and(Err(error)),
             (result, _) => result,
         }
@@ -307,6 +308,7 @@ mod tests {
                 BootId([ordinal; 16]),
                 ExpectedArchive::default,
             );
+            packs.set_deletion_validator(|| Box::pin(async { Ok(()) }));
             let pack = PackId {
                 shard: ShardId(1),
                 epoch: Epoch(1),

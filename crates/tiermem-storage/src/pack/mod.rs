@@ -9,6 +9,7 @@ mod backups;
 mod claims;
 mod client;
 mod connect;
+mod deletion_queue;
 mod duplicates;
 mod format;
 #[cfg(test)]
@@ -47,6 +48,8 @@ use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::Arch
 pub use self::claims::{Claim, ClaimExtension, format_claim_id, parse_claim_id};
 use self::client::{ArchiveClient, FetchedRange};
 pub use self::connect::{PrivateService, connect, connect_private, connect_with_variables};
+use self::deletion_queue::DeletionQueue;
+pub use self::deletion_queue::PackDeletion;
 pub use self::format::PackBuilder;
 pub use self::format::format_pack_path;
 use self::format::{FOOTER_BYTES, Footer, format_shard_prefix, parse_pack_path};
@@ -89,6 +92,7 @@ pub struct PackStore {
     client: Arc<ArchiveClient>,
     cluster_id: BootId,
     single_flight: SingleFlight,
+    deletion_queue: DeletionQueue,
     put_options: PutOptions,
     identity: Option<identity::ArchiveIdentity>,
     /// The latest markers from the control leader, after their sequence number.
@@ -116,6 +120,7 @@ impl PackStore {
             client: Arc::new(ArchiveClient::new(store, admission)),
             cluster_id,
             single_flight: SingleFlight::default(),
+            deletion_queue: DeletionQueue::default(),
             identity: None,
             received_markers: Default::default(),
             last_sequence_check: Default::default(),
@@ -382,12 +387,6 @@ impl PackStore {
             .collect();
         packs.sort_unstable();
         Ok(packs)
-    }
-
-    /// Deletes a released pack. An absent pack is not an error.
-    pub async fn delete(&self, pack: PackId) -> Result<()> {
-        let path = format_pack_path(self.cluster_id, pack);
-        self.run_confirmed(ArchiveOperation::Delete, self.client.delete(&path)).await
     }
 
     /// Measures the latency of the archive on `pack`, at most once in each [`PROBE_INTERVAL`]

@@ -44,6 +44,7 @@ impl Fixture {
         let config = ThrottleConfig { wait_get_per_call: LATENCY, ..ThrottleConfig::default() };
         let objects = Arc::new(ThrottledStore::new(InMemory::new(), config));
         let packs = PackStore::new(objects.clone(), CLUSTER_ID);
+        packs.set_deletion_validator(|| Box::pin(async { Ok(()) }));
         let (builder, entries, payloads) = build_pack(sizes);
         packs.upload(PACK, builder).await.unwrap();
         assert_eq!(std::mem::take(&mut packs.client.traffic.lock().get_requests), 1);
@@ -74,7 +75,14 @@ async fn slow_archive_gets_a_bounded_number_of_requests() {
     let start_gets = |is_urgent| {
         try_join_all(
             (0..1000)
-                .map(|_| client.get(&path, GetRange::Bounded(0..1), is_urgent))
+                .map(|_| {
+                    client.get_from_services(
+                        &path,
+                        GetRange::Bounded(0..1),
+                        is_urgent,
+                        ServiceSelection::Preferred,
+                    )
+                })
                 .collect::<Vec<_>>(),
         )
     };

@@ -69,7 +69,7 @@ impl ArchiveClient {
         self.store.head(path).await
     }
 
-    async fn write_tombstone(&self, path: &Path, mode: PutMode) -> Result<()> {
+    pub async fn write_tombstone(&self, path: &Path, mode: PutMode) -> Result<()> {
         let options = &PutOptions::from(mode);
         let start_attempt = |_| async {
             if self.send_put(path, PutPayload::new(), options).await? {
@@ -95,7 +95,7 @@ impl ArchiveClient {
 
 impl PackStore {
     /// Writes a tombstone unless `pack` exists. No upload of `pack` takes effect afterwards, as long
-    /// as [`Self::replace_with_tombstone`] is used instead of [`Self::delete`].
+    /// as each deletion of it sets [`super::PackDeletion::keeps_name`].
     pub async fn fence_upload(&self, pack: PackId) -> Result<()> {
         let path = format_pack_path(self.cluster_id, pack);
         self.run_confirmed(
@@ -116,15 +116,5 @@ impl PackStore {
             Err(StorageError::NotFound(_)) => Ok(0),
             result => result,
         }
-    }
-
-    /// Removes the contents of a released pack, and keeps its name occupied.
-    pub async fn replace_with_tombstone(&self, pack: PackId) -> Result<()> {
-        let path = format_pack_path(self.cluster_id, pack);
-        self.run_confirmed(
-            ArchiveOperation::Delete,
-            self.client.write_tombstone(&path, PutMode::Overwrite),
-        )
-        .await
     }
 }
