@@ -32,8 +32,6 @@ use crate::schedule::{Schedule, check_backups_enabled, is_copy};
 
 /// Exceeds the time after which a request to an unreachable archive fails.
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// The deletions that one authorization covers.
-const DELETION_BATCH_LENGTH: usize = 16;
 
 /// Asks the control leader for a backup of its map. The reply is the number of that backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -354,12 +352,6 @@ impl ControlBackups {
         {
             crate::replacement::require_all_leaders(&self.store.replicas).await?;
         }
-        for batch in objects.chunks(DELETION_BATCH_LENGTH) {
-            self.authority.authorize_deletions().await?;
-            for object in batch {
-                self.store.packs.delete(*object).await?;
-            }
-        }
-        Ok(())
+        Ok(self.store.packs.delete_packs(objects.into_iter().map(Into::into).collect()).await?)
     }
 }

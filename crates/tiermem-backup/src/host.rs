@@ -22,9 +22,6 @@ pub trait ArchiveAuthority: Send + Sync {
 
     /// Must succeed before an upload.
     async fn authorize_upload(&self) -> Result<()>;
-
-    /// Must succeed between the selection of a few objects and their deletion.
-    async fn authorize_deletions(&self) -> Result<()>;
 }
 
 /// What the leader of a shard has learned about its backups in this term.

@@ -26,9 +26,6 @@ use crate::schedule::{ChangeClock, Schedule, check_backups_enabled, is_copy};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
-/// Replaces that limit while a full archive may end the hold after a loss, for which its refusals must be less
-/// than 60 s apart.
-const MAX_RETRY_DELAY_DURING_HOLD: Duration = Duration::from_secs(16);
 /// In the cursor of `Admin.CreateBackup`, the counter of a range that has not answered yet.
 const UNKNOWN_COUNTER: u64 = u64::MAX;
 /// While the map is being backed up, the cursor is this prefix and a request ID. No list of ranges has that encoding.
@@ -159,11 +156,6 @@ impl BackupService {
             let mut delay = schedule.compute_poll_interval();
             if let Err(error) = &result {
                 tracing::debug!(shard = %term.shard.id, %error, "the work on backups failed");
-                if error.kind() == ErrorKind::TierFull
-                    && member.cluster.find_held_term_sum().is_some()
-                {
-                    retry_delay = retry_delay.min(MAX_RETRY_DELAY_DURING_HOLD);
-                }
                 delay = retry_delay.min(schedule.interval / 2);
                 retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
             } else {

@@ -135,8 +135,4 @@ impl ArchiveAuthority for Migrator {
         self.ownership.record_archive_change();
         Ok(())
     }
-
-    async fn authorize_deletions(&self) -> Result<()> {
-        crate::ownership::authorize_deletions(&self.ownership).await
-    }
 }

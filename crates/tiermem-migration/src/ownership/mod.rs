@@ -274,7 +274,7 @@ fn install_deletion_validator(manager: &Arc<ClaimManager>) {
 }
 
 /// Fails during a hold, or unless a new listing of the claims shows no other history.
-pub(crate) async fn authorize_deletions(manager: &Arc<ClaimManager>) -> Result<()> {
+async fn authorize_deletions(manager: &Arc<ClaimManager>) -> Result<()> {
     let reply = call_control_leader(manager, OwnershipCall::AuthorizeDeletions).await?;
     let ownership = reply.or_else(|error| {
         manager.store.packs.record_blocked_request(ArchiveOperation::Delete, error)
