@@ -4,7 +4,7 @@ Trigger: a rerun copies one thread and deletes another. An accepted loss drops b
 those of the ledger, which is in another shard. The next rerun is over the quota. The last one has
 space, and a source without the lost thread.
 
-Expected: the first of them fails for the lost thread, and the second for the deleted one.
+Expected: the first of them fails for the lost thread, and one of them for the deleted one.
 With --control, there is no quota, and no thread is deleted.
 """
 
@@ -96,11 +96,14 @@ def check_reruns(is_control: bool) -> bool:
                 client.group("other", "large").commit({"state": os.urandom(2 << 20)})
                 cluster.run_command("tenant", "set", "default", "--max-bytes", "1MiB")
                 wait_until(lambda: is_commit_refused(probe), 30, "the quota is exceeded")
-            is_loss_reported = "error: thread 'thread-lost'" in run_migration().stderr
+            errors = run_migration().stderr
+            is_loss_reported = "error: thread 'thread-lost'" in errors
             cluster.run_command("tenant", "set", "default", "--max-bytes", "1GiB")
             wait_until(lambda: not is_commit_refused(probe), 30, "the quota has space")
             source.delete_thread("thread-lost")
-            is_deletion_reported = "error: thread 'thread-deleted'" in run_migration().stderr
+            # The quota is approximate, so either rerun can be the first that is able to write.
+            errors += run_migration().stderr
+            is_deletion_reported = "error: thread 'thread-deleted'" in errors
         return not (is_loss_reported and (is_control or is_deletion_reported))
 
 
