@@ -27,3 +27,8 @@ that several group names shared. `tiermem erase ADDRESS` warns of it, and `split
 
 A second model agrees, without a new trial. Routing needs the boundary, and no log command moves one. The warning is printed only by
 `tiermem erase ADDRESS`; a call without an address does not know the erased names.
+
+## Decision
+
+The leak is a documented limit, and is not fixed. `tiermem erase ADDRESS` now fails in place of the warning, and does not print `erased`. It does so for
+a prefix of one character too, because a minimum length would be a guess about what identifies a person.

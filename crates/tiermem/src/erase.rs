@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::TryStreamExt;
 use tiermem_client::Client;
@@ -52,21 +52,22 @@ impl EraseArguments {
         for name in result.context("cannot confirm the erasure")?.lost_nodes {
             print_diagnostic(format_args!("warning: node {name:?} is lost; destroy its disk"));
         }
-        if let Some(address) = &self.address {
-            for (shard_id, prefix) in list_retained_prefixes(&client, address).await? {
-                print_diagnostic(format_args!(
-                    "warning: the lower boundary of shard {shard_id} keeps {prefix:?}, the start of \
-                     an erased group name; only an export and import into a new cluster removes it"
-                ));
-            }
-        }
         // A repeated command finds no data either, so this is not a failure.
-        if let Some(address) = self.address.filter(|_| is_absent) {
+        if let Some(address) = self.address.as_ref().filter(|_| is_absent) {
             print_diagnostic(format_args!(
                 "warning: '{address}' did not exist in tenant {:?}; unless it was deleted earlier, \
                  check the address and --tenant",
                 client.get_tenant()
             ));
+        }
+        if let Some(address) = &self.address {
+            let boundaries = describe_retained_prefixes(&client, address).await?;
+            ensure!(
+                boundaries.is_empty(),
+                "the data is erased, but the start of an erased group name remains: {}; only an \
+                 export and import into a new cluster removes it",
+                boundaries.join(", ")
+            );
         }
         print_line("erased")
     }
@@ -84,9 +85,8 @@ async fn has_data(client: &Client, address: &Address) -> Result<bool> {
     })
 }
 
-/// Lists the shards whose boundary begins like a group at `address`, but like no remaining group,
-/// each with that text.
-async fn list_retained_prefixes(client: &Client, address: &Address) -> Result<Vec<(u32, String)>> {
+/// Describes each shard boundary that begins like a group at `address`, but like no remaining group.
+async fn describe_retained_prefixes(client: &Client, address: &Address) -> Result<Vec<String>> {
     let ([namespace] | [namespace, _]) = address.names() else { return Ok(Vec::new()) };
     let key = GroupKey::encode_prefix(client.get_tenant(), namespace, "");
     let mut prefixes = Vec::new();
@@ -100,7 +100,8 @@ async fn list_retained_prefixes(client: &Client, address: &Address) -> Result<Ve
             String::from_iter(pairs.map_while(|(left, right)| (left == right).then_some(left)));
         if !prefix.is_empty() && client.list_groups(namespace, &prefix).try_next().await?.is_none()
         {
-            prefixes.push((shard.shard_id, prefix));
+            prefixes
+                .push(format!("the lower boundary of shard {} keeps {prefix:?}", shard.shard_id));
         }
     }
     Ok(prefixes)

@@ -217,7 +217,8 @@ async fn erase_leaves_no_name_in_the_boundaries_of_shards() {
     let list_shards = async || command_line.get_text(&["shard", "list"]).await;
     wait_until("the namespace is split", list_shards, |text| text.contains(" after ")).await;
 
-    command_line.get_text(&["erase", NAMESPACE, "-r", "--max-wait=120s"]).await;
+    let output = command_line.run(&["erase", NAMESPACE, "-r", "--max-wait=120s"], b"").await;
+    expect_failure(output, &["the data is erased", "keeps \"x\";"]);
     assert_eq!(find_all_markers(&cluster), []);
 }
 
@@ -258,8 +259,7 @@ async fn erase_removes_text_from_compressed_index_blocks_and_backup_rows() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a boundary keeps the common prefix")]
-async fn erase_removes_the_common_prefix_of_the_groups_beside_a_boundary() {
+async fn erase_fails_if_a_boundary_keeps_the_common_prefix_of_erased_groups() {
     let cluster = start_cluster(Duration::from_secs(86_400)).await;
     let command_line = cluster.create_command_line();
     for suffix in ["a", "z"] {
@@ -267,8 +267,11 @@ async fn erase_removes_the_common_prefix_of_the_groups_beside_a_boundary() {
     }
     let shard = command_line.get_text(&["shard", "split", "--at", NAMESPACE]).await;
     command_line.get_text(&["shard", "split", shard.trim()]).await;
-    command_line.get_text(&["erase", NAMESPACE, "-r", "--max-wait=120s"]).await;
-    assert!(find_marker(&cluster, GROUP).is_empty(), "a boundary keeps the common prefix");
+    let output = command_line.run(&["erase", NAMESPACE, "-r", "--max-wait=120s"], b"").await;
+    assert_eq!(output.stdout, b"");
+    expect_failure(output, &["the lower boundary of shard", GROUP]);
+    let markers = BTreeSet::from_iter(find_all_markers(&cluster).into_iter().map(|found| found.0));
+    assert_eq!(markers, [GROUP].into());
 }
 
 #[tokio::test]
