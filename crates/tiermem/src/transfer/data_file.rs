@@ -18,6 +18,8 @@ use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
+use super::MARKER_PREFIX;
+
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
 const BUFFER_BYTES: usize = 256 << 10;
@@ -82,6 +84,8 @@ pub fn measure_page(page: &ExportPage) -> Result<u64> {
 pub struct GroupValidator {
     remaining_bytes: u64,
     has_last_page: bool,
+    /// Whether a page has the marker of an import that has not finished.
+    pub has_import_marker: bool,
 }
 
 impl GroupValidator {
@@ -89,7 +93,9 @@ impl GroupValidator {
     pub fn check_part(&mut self, part: &Part) -> Result<()> {
         match part {
             Part::Page(page) if self.remaining_bytes == 0 && !self.has_last_page => {
-                *self = Self { remaining_bytes: measure_page(page)?, has_last_page: page.is_last };
+                (self.remaining_bytes, self.has_last_page) = (measure_page(page)?, page.is_last);
+                self.has_import_marker |=
+                    page.entries.iter().any(|entry| entry.name.starts_with(MARKER_PREFIX));
             }
             Part::Data(data) if data.len() as u64 <= self.remaining_bytes => {
                 self.remaining_bytes -= data.len() as u64;
@@ -117,6 +123,8 @@ pub struct StoredGroup {
     pub has_object_targets: bool,
     /// Whether it has no object.
     pub is_empty: bool,
+    /// Whether it has the marker of an import that has not finished.
+    pub has_import_marker: bool,
 }
 
 /// Reads and verifies frames.
@@ -185,6 +193,7 @@ impl DataReader {
             data_bytes: 0,
             has_object_targets: false,
             is_empty: true,
+            has_import_marker: false,
         };
         let mut validator = GroupValidator::default();
         while !validator.is_complete() {
@@ -199,6 +208,7 @@ impl DataReader {
             }
         }
         group.boundaries.push(self.position);
+        group.has_import_marker = validator.has_import_marker;
         Ok(Some(group))
     }
 }

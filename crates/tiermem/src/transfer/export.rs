@@ -22,8 +22,7 @@ use tiermem_client::{Client, ErrorKind};
 use super::data_file::{self, DataReader, DataWriter, GroupValidator, Position};
 use super::manifest::{self, Manifest};
 use super::{
-    Concurrency, MARKER_PREFIX, MAX_ATTEMPT_COUNT, create_progress_bar, format_group,
-    get_error_kind, should_retry,
+    Concurrency, MAX_ATTEMPT_COUNT, create_progress_bar, format_group, get_error_kind, should_retry,
 };
 use crate::connection::Connection;
 use crate::output::{format_bytes, print_diagnostic};
@@ -237,7 +236,15 @@ fn lock_directory(directory: &Path) -> Result<File> {
     Ok(handle)
 }
 
-/// Returns the end of the last intact group in each data file, and the groups up to there.
+fn warn_of_incomplete_import(namespace: &str, group: &str) {
+    print_diagnostic(format_args!(
+        "warning: '{}' is incomplete, because its import has not finished",
+        format_group(namespace, group)
+    ));
+}
+
+/// Returns the end of the last intact group in each data file, and the groups up to there. It repeats
+/// the warnings about those groups, because a script may keep only the output of the successful run.
 async fn scan_files(directory: &Path) -> Result<(Vec<Position>, BTreeSet<(String, String)>)> {
     let (mut ends, mut groups) = (Vec::new(), BTreeSet::new());
     let paths = (0..).map(|index| data_file::format_path(directory, index));
@@ -245,11 +252,15 @@ async fn scan_files(directory: &Path) -> Result<(Vec<Position>, BTreeSet<(String
         let mut end = Position::default();
         let mut reader = DataReader::open(&path, end, u64::MAX).await?;
         loop {
-            match reader.scan_group().await {
-                Ok(Some(group)) => groups.insert((group.header.namespace, group.header.group)),
+            let group = match reader.scan_group().await {
+                Ok(Some(group)) => group,
                 Err(error) if data_file::is_system_error(&error) => return Err(error),
                 Ok(None) | Err(_) => break,
             };
+            if group.has_import_marker {
+                warn_of_incomplete_import(&group.header.namespace, &group.header.group);
+            }
+            groups.insert((group.header.namespace, group.header.group));
             end = reader.position;
         }
         ends.push(end);
@@ -318,16 +329,6 @@ impl Exporter {
         let mut validator = GroupValidator::default();
         while let Some(part) = parts.try_next().await? {
             validator.check_part(&part)?;
-            if let Part::Page(page) = &part
-                && page.entries.iter().any(|entry| entry.name.starts_with(MARKER_PREFIX))
-            {
-                let address = format_group(&request.namespace, &request.group);
-                self.progress.suspend(|| {
-                    print_diagnostic(format_args!(
-                        "warning: '{address}' is incomplete, because its import has not finished"
-                    ));
-                });
-            }
             if let Part::Data(data) = &part {
                 let size = data.len() as u64;
                 let received_bytes = self.received_bytes.fetch_add(size, Relaxed) + size;
@@ -336,6 +337,9 @@ impl Exporter {
             writer.write_part(part).await?;
         }
         ensure!(validator.is_complete(), "the stream of the node ends within the group");
+        if validator.has_import_marker {
+            self.progress.suspend(|| warn_of_incomplete_import(&request.namespace, &request.group));
+        }
         Ok(())
     }
 }

@@ -440,6 +440,17 @@ async fn export_names_a_group_whose_import_is_incomplete() {
 }
 
 #[tokio::test]
+async fn resumed_export_names_a_kept_group_whose_import_is_incomplete() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    client.group("n", "a").commit().put(".tiermem-import-0", "").await.unwrap();
+    client.group("n", "b").commit().put("state", generate_data(0, 1 << 20)).await.unwrap();
+    fixture.interrupt_export(&["--concurrency=1"]).await;
+    let summary = fixture.get_summary("export", &[]).await;
+    assert_contains(&summary, &["kept 1 from an earlier run", "warning: 'n/a' is incomplete"]);
+}
+
+#[tokio::test]
 async fn export_does_not_resume_from_a_manifest_of_an_earlier_build() {
     let fixture = Fixture::start().await;
     let client = &fixture.cluster.client;
