@@ -32,6 +32,8 @@ pub struct Bucket {
     /// The path of the endpoint, which precedes the name of the bucket.
     pub endpoint_path: &'static str,
     key: String,
+    /// The ID of the current version, if the reply to its PUT has named it in a versioned bucket.
+    named_version_id: Option<usize>,
     /// The path and the body of the latest PUT.
     upload: (String, Bytes),
 }
@@ -66,9 +68,13 @@ impl Bucket {
                 let size = self.list_sizes().pop().flatten().expect("the key exists");
                 response = response
                     .header("last-modified", "Fri, 08 Jan 2027 06:30:00 GMT")
+                    .header("x-amz-version-id", self.named_version_id.unwrap())
                     .header("content-length", size);
             }
-            ("DELETE", Some(id)) => self.versions.retain(|version| version.0.to_string() != id),
+            ("DELETE", Some(id)) => {
+                self.versions.retain(|version| version.0.to_string() != id);
+                self.named_version_id.take_if(|named_id| named_id.to_string() == id);
+            }
             // A probe has another key, and is not stored.
             (method, _) if path.ends_with(".probe") => {
                 if method == "DELETE" && self.is_versioned && !self.omits_version_header {
@@ -85,6 +91,8 @@ impl Bucket {
                 self.key = path.strip_prefix("/bucket/").unwrap().to_owned();
                 let (id, size) = (self.requests.len(), (method == "PUT").then_some(body_size));
                 self.versions.push((id, size));
+                self.named_version_id =
+                    size.map(|_| id).filter(|_| self.is_versioned && !self.omits_version_header);
                 if !self.is_versioned {
                     self.versions.retain(|version| version.0 == id && size.is_some());
                     if self.always_names_version && size.is_some() {
@@ -149,7 +157,9 @@ pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
             Ok::<_, Infallible>(match (head.method.as_str(), head.uri.path()) {
                 ("GET", "/maintenance") => create_object_response("maintenance".into()),
                 ("GET", requested) if requested == path => create_object_response(data),
-                ("HEAD", _) => Response::builder().status(404).body(Body::empty()).unwrap(),
+                ("HEAD", _) if bucket.lock().named_version_id.is_none() => {
+                    Response::builder().status(404).body(Body::empty()).unwrap()
+                }
                 _ => bucket.lock().handle_request(&head, body.len()).map(Body::from),
             })
         }

@@ -245,7 +245,7 @@ async fn version_ids_without_versioning_need_no_permission_for_versions() {
         assert_eq!(bucket.lock().list_sizes(), [], "put_refusal={put_refusal:?}");
     }
     for put_refusal in PUT_REFUSALS.into_iter().flatten() {
-        // A new process that has seen no version ID sends no probe.
+        // A new process that has seen no version ID needs no accepted probe.
         bucket.lock().select_refusal = None;
         packs.upload(PACK, PackBuilder::default()).await.unwrap();
         bucket.lock().select_refusal = Some(refuse_version_requests(Some(put_refusal)));
@@ -291,6 +291,32 @@ async fn suspended_versioning_needs_the_permissions_for_versions() {
         let expected =
             put_refusal.map_or("allow s3:ListBucketVersions", |_| "allow s3:GetBucketVersioning");
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+/// Either suspended versioning hides the version of the pack, or the pack precedes the versioning.
+#[tokio::test]
+async fn new_process_without_the_permissions_for_versions_hides_no_version() {
+    for (is_suspended, keeps_name) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().is_versioned = is_suspended;
+        let packs = connect_packs(&endpoint, "").unwrap();
+        let size = packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        bucket.lock().is_versioned = true;
+        bucket.lock().omits_version_header = is_suspended;
+        bucket.lock().select_refusal = Some(refuse_version_requests(None));
+        let restarted_packs = connect_packs(&endpoint, "").unwrap();
+        let remove_pack = async || match keeps_name {
+            true => restarted_packs.replace_with_tombstone(PACK).await,
+            false => restarted_packs.delete(PACK).await,
+        };
+        let case = format!("is_suspended={is_suspended}, keeps_name={keeps_name}");
+        let message = remove_pack().await.expect_err(&case).to_string();
+        assert!(message.contains("allow s3:ListBucketVersions"), "{case}: {message}");
+        assert_eq!(bucket.lock().list_sizes(), [Some(size as usize)], "{case}");
+        bucket.lock().select_refusal = None;
+        remove_pack().await.unwrap();
+        assert_eq!(bucket.lock().list_sizes(), Vec::from_iter(keeps_name.then_some(Some(0))));
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! `object_store` has no call for versions and hides the headers of a reply, so this is a layer of its
 //! HTTP client. Invariant: the removal of a pack succeeds only once no version has its bytes. A bucket
-//! without versioning gets one additional GET for a DELETE.
+//! without versioning gets one additional GET for each removal.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,7 +30,7 @@ const VERSIONING_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
 tokio::task_local! {
     /// The requests of each [`RequestKind`] of the current call, beyond the one that its caller counts.
-    static REQUEST_COUNTS: [Cell<i64>; 4];
+    static REQUEST_COUNTS: [Cell<i64>; 5];
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +39,7 @@ enum RequestKind {
     Delete,
     Get,
     Put,
+    Head,
 }
 
 fn add_request_count(kind: RequestKind, change: i64) {
@@ -50,12 +51,14 @@ impl ArchiveClient {
     pub async fn count_version_requests<T>(&self, call: impl Future<Output = T>) -> T {
         let counted_call = async {
             let result = call.await;
-            let [list_count, delete_count, get_count, put_count] =
+            let [list_count, delete_count, get_count, put_count, head_count] =
                 REQUEST_COUNTS.get().map(Cell::into_inner);
             let mut traffic = self.traffic.lock();
             traffic.list_requests = traffic.list_requests.saturating_add_signed(list_count);
             traffic.delete_requests = traffic.delete_requests.saturating_add_signed(delete_count);
-            traffic.get_requests = traffic.get_requests.saturating_add_signed(get_count);
+            traffic.get_requests =
+                traffic.get_requests.saturating_add_signed(get_count + head_count);
+            traffic.head_requests = traffic.head_requests.saturating_add_signed(head_count);
             traffic.put_requests = traffic.put_requests.saturating_add_signed(put_count);
             result
         };
@@ -185,11 +188,9 @@ impl HttpService for VersionService {
         };
         let url = Url::parse(&request.uri().to_string()).map_err(describe_failure)?;
         let is_versioned = || self.bucket.is_versioned.load(Ordering::Relaxed);
-        let may_have_versions = selection == Selection::NoncurrentVersions
-            || is_versioned()
-            || self.may_have_versioning(&url).await?;
-        if selection == Selection::AllVersions && may_have_versions && !is_versioned() {
-            self.delete_evident_versions(&url).await?;
+        let may_have_versions = is_versioned() || self.may_have_versioning(&url).await?;
+        if may_have_versions && !is_versioned() {
+            self.delete_evident_versions(&url, selection).await?;
         }
         // The versions go first. After a failure, a delete marker would hide the pack from the listing
         // of a repeated sweep, and each retry would add a version.
@@ -286,37 +287,61 @@ impl VersionService {
     }
 
     /// For a bucket that refuses to tell its versioning state: deletes the versions of the object at `url`
-    /// if its listing or an earlier reply names one.
-    async fn delete_evident_versions(&self, url: &Url) -> Result<(), VersionError> {
+    /// if its listing or an earlier reply names one. If the listing is forbidden too, it fails unless the
+    /// object and a probe show that the removal leaves no version.
+    async fn delete_evident_versions(
+        &self,
+        url: &Url,
+        selection: Selection,
+    ) -> Result<(), VersionError> {
         let has_version_ids = self.bucket.has_version_ids.load(Ordering::Relaxed);
-        match self.list_versions(url, Selection::AllVersions).await {
+        match self.list_versions(url, selection).await {
             Ok((ids, _)) if has_version_ids || ids.iter().any(|id| id != "null") => {
-                self.delete_versions(url, Selection::AllVersions).await
+                self.delete_versions(url, selection).await
             }
-            Err(error @ VersionError::Refused { status: StatusCode::FORBIDDEN, .. })
-                if has_version_ids =>
-            {
-                let is_versioned = self.probe_versioning(url).await?;
-                self.bucket.has_passed_probe.store(!is_versioned, Ordering::Relaxed);
-                if is_versioned { Err(error) } else { Ok(()) }
+            Err(error @ VersionError::Refused { status: StatusCode::FORBIDDEN, .. }) => {
+                let has_version_ids = has_version_ids || self.has_version_id(url).await?;
+                if self.probe_versioning(url, has_version_ids).await? { Err(error) } else { Ok(()) }
             }
             Ok(_) | Err(VersionError::Refused { .. }) => Ok(()),
             Err(error) => Err(error),
         }
     }
 
-    /// Whether a bucket that names versions has versioning. It uploads and deletes an empty object beside `url`,
-    /// because the deletion of an absent key does not show that on all services.
-    async fn probe_versioning(&self, url: &Url) -> Result<bool, VersionError> {
+    async fn has_version_id(&self, url: &Url) -> Result<bool, VersionError> {
+        let response = self.execute_request(RequestKind::Head, url).await?;
+        match response.status().as_u16() {
+            200..300 | 404 => Ok(has_version(&response)),
+            code => Err(describe_failure(format_args!(
+                "its HEAD request has status {code}; s3:GetBucketVersioning makes it unnecessary"
+            ))),
+        }
+    }
+
+    /// Whether the bucket has versioning. It uploads and deletes an empty object beside `url`, because the
+    /// deletion of an absent key does not show that on all services. `has_version_ids` means that an earlier
+    /// object has a version ID.
+    async fn probe_versioning(
+        &self,
+        url: &Url,
+        has_version_ids: bool,
+    ) -> Result<bool, VersionError> {
+        let record_result = |is_versioned: bool| {
+            self.bucket.has_passed_probe.store(!is_versioned && has_version_ids, Ordering::Relaxed);
+            Ok(is_versioned)
+        };
         let mut probe_url = url.clone();
         probe_url.set_path(&format!("{}.probe", url.path()));
         let response = self.execute_request(RequestKind::Put, &probe_url).await?;
         match response.status().as_u16() {
-            // Only earlier objects have version IDs, so versioning is suspended.
-            200..300 if !has_version(&response) => return Ok(true),
+            // If only earlier objects have version IDs, versioning is suspended.
+            200..300 if has_version_ids && !has_version(&response) => return record_result(true),
             200..300 => {}
+            // Only enabled versioning keeps an object without a version ID, and the reply to its
+            // removal shows that.
+            400 | 403 | 507 if !has_version_ids => return Ok(false),
             // A policy that requires headers, such as those for encryption, refuses the probe.
-            403 => return Ok(true),
+            403 => return record_result(true),
             // Only deletions make space in a full bucket.
             400 | 507 if self.bucket.has_passed_probe.load(Ordering::Relaxed) => return Ok(false),
             400 | 507 => {
@@ -331,7 +356,7 @@ impl VersionService {
             return Err(describe_failure(format_args!("status {}", response.status().as_u16())));
         }
         self.bucket.is_versioned.fetch_or(has_version(&response), Ordering::Relaxed);
-        Ok(has_version(&response))
+        record_result(has_version(&response))
     }
 
     async fn delete_versions(&self, url: &Url, selection: Selection) -> Result<(), VersionError> {
@@ -380,6 +405,7 @@ impl VersionService {
         *request.method_mut() = match kind {
             RequestKind::List | RequestKind::Get => Method::GET,
             RequestKind::Delete => Method::DELETE,
+            RequestKind::Head => Method::HEAD,
             RequestKind::Put => {
                 request.headers_mut().insert(CONTENT_LENGTH, 0.into());
                 Method::PUT
