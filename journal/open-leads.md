@@ -4,21 +4,17 @@ Model testers and the authors of the fixes reported these from reading the code,
 
 | Section | Lead |
 |---|---|
-| ERASE | On a busy machine, a model tester saw `erase` miss limits of 60 s and 90 s with 90 idle shards, and a deadline of 90 s missed with 20 to 41 shards under faults. |
+| ERASE | A pass waits for the backups of every relative that has just split, and a node that restarts repeats its pass. Promotions and moves preempt the rewrite of a pack without a limit. See [the measurements](erasure-duration.md). |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
-| ERASE | ERASE-15 may remain if the bucket refuses both calls about versions. |
+| ERASE | ERASE-15 may remain if the bucket refuses both calls about versions and the probe; see [ERASE-31](bug-erase-31-new-process-hides-versions.md). |
 | QUORUM | A survivor that answers `declare-lost` may have a split only as an unapplied log entry, and no map may have its request. No shard would then own the keys of the child, as in QUORUM-71. |
-| ERASE | A new process that has seen no version ID, and may neither read the versioning state nor list versions, deletes without a probe. With suspended versioning, a version may stay. |
-| ERASE | Twice, `status` reported an overdue erasure, with a deadline of 15 s, after `erase` had succeeded. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
 | CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
 | TIME | A rerun of the store migration deletes an outdated item whose source row has expired, without the bound of TIME-23. |
 | TIME | In one run with a tie of four clocks and a hung fifth node, a forwarded client made 165 store puts in 12 s, against 3,073 before the fix of TIME-16. |
 | PLACEMENT | Continuous reads may delay the placement of a group. After a split, a commit replaces stale copies on the holders of the parent. |
-| EXPORT | A resumed export does not name the incomplete groups of earlier runs again. |
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |
 | SPACE | In one run, a slow download beside repeated trace reads kept a tier full, as SPACE-19 did. |
 | NAMESPACE | From reading: a namespace TTL that was set during a jump of clocks can have a start after its backup. It then does not count as restored, so a longer TTL of a later shard does not replace it. |
-| ERASE | Round 11 of `chaos --seed 41` failed on a busy machine: an erasure that "reads their directories" was overdue 120 s after the last fault. The same seed passed 12 rounds on an idle one. By reading, `check_removed_packs` sends a HEAD for every pack removed in 17 hours within each `ReadInventory` call, so thousands of removals could make every such call time out. |
 | ADAPTER | A lossy `shard repair` skips no versions, so a rerun of the migration takes its deleted groups for deletions of the application, and exits with 0. Skipping 2^32 versions there would suffice. |

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiermem_proto::{KeyRange, PackId, Result};
 use tiermem_replica::{ReplicaHost, Shard};
-use tiermem_shard::backup::BackupStep;
+use tiermem_shard::backup::{Backup, BackupRecord, BackupStep, get_backups};
 use tiermem_shard::erasure::{get_erasure, get_garbage_queue};
 use tiermem_shard::{Command, query};
 use tokio::time::{Instant, sleep};
@@ -17,6 +17,12 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 async fn wait_for_next_poll(start_time: Instant) {
     sleep((start_time.elapsed() / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+}
+
+/// Whether an operator waits for the expiry of a backup in `record`. That may need a backup of a
+/// relative, whose completion causes no event in this shard.
+pub(crate) fn has_forced_expiry(record: &BackupRecord) -> bool {
+    record.backups.iter().any(|backup| !record.demand.retained.admits(backup))
 }
 
 /// Repeats a call until every shard in `range` has completed it. `create_call` learns whether an
@@ -53,11 +59,10 @@ pub async fn supersede_dropped_backups(replicas: &ReplicaHost, shard: &Shard) ->
     repeat_call(replicas, shard, record.range, |_| call.clone()).await
 }
 
-/// Returns once no backup has, or can get, what was deleted in `shard` before the call.
-pub async fn erase_backups(replicas: &ReplicaHost, shard: &Shard) -> Result<()> {
+/// Returns once `shard` has no row of what was deleted before the call, so that no later backup gets it.
+pub async fn wait_for_row_collection(replicas: &ReplicaHost, shard: &Shard) -> Result<()> {
     let (member, start_time) = (&replicas.member, Instant::now());
     let read_queue = || member.check_index(get_garbage_queue(&shard.take_snapshot().rows));
-    let read_shard = || member.check_index(query::get_shard(&shard.take_snapshot().rows));
     // The entry of a namespace queues those of its groups, which queue no further ones.
     for _ in 0..2 {
         let queue_end = read_queue()?.end;
@@ -65,13 +70,40 @@ pub async fn erase_backups(replicas: &ReplicaHost, shard: &Shard) -> Result<()> 
             wait_for_next_poll(start_time).await;
         }
     }
-    let record = read_shard()?;
-    let counter = record.counter;
+    Ok(())
+}
+
+/// Returns once the backups of `shard` with numbers up to `counter` are deleted, and so are those of its
+/// relatives that may have its groups.
+pub async fn erase_backups(replicas: &ReplicaHost, shard: &Shard, counter: u64) -> Result<()> {
+    let record = replicas.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
     let create_call = |is_forced| BackupCall::EraseThrough { counter, is_forced };
-    repeat_call(replicas, shard, record.range, create_call).await?;
-    let Some(lineage) = read_shard()?.lineage else { return Ok(()) };
+    let erase_own = repeat_call(replicas, shard, record.range, create_call);
+    let Some(lineage) = record.lineage else { return erase_own.await };
     let create_call = |is_forced| BackupCall::EraseShared { is_forced };
-    repeat_call(replicas, shard, lineage.root_range, create_call).await
+    let erase_shared = repeat_call(replicas, shard, lineage.root_range, create_call);
+    futures::try_join!(erase_own, erase_shared).map(drop)
+}
+
+/// Returns once `shard` has no backup, or has written one that shares no object with those up to `counter`.
+/// It does not demand that backup, and returns at the latest together with [`erase_backups`].
+pub async fn wait_for_later_backup(
+    replicas: &ReplicaHost,
+    shard: &Shard,
+    counter: u64,
+) -> Result<()> {
+    let start_time = Instant::now();
+    loop {
+        let record = replicas.member.check_index(get_backups(&shard.take_snapshot().rows))?;
+        let is_independent = |backup: &Backup| {
+            let mut earlier_runs = record.runs.iter().filter(|run| run.first.epoch.0 <= counter);
+            backup.number > counter && !earlier_runs.any(|run| backup.uses_run(run))
+        };
+        if record.backups.last().is_none_or(is_independent) {
+            return Ok(());
+        }
+        wait_for_next_poll(start_time).await;
+    }
 }
 
 /// Returns once no backup of a shard in `range` pins one of `packs`, which the erasure of `shard` has

@@ -25,7 +25,10 @@ pub mod restore;
 mod schedule;
 mod service;
 
-pub use erasure::{erase_backups, supersede_dropped_backups, unpin_packs};
+pub use erasure::{
+    erase_backups, supersede_dropped_backups, unpin_packs, wait_for_later_backup,
+    wait_for_row_collection,
+};
 pub use host::ArchiveAuthority;
 pub use replacement::{replace_all_backups, require_all_leaders, require_range_leaders};
 pub use service::BackupService;

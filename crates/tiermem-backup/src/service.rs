@@ -20,6 +20,7 @@ use crate::calls::{
     BackupCall, BackupReply, answer_call, call_owners, call_ranges, list_shard_ranges,
 };
 use crate::control::ControlBackups;
+use crate::erasure::has_forced_expiry;
 use crate::host::{ArchiveAuthority, ShardHost, VerificationState};
 use crate::leader::BackupLeader;
 use crate::schedule::{ChangeClock, Schedule, check_backups_enabled, is_copy};
@@ -163,6 +164,8 @@ impl BackupService {
                 // The successor of a backup that took this long is due already.
                 if start_time.elapsed() > schedule.interval {
                     delay = Duration::ZERO;
+                } else if host.read_record().is_ok_and(|record| has_forced_expiry(&record)) {
+                    delay = delay.min(MIN_RETRY_DELAY);
                 }
             }
             *term.last_error.lock() = result.err();

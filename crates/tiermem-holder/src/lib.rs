@@ -24,8 +24,8 @@ use std::sync::Arc;
 pub use compaction::Compact;
 pub use dropped::DroppedPayloads;
 pub use erasure::{
-    ErasureState, LiveBytes, RewriteTrimmedPayloads, load_hashes, measure_age, poll_erasure,
-    request_compaction, rewrite_trimmed_payloads, wait_for_snapshot_expiry,
+    ErasureState, ExportLease, LiveBytes, RewriteTrimmedPayloads, load_hashes, measure_age,
+    poll_erasure, request_compaction, rewrite_trimmed_payloads, wait_for_index_purge,
 };
 pub use inline::{InlineReservation, request_write_back, run_write_backs};
 pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive, select_lifetime};

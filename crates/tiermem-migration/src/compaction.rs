@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
@@ -22,31 +23,35 @@ impl Engine {
     pub(crate) async fn compact_segments(&self) -> Result<TaskReport> {
         // The requests of one round share attempts.
         tokio::time::sleep(TICK).await;
-        // A cooling wave is about to drop many of the copies that compaction would rewrite.
         let has_space = || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
-        let is_premature =
-            self.should_wait_for_move() || self.has_upload_backlog.load(Ordering::Relaxed);
-        if is_premature && has_space() {
+        if self.should_defer_compaction() && has_space() {
             return Ok(TaskReport::DONE.run_after(Duration::ZERO));
         }
         let requests: BTreeMap<_, _> = self.compactions.take_all().into_iter().collect();
         for group in self.compact_files(&requests, Purpose::SegmentCompaction).await?.deferred {
-            // Erasure repeats its requests for packs, and sends fewer at once if the archive is full.
-            let segments =
-                requests[&group].iter().filter(|file| matches!(file, FileId::Segment(_)));
-            for segment in segments {
-                self.compactions.update(group.clone(), |files| files.extend([segment]));
+            // After a failed upload, erasure repeats its requests for packs, and sends fewer at once if
+            // the archive is full. A group that is only busy stays queued, because it may rarely be idle.
+            let can_upload = !self.upload_backoff.is_active();
+            for file in requests[&group].iter().filter(|file| can_upload || file.pack().is_none()) {
+                self.compactions.update(group.clone(), |files| files.extend([file]));
             }
         }
         Ok(TaskReport::DONE)
     }
 
-    /// The move of a replica would fence a compaction, and copy the same payloads again.
-    fn should_wait_for_move(&self) -> bool {
-        let is_moving = self.is_moving_copies();
-        let mut start_time = self.task_states.move_wait_start_time.lock();
-        *start_time = is_moving.then(|| start_time.unwrap_or_else(Instant::now));
-        start_time.is_some_and(|time| time.elapsed() < MOVE_WAIT_TIMEOUT)
+    /// The move of a replica would fence a compaction, and copy the same payloads again. A cooling wave is
+    /// about to drop many of the copies that it would rewrite. Erasure needs a timeout for both waits.
+    fn should_defer_compaction(&self) -> bool {
+        let continue_wait = |start_time: &Mutex<Option<Instant>>, has_cause: bool, timeout| {
+            let mut start_time = start_time.lock();
+            *start_time = has_cause.then(|| start_time.unwrap_or_else(Instant::now));
+            start_time.is_some_and(|time| time.elapsed() < timeout)
+        };
+        let (states, has_backlog) =
+            (&self.task_states, self.has_upload_backlog.load(Ordering::Relaxed));
+        let backlog_timeout = self.member.policy.get_config().erasure.deadline / 8;
+        continue_wait(&states.move_wait_start_time, self.is_moving_copies(), MOVE_WAIT_TIMEOUT)
+            | continue_wait(&states.backlog_wait_start_time, has_backlog, backlog_timeout)
     }
 
     /// Moves the copies of each group out of its files.

@@ -1,49 +1,47 @@
 //! Removes the bytes and names of deleted data from the archive.
 //!
-//! The index does not know where the dead payloads of a group are, but it has the hashes of the groups
-//! in each pack. The leader reads the directories of the packs that match a deletion, and once in its
-//! term those of the packs without hashes. It has the live payloads moved out of each pack that has a
-//! dead payload of a group with a deletion, and waits until `packs` has deleted it under the deletion
-//! rule. Only the end of a pass is recorded, so a new leader repeats it.
+//! The leader has the live payloads moved out of each pack that has a dead payload of a group with a
+//! deletion, and waits until `packs` has deleted it under the deletion rule.
+//!
+//! Invariant: a pass keeps its bounds after an error and, from cluster version 6 on, after a change of the
+//! leader. Later writes therefore add no pack and no backup to it, and each attempt has less to do.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod rewrite;
+mod selection;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use tiermem_backup::{erase_backups, supersede_dropped_backups, unpin_packs};
-use tiermem_holder::{
-    LiveBytes, load_hashes, measure_age, request_compaction, rewrite_trimmed_payloads,
+use tiermem_backup::{
+    erase_backups, supersede_dropped_backups, wait_for_later_backup, wait_for_row_collection,
 };
-use tiermem_placement::PACK_BYTES;
+use tiermem_holder::{load_hashes, measure_age, rewrite_trimmed_payloads};
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::{Error, FileId, GroupKey, KeyRange, PackId, Result};
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::{Error, Result};
 use tiermem_shard::erasure::{
-    ErasureRecord, ErasureStep, UNKNOWN_TIME_US, UnrestoredData, get_erasure, hash_group_scopes,
+    ArchivePass, ErasureRecord, ErasureStep, UNKNOWN_TIME_US, UnrestoredData, find_resumable_pass,
+    get_erasure,
 };
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
-use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
-use tiermem_shard::{Command, Lineage, query};
-use tiermem_storage::pack::ArchiveOperation;
-use tiermem_storage::{DirectoryEntry, StorageError};
-use tokio::time::{Instant, sleep};
+use tiermem_shard::{Command, query};
+use tokio::time::sleep;
 
+use self::selection::DirectoryContents;
 use crate::engine::{Engine, RETRY_DELAY};
 use crate::ownership::describe_erasure_hold;
-use crate::packs::REQUEST_CONCURRENCY;
 
-const MAX_RUNNING_COUNT: usize = 128;
 const MAX_POLLED_COUNT: usize = 4096;
-/// The bounds of the time between two requests to empty one pack, each of which costs a GET.
-const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(4);
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
-/// A pack whose requests are further apart does not keep the others waiting.
-const MAX_EXCLUSIVE_INTERVAL: Duration = Duration::from_secs(60);
-/// The longest pause before a poll is repeated. The first is `RETRY_DELAY`.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const BACKUP_ACTIVITY: &str = "waits until the backups with deleted data have expired";
 const HOLD_POLL_INTERVAL: Duration = Duration::from_secs(4);
 
-/// What the directories of packs without recorded contents say; `None` for a corrupt or missing one.
-pub(crate) type DirectoryContents = BTreeMap<PackId, Option<PackContents>>;
+/// What the erasure of packs keeps between its runs.
+#[derive(Default)]
+pub(crate) struct PackErasureState {
+    /// The last pass that this leader has recorded.
+    pass: Option<ArchivePass>,
+    contents: DirectoryContents,
+}
 
 impl Engine {
     pub(crate) async fn erase_packs(&self) -> Result<TaskReport> {
@@ -60,7 +58,7 @@ impl Engine {
         self.shard.propose(&Command::Erasure(step)).await.map(drop)
     }
 
-    async fn erase_packs_if_due(&self, contents: &mut DirectoryContents) -> Result<TaskReport> {
+    async fn erase_packs_if_due(&self, state: &mut PackErasureState) -> Result<TaskReport> {
         let (migrator, rows) = (&self.migrator, self.shard.take_snapshot().rows);
         let extension = self.member.check_index(query::get_shard_extension(&rows))?;
         if extension.recorded_loss_term < extension.resume_term {
@@ -93,7 +91,6 @@ impl Engine {
                 observed_wait.max(Duration::from_micros(wait_us))
             }
         };
-        let start_time_us = confirmed_time_us.unwrap_or(UNKNOWN_TIME_US);
         let interval = migrator.member.policy.get_config().erasure.compute_pass_interval();
         let delay = interval.saturating_sub(wait);
         if !delay.is_zero() && forced_count <= archive_count {
@@ -109,17 +106,79 @@ impl Engine {
             let poll_delay = self.member.cluster.find_held_term_sum().map(|_| HOLD_POLL_INTERVAL);
             return Ok(TaskReport::DONE.run_after(poll_delay.or(sweep_timeout)));
         }
+        let last_pass = state.pass.or(self.member.check_index(find_resumable_pass(&rows))?);
+        drop(rows);
+        let pass = match last_pass.filter(|pass| pass.deletion_count > archive_count) {
+            Some(pass) => pass,
+            None => self.begin_pass(state).await?,
+        };
+        let mut start_time_us = pass.start_time_us;
+        tokio::select! {
+            biased;
+            result = self.run_pass(pass, state) => result?,
+            Err(error) = self.track_next_deletion(pass, &mut start_time_us) => return Err(error),
+        }
+        self.report_activity("records the end of a pass".to_owned());
+        let step = ErasureStep::ConfirmArchive { count: pass.deletion_count, start_time_us };
+        self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
+    }
+
+    /// Advances `time_us` until the shard has a deletion that `pass` does not cover. The deadline of such
+    /// deletions counts from that time.
+    async fn track_next_deletion(&self, pass: ArchivePass, time_us: &mut u64) -> Result<()> {
+        loop {
+            let now_us = self.member.get_confirmed_time_us();
+            let record = self.member.check_index(get_erasure(&self.shard.take_snapshot().rows))?;
+            if record.deletion_count > pass.deletion_count {
+                return Ok(());
+            }
+            *time_us = now_us.unwrap_or(*time_us);
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Determines and records the bounds of a pass for all deletions so far.
+    async fn begin_pass(&self, state: &mut PackErasureState) -> Result<ArchivePass> {
+        let start_time_us = self.member.get_confirmed_time_us().unwrap_or(UNKNOWN_TIME_US);
+        self.report_activity("has the payloads with trimmed records rewritten".to_owned());
+        let rows = vec![self.shard.take_snapshot().rows];
         // The passes of the nodes report and retry a failure, and each rewrite records a new deletion.
-        if let Err(error) = rewrite_trimmed_payloads(&self.store, vec![rows], Duration::MAX).await {
+        if let Err(error) = rewrite_trimmed_payloads(&self.store, rows, Duration::MAX).await {
             tracing::debug!(shard = %self.shard.id, %error, "a pass leaves trimmed records in packs");
         }
-        let rows = self.shard.take_snapshot().rows;
-        let deletion_count = self.member.check_index(get_erasure(&rows))?.deletion_count;
-        let hashes = load_hashes(&migrator.store, &rows, archive_count..deletion_count).await?;
-        drop(rows);
+        let ErasureRecord { deletion_count, .. } =
+            self.member.check_index(get_erasure(&self.shard.take_snapshot().rows))?;
+        self.report_activity("waits until the rows of deleted data are removed".to_owned());
+        wait_for_row_collection(&self.replicas, &self.shard).await?;
+        let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
+        let pass = ArchivePass {
+            deletion_count,
+            start_time_us,
+            counter: self.get_shard_record()?.counter,
+            resume_term: self.member.check_index(extension)?.resume_term,
+            has_erased_backups: false,
+        };
+        self.record_pass(pass, &mut state.pass).await.map(|()| pass)
+    }
 
-        // An attempt that begins after a deletion does not see its group.
-        let last_epoch = self.get_shard_record()?.counter;
+    async fn record_pass(
+        &self,
+        pass: ArchivePass,
+        last_pass: &mut Option<ArchivePass>,
+    ) -> Result<()> {
+        let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
+        if self.member.check_index(extension)?.cluster_version.supports(Feature::RESUMABLE_ERASURE)
+        {
+            self.propose_erasure_step(ErasureStep::RecordArchivePass(pass)).await?;
+        }
+        *last_pass = Some(pass);
+        Ok(())
+    }
+
+    /// Returns once no attempt up to `last_epoch`, and no attempt of an ancestor from before the split,
+    /// can add a pack to the archive.
+    async fn wait_for_uploads(&self, last_epoch: u64) -> Result<()> {
+        let migrator = &self.migrator;
         let find_oldest_epoch = || {
             migrator
                 .member
@@ -136,32 +195,51 @@ impl Engine {
             // The collection of packs does this too, but does not report its errors.
             self.fence_abandoned_uploads().await?;
         }
-        self.report_activity("waits until the backups with deleted data have expired".to_owned());
-        let has_dropped_writes = hashes.contains(&UnrestoredData::Dropped.compute_hash());
-        if has_dropped_writes {
-            self.register_dropped_objects().await?;
+        Ok(())
+    }
+
+    async fn run_pass(&self, pass: ArchivePass, state: &mut PackErasureState) -> Result<()> {
+        let rows = self.shard.take_snapshot().rows;
+        let archive_count = self.member.check_index(get_erasure(&rows))?.archive_count;
+        let hashes = load_hashes(&self.store, &rows, archive_count..pass.deletion_count).await?;
+        drop(rows);
+        let has_deletion = |data: UnrestoredData| hashes.contains(&data.compute_hash());
+        let mut visited_packs = None;
+        if !pass.has_erased_backups {
+            self.wait_for_uploads(pass.counter).await?;
+            self.report_activity(BACKUP_ACTIVITY.to_owned());
+            if has_deletion(UnrestoredData::Dropped) {
+                self.register_dropped_objects().await?;
+            }
+            let remove_backups = async {
+                erase_backups(&self.replicas, &self.shard, pass.counter).await?;
+                self.record_pass(ArchivePass { has_erased_backups: true, ..pass }, &mut state.pass)
+                    .await
+            };
+            // The packs are rewritten during the retention of the old backups. The new backup comes first,
+            // because no pack can be deleted if the new packs leave no space for it.
+            let remove_packs = async {
+                wait_for_later_backup(&self.replicas, &self.shard, pass.counter).await?;
+                let packs = self
+                    .find_affected_packs(pass, &hashes, &mut state.contents, &mut visited_packs)
+                    .await?;
+                self.rewrite_packs(&self.select_inventory(pass)?.0, packs).await?;
+                self.report_activity(BACKUP_ACTIVITY.to_owned());
+                Ok(())
+            };
+            futures::try_join!(remove_backups, remove_packs)?;
         }
-        erase_backups(&self.replicas, &self.shard).await?;
-        self.report_activity("reads their directories".to_owned());
-        self.complete_inventory().await?;
-        let record = self.get_shard_record()?;
-        let Lineage { root_range, split_counter } = record
-            .lineage
-            .unwrap_or(Lineage { root_range: record.range.clone(), split_counter: 0 });
-        let query = InventoryQuery { shard: self.shard.id, last_epoch, split_counter, after: None };
-        let candidates = self.find_candidate_packs(&root_range, query, &hashes, contents).await?;
-        let is_deleted =
-            |group: &GroupKey| hash_group_scopes(group).iter().any(|hash| hashes.contains(hash));
-        let mut packs = self.select_packs(candidates, is_deleted).await?;
-        if has_dropped_writes || hashes.contains(&UnrestoredData::InAncestorPacks.compute_hash()) {
-            packs
-                .extend(self.find_unrestored_packs(&root_range, query, Some(&record.range)).await?);
-        } else if hashes.contains(&UnrestoredData::Unreferenced.compute_hash()) {
+        let mut packs = self
+            .find_affected_packs(pass, &hashes, &mut state.contents, &mut visited_packs)
+            .await?;
+        let ((root_range, query), range) =
+            (self.select_inventory(pass)?, self.get_shard_record()?.range);
+        if has_deletion(UnrestoredData::Dropped) || has_deletion(UnrestoredData::InAncestorPacks) {
+            packs.extend(self.find_unrestored_packs(&root_range, query, Some(&range)).await?);
+        } else if has_deletion(UnrestoredData::Unreferenced) {
             packs.extend(self.find_unrestored_packs(&root_range, query, None).await?);
         }
-        self.rewrite_packs(&root_range, packs).await?;
-        let step = ErasureStep::ConfirmArchive { count: deletion_count, start_time_us };
-        self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
+        self.rewrite_packs(&root_range, packs).await
     }
 
     /// Makes the backups and the packs of the entries that an accepted loss has dropped part of the pass.
@@ -175,215 +253,5 @@ impl Engine {
         }
         supersede_dropped_backups(&self.replicas, &self.shard).await?;
         self.register_orphans(&self.store.packs.list_packs(id).await?).await
-    }
-
-    /// Finds the packs of `query` to which no shard in `root_range` refers, and those that only other shards
-    /// may know, and that have a dead payload in `shared_range`.
-    async fn find_unrestored_packs(
-        &self,
-        root_range: &KeyRange,
-        query: InventoryQuery,
-        shared_range: Option<&KeyRange>,
-    ) -> Result<Vec<PackId>> {
-        let (mut packs, mut selected) = (BTreeSet::new(), Vec::new());
-        self.migrator.scan_inventories(root_range, query, |(pack, _)| packs.extend([pack])).await?;
-        for page in Vec::from_iter(packs.clone()).chunks(MAX_POLLED_COUNT) {
-            for (pack, live_bytes) in
-                page.iter().zip(self.migrator.sum_pack_rows(root_range, page).await?)
-            {
-                if live_bytes.unwrap_or(0) == 0 {
-                    selected.extend(packs.take(pack));
-                }
-            }
-        }
-        if let Some(range) = shared_range {
-            // An own pack to which this shard refers has only writes that it knows.
-            for pack in
-                Vec::from_iter(packs.iter().copied().filter(|pack| pack.shard == self.shard.id))
-            {
-                let file = tiermem_shard::query::get_file(
-                    &self.shard.take_snapshot().rows,
-                    FileId::Pack(pack),
-                );
-                if self.member.check_index(file)?.is_some_and(|file| file.live_bytes > 0) {
-                    packs.remove(&pack);
-                }
-                tokio::task::coop::consume_budget().await;
-            }
-            selected
-                .extend(self.select_packs(packs, |group| range.contains(group.as_bytes())).await?);
-        }
-        Ok(selected)
-    }
-
-    /// Selects the `candidates` that may have a dead payload of a group that `is_affected`.
-    async fn select_packs(
-        &self,
-        candidates: BTreeSet<PackId>,
-        is_affected: impl Fn(&GroupKey) -> bool,
-    ) -> Result<Vec<PackId>> {
-        let mut directories = self.read_directories(candidates);
-        let (mut packs, mut live_bytes) = (Vec::new(), LiveBytes::default());
-        while let Some((pack, directory)) = directories.next().await {
-            if let Ok(entries) = directory {
-                let groups = entries.iter().map(|entry| &entry.group);
-                let groups = Vec::from_iter(groups.filter(|group| is_affected(group)));
-                let file = FileId::Pack(pack);
-                if !live_bytes.has_dead_payload(&self.store, file, &entries, groups).await? {
-                    continue;
-                }
-            }
-            packs.push(pack);
-        }
-        Ok(packs)
-    }
-
-    fn read_directories(
-        &self,
-        packs: BTreeSet<PackId>,
-    ) -> impl Stream<Item = (PackId, Result<Vec<DirectoryEntry>, StorageError>)> {
-        let read = move |pack| async move { (pack, self.store.packs.read_directory(pack).await) };
-        stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY)
-    }
-
-    /// Finds the packs of `query`, among the rows of the shards in `range`, that may have a group of the
-    /// deletions with `hashes`.
-    async fn find_candidate_packs(
-        &self,
-        range: &KeyRange,
-        query: InventoryQuery,
-        hashes: &BTreeSet<u64>,
-        contents: &mut DirectoryContents,
-    ) -> Result<BTreeSet<PackId>> {
-        let hashes = BTreeSet::from_iter(hashes.iter().map(|hash| *hash as u32));
-        let is_affected =
-            |content: &PackContents| content.0.iter().any(|hash| hashes.contains(hash));
-        let (mut candidates, mut unknown_packs) = (BTreeSet::new(), BTreeSet::new());
-        let visit = |(pack, content)| match content {
-            Some(content) => candidates.extend(is_affected(&content).then_some(pack)),
-            None => drop(unknown_packs.insert(pack)),
-        };
-        self.migrator.scan_inventories(range, query, visit).await?;
-        contents.retain(|pack, _| unknown_packs.remove(pack));
-        let mut directories = self.read_directories(unknown_packs);
-        while let Some((pack, directory)) = directories.next().await {
-            let content = match directory {
-                Ok(entries) => {
-                    Some(PackContents::from_groups(entries.iter().map(|entry| &entry.group)))
-                }
-                Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => None,
-                Err(error) => return Err(error.into()),
-            };
-            contents.insert(pack, content);
-            self.store.segments.scheduler().acquire_cpu_step().await;
-        }
-        let affected =
-            contents.iter().filter(|(_, content)| content.as_ref().is_none_or(is_affected));
-        candidates.extend(affected.map(|(pack, _)| *pack));
-        Ok(candidates)
-    }
-
-    /// Returns once the emptied `packs` are deleted: no shard in `range` has a row of them.
-    async fn wait_for_deletion(
-        &self,
-        range: &KeyRange,
-        packs: Vec<PackId>,
-        needs_space: bool,
-    ) -> Result<()> {
-        for packs in packs.chunks(MAX_POLLED_COUNT) {
-            self.report_activity(
-                "waits until the backups with rewritten packs have expired".to_owned(),
-            );
-            unpin_packs(&self.replicas, &self.shard, range, packs, needs_space).await?;
-            self.report_activity(format!("{} must be rewritten or deleted", packs.len()));
-            // A released pack that is absent may still have versions in the bucket, so only the removal
-            // of its row counts.
-            let start_time = Instant::now();
-            while self.migrator.sum_pack_rows(range, packs).await?.iter().any(Option::is_some) {
-                sleep((start_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
-            }
-        }
-        Ok(())
-    }
-
-    /// Empties `packs`, and returns once they are deleted.
-    ///
-    /// The packs of one request become empty together, and the free space of the archive is unknown. So
-    /// their live payloads must fit one new pack, whose upload empties all of them or none. After a
-    /// refusal for space, a request has one pack, and each success doubles its size.
-    async fn rewrite_packs(&self, range: &KeyRange, packs: Vec<PackId>) -> Result<()> {
-        let (mut emptied, mut is_archive_full) = (Vec::new(), false);
-        // When each request is repeated, and the pause after that.
-        let first_request = (Instant::now(), MIN_REQUEST_INTERVAL);
-        let mut remaining =
-            BTreeMap::from_iter(packs.into_iter().map(|pack| (pack, first_request)));
-        let mut progress_time = Instant::now();
-        let mut max_bytes = PACK_BYTES;
-        while !remaining.is_empty() {
-            self.report_activity(format!("{} must be rewritten or deleted", remaining.len()));
-            let mut due_packs = Vec::new();
-            let failure = self.store.packs.get_health().get_failure(ArchiveOperation::Write);
-            if matches!(failure, Some(StorageError::Full(_))) {
-                (is_archive_full, max_bytes) = (true, 0);
-            }
-            // Backups pin the emptied packs, so only a lack of space justifies an early wait for them.
-            if max_bytes < PACK_BYTES && !emptied.is_empty() {
-                self.wait_for_deletion(range, std::mem::take(&mut emptied), true).await?;
-                progress_time = Instant::now();
-            }
-            let first_packs = Vec::from_iter(remaining.keys().copied().take(MAX_RUNNING_COUNT));
-            let sizes = self.migrator.sum_pack_rows(range, &first_packs).await?;
-            let mut total_bytes = 0;
-            for (size, pack) in BTreeSet::from_iter(sizes.into_iter().zip(&first_packs)) {
-                let Some((time, interval)) = remaining.get_mut(pack) else { continue };
-                if *interval <= MAX_EXCLUSIVE_INTERVAL || *time <= Instant::now() {
-                    if total_bytes > 0 && total_bytes + size.unwrap_or(0) > max_bytes {
-                        break;
-                    }
-                    total_bytes += size.unwrap_or(0);
-                }
-                if *time <= Instant::now() {
-                    due_packs.push(*pack);
-                    (*time, *interval) =
-                        (Instant::now() + *interval, (2 * *interval).min(MAX_REQUEST_INTERVAL));
-                }
-            }
-            let requests = stream::iter(due_packs.clone()).map(|pack| self.compact_pack(pack));
-            let results: Vec<_> = requests.buffered(REQUEST_CONCURRENCY).try_collect().await?;
-            let is_present = BTreeMap::from_iter(due_packs.into_iter().zip(results));
-            sleep((progress_time.elapsed() / 4).clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
-            let polled = Vec::from_iter(remaining.keys().copied().take(MAX_POLLED_COUNT));
-            let (live_bytes, previous_count) =
-                (self.migrator.sum_pack_rows(range, &polled).await?, remaining.len());
-            for (pack, live_bytes) in polled.into_iter().zip(live_bytes) {
-                emptied.extend((live_bytes == Some(0)).then_some(pack));
-                // A lost pack keeps its row while it has live payloads.
-                if live_bytes
-                    .is_none_or(|bytes| bytes == 0 || is_present.get(&pack) == Some(&false))
-                {
-                    remaining.remove(&pack);
-                }
-            }
-            if remaining.len() < previous_count {
-                max_bytes = (2 * max_bytes.max(total_bytes)).min(PACK_BYTES);
-                progress_time = Instant::now();
-            }
-        }
-        self.wait_for_deletion(range, emptied, is_archive_full).await
-    }
-
-    /// Starts to empty `pack`, and returns whether the archive has it.
-    async fn compact_pack(&self, pack: PackId) -> Result<bool> {
-        let file = FileId::Pack(pack);
-        match self.store.packs.read_directory(pack).await {
-            Ok(entries) => request_compaction(&self.store, file, entries).await,
-            Err(StorageError::NotFound(_)) => return Ok(false),
-            // Repair finds the groups in a file without its directory.
-            Err(StorageError::Corrupt(_)) => {
-                self.shard.propose(&Command::MarkDamaged(vec![file])).await?;
-            }
-            Err(error) => return Err(error.into()),
-        }
-        Ok(true)
     }
 }

@@ -26,7 +26,7 @@ use crate::lost_payloads::LOST_PAYLOAD_REMEDY;
 const READ_BYTES: u64 = 4 << 20;
 /// The most that the first GET of a directory downloads.
 const DIRECTORY_BYTES: u64 = 256 << 10;
-const LISTED_PACKS_PER_REQUEST: usize = 1000;
+pub(crate) const LISTED_PACKS_PER_REQUEST: usize = 1000;
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 const MAX_FAILURE_COUNT: usize = 3;
 const VERIFICATION_RETRY_DELAY: Duration = Duration::from_secs(5);

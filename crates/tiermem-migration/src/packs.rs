@@ -26,6 +26,7 @@ use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackDeletion;
 
+pub(crate) use self::removals::RemovalChecks;
 use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY};
 use crate::shared_packs::SharedPacks;
 

@@ -15,7 +15,9 @@ use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::backup::import::get_restore_version;
 use crate::keys::{self, Key, RowRange, Table};
+use crate::query;
 use crate::request_results::redact_row;
 use crate::rows::{Garbage, GarbageKind, get_row, get_shard_row};
 use crate::writer::Writer;
@@ -49,6 +51,25 @@ pub struct NodeErasure {
     pub erased_count: u64,
 }
 
+/// The bounds and the progress of one pass that erases deletions from the archive.
+///
+/// The bounds exclude all later packs and backups, so the remaining work only shrinks, however often
+/// the pass is interrupted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivePass {
+    /// The pass covers the first `deletion_count` deletions.
+    pub deletion_count: u64,
+    /// A cluster time at which the shard had no other deletions, or [`UNKNOWN_TIME_US`].
+    pub start_time_us: u64,
+    /// The counter after the rows of those deletions were collected. No backup with a higher number
+    /// and no pack with a higher epoch has their data.
+    pub counter: u64,
+    /// The `resume_term` of the shard at the start of the pass.
+    pub resume_term: u64,
+    /// Whether the deletions have left all backups, and no upload can still add them to the archive.
+    pub has_erased_backups: bool,
+}
+
 /// A change of the [`ErasureRecord`]. Each may be delayed or repeated, and none holds a name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -67,6 +88,8 @@ pub enum ErasureStep {
     RecordDroppedWrites,
     /// Records [`UnrestoredData::Unreferenced`] as deleted, for the writes of a forgotten copy.
     RecordForeignWrites,
+    /// Stores the pass that [`find_resumable_pass`] returns. It needs `Feature::RESUMABLE_ERASURE`.
+    RecordArchivePass(ArchivePass),
 }
 
 /// Data that the source of a restored shard wrote after its backup, or that an accepted loss has
@@ -106,6 +129,21 @@ fn select_deletions(sequences: Range<u64>) -> RowRange {
 /// Reads the progress of erasure.
 pub fn get_erasure(index: &dyn IndexRead) -> Result<ErasureRecord> {
     Ok(get_row(index, &Key::new(Table::Erasure))?.unwrap_or_default())
+}
+
+fn encode_archive_pass() -> Key {
+    Key::new(Table::Erasure).with_bytes(&[0])
+}
+
+/// Reads the last recorded pass, which may be complete. A pass from before a restore or an accepted loss
+/// is ignored, because its bounds exclude the objects that the discarded history has written.
+pub fn find_resumable_pass(index: &dyn IndexRead) -> Result<Option<ArchivePass>> {
+    let Some(pass) = get_row::<ArchivePass>(index, &encode_archive_pass())? else {
+        return Ok(None);
+    };
+    let is_same_history = pass.resume_term == query::get_shard_extension(index)?.resume_term
+        && get_restore_version(index)? <= Some(pass.counter);
+    Ok(is_same_history.then_some(pass))
 }
 
 /// Reads the hashes of the deletions with `sequences`, which start at 0.
@@ -170,6 +208,7 @@ impl Writer<'_> {
                 }
             }
             ErasureStep::RedactResults(keys) => return self.redact_results(keys),
+            ErasureStep::RecordArchivePass(pass) => self.put(&encode_archive_pass(), &pass),
             ErasureStep::RecordDroppedWrites => {
                 let term = self.extension.resume_term;
                 if std::mem::replace(&mut self.extension.recorded_loss_term, term) < term {

@@ -8,7 +8,7 @@ use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::has_surplus_keyspaces;
 use tiermem_storage::StorageError;
 use tiermem_storage::log::LogWrite;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{POLL_INTERVAL, wait_until_done};
 use crate::store::PayloadStore;
@@ -42,9 +42,9 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
     wait_until_done(store, describe_wait).await?;
 
     state.set_activity("rewrites its index");
-    state.progress.lock().purge_start_time = Some(Instant::now());
+    state.progress.lock().is_purging_index = true;
     let purge_result = environment.index.purge().await;
-    state.progress.lock().purge_start_time = None;
+    state.progress.lock().is_purging_index = false;
     stop_unless_transient(store, purge_result)?;
     state.set_activity("rewrites its Raft log");
     // The event loop has queued the same truncations, but they may not have been written yet.
@@ -69,17 +69,12 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
         .map_err(|error| Error::unavailable(format!("cannot delete {}: {error}", path.display())))
 }
 
-/// Returns once a snapshot of the index that is open at the first poll has delayed a pass for an
-/// eighth of `erasure.deadline`. The caller must then drop it.
-pub async fn wait_for_snapshot_expiry(store: &PayloadStore) {
-    let snapshot_time = Instant::now();
+/// Returns once a pass purges the index, which waits for every earlier snapshot. The first check is
+/// delayed, because most snapshots are dropped by then.
+pub async fn wait_for_index_purge(store: &PayloadStore) {
     loop {
         sleep(POLL_INTERVAL).await;
-        let purge_start_time = store.erasure.progress.lock().purge_start_time;
-        if purge_start_time.is_some_and(|time| {
-            time.max(snapshot_time).elapsed()
-                >= store.member.policy.get_config().erasure.deadline / 8
-        }) {
+        if store.erasure.progress.lock().is_purging_index {
             return;
         }
     }

@@ -9,6 +9,7 @@
 //!   `reclaim` has deleted the file under the deletion rule.
 //! - A pass can be interrupted at any step. Only its end is recorded, so the next one repeats it.
 
+mod exports;
 mod live_bytes;
 mod metadata;
 mod replicas;
@@ -16,7 +17,7 @@ mod segments;
 mod trims;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,13 +29,14 @@ use tiermem_proto::{Result, ShardId, api};
 use tiermem_shard::erasure::get_erasure;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::pins::HoldLimits;
 use crate::store::PayloadStore;
 
+pub use exports::ExportLease;
 pub use live_bytes::LiveBytes;
-pub use metadata::wait_for_snapshot_expiry;
+pub use metadata::wait_for_index_purge;
 pub use replicas::load_hashes;
 pub use segments::request_compaction;
 pub use trims::{RewriteTrimmedPayloads, rewrite_trimmed_payloads};
@@ -53,6 +55,7 @@ const RECENT_CALL_AGE: Duration = Duration::from_secs(10);
 pub struct ErasureState {
     progress: Mutex<Progress>,
     request: Notify,
+    export_leases: Mutex<Vec<Weak<ExportLease>>>,
     pub(crate) hold_limits: HoldLimits,
 }
 
@@ -66,8 +69,10 @@ struct Progress {
     /// The start of the last complete pass, if the cluster time was provisional then. Such a time is
     /// not stored, because the pass would count as overdue after the confirmation.
     provisional_pass_time: Option<Instant>,
-    /// The start of the running purge of the index, which waits for earlier snapshots.
-    purge_start_time: Option<Instant>,
+    /// A time at the end of a long pass, at which that pass had erased all deletions.
+    caught_up_time: Option<Instant>,
+    /// Whether a purge of the index is running, which waits for earlier snapshots.
+    is_purging_index: bool,
     /// What the running pass does or waits for.
     activity: String,
     /// What the leader of each shard on this node waits for in the archive.
@@ -95,7 +100,10 @@ impl ErasureState {
 
     /// Publishes what the leader of `shard` waits for in the archive.
     pub fn set_archive_activity(&self, shard: ShardId, activity: String) {
-        self.progress.lock().archive_activities.insert(shard, activity);
+        let previous = self.progress.lock().archive_activities.insert(shard, activity.clone());
+        if previous.as_ref() != Some(&activity) {
+            tracing::debug!(%shard, activity, "the erasure of packs has reached another step");
+        }
     }
 
     /// The time for which this node has seen the deletions of `shard` after `archive_count` waiting to
@@ -118,7 +126,10 @@ impl ErasureState {
     }
 
     fn set_activity(&self, activity: impl Into<String>) {
-        self.progress.lock().activity = activity.into();
+        let activity = activity.into();
+        if std::mem::replace(&mut self.progress.lock().activity, activity.clone()) != activity {
+            tracing::debug!(activity, "the erasure pass has reached another step");
+        }
     }
 }
 
@@ -138,8 +149,7 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
     while let Ok(age) = measure_pass_age(&store) {
         let interval = get_interval();
         let Some((number, is_forced)) = state.start_pass(age >= interval) else {
-            let _ = tokio::time::timeout((interval - age).min(MAX_SLEEP), state.request.notified())
-                .await;
+            let _ = timeout((interval - age).min(MAX_SLEEP), state.request.notified()).await;
             continue;
         };
         let (start_time, start_time_us) = (Instant::now(), store.member.get_confirmed_time_us());
@@ -167,10 +177,12 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
 }
 
 async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
+    let start_time = Instant::now();
     replicas::synchronize(store, is_forced).await?;
     store.erasure.set_activity("has the payloads with trimmed records rewritten");
+    let interval = store.member.policy.get_config().erasure.compute_pass_interval();
     // A payload that cannot be rewritten must not delay the erasure of other data.
-    let failure_budget = store.member.policy.get_config().erasure.compute_pass_interval() / 4;
+    let failure_budget = interval / 4;
     let rewrite_result = trims::rewrite_in_all_shards(store, failure_budget).await;
     if rewrite_result != Ok(false) {
         replicas::synchronize(store, is_forced).await?;
@@ -178,7 +190,10 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     let deletions = replicas::Deletions::load(store).await?;
     replicas::wait_for_collection(store).await?;
     replicas::redact_results(store).await?;
-    segments::erase_segments(store, &deletions).await?;
+    futures::try_join!(
+        segments::erase_segments(store, &deletions),
+        exports::end_exports(store, &deletions)
+    )?;
     segments::erase_dram(store, &deletions).await?;
     // The log keeps its last truncated entry, so that entry must hold no name.
     replicas::synchronize(store, is_forced).await?;
@@ -187,6 +202,12 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     if let Err(error) = &rewrite_result {
         store.erasure.set_activity(format!("retries after an error: {error}"));
         retry_rewrites(store, failure_budget.max(tiermem_replica::SCAN_TIMEOUT)).await;
+    } else if start_time.elapsed() > interval {
+        // The deadline counts from the start of this pass only for the deletions that it has missed.
+        let check_time = Instant::now();
+        if timeout(CALL_TIMEOUT, deletions.are_complete(store)).await == Ok(Ok(true)) {
+            store.erasure.progress.lock().caught_up_time = Some(check_time);
+        }
     }
     rewrite_result.map(drop)
 }
@@ -274,9 +295,11 @@ pub(crate) fn describe_overdue_erasures(store: &PayloadStore) -> Vec<String> {
         return Vec::new();
     }
     let deadline = store.member.policy.get_config().erasure.deadline;
-    let mut activities = Vec::new();
+    let (mut activities, caught_up_time) =
+        (Vec::new(), store.erasure.progress.lock().caught_up_time);
     if matches!(load_pass_time(store), Ok(Some(_)))
         && measure_pass_age(store).is_ok_and(|age| age > deadline)
+        && caught_up_time.is_none_or(|time| time.elapsed() > deadline)
     {
         activities.push(describe_node_activity(store));
     }

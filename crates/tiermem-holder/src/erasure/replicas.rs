@@ -159,9 +159,20 @@ impl Deletions {
         Ok(erased)
     }
 
+    /// Whether the node has the same replicas as at the load, and they had no further deletion at the call.
+    pub async fn are_complete(&self, store: &Arc<PayloadStore>) -> Result<bool> {
+        synchronize(store, false).await?;
+        let mut counts = BTreeMap::new();
+        for shard in store.replicas.list_data_shards() {
+            let record = store.member.check_index(get_erasure(&shard.take_snapshot().rows))?;
+            counts.insert(shard.id, record.deletion_count);
+        }
+        Ok(counts == self.counts)
+    }
+
     /// Lets the shards forget the deletions. After a failure, the next pass covers them again.
-    pub async fn confirm(self, store: &Arc<PayloadStore>) {
-        let confirmations = self.counts.into_iter().map(|(shard, count)| {
+    pub async fn confirm(&self, store: &Arc<PayloadStore>) {
+        let confirmations = self.counts.iter().map(|(&shard, &count)| {
             propose_step(store, shard, ErasureStep::ConfirmNode { node: store.member.id, count })
         });
         join_all(confirmations).await;

@@ -6,6 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_holder::limit_holds;
 use tiermem_proto::{Error, FileId, KeyRange, PackId, Result};
@@ -60,7 +62,7 @@ impl Migrator {
             return Err(Error::unavailable(message));
         }
         if query.after.is_none() && shard.id <= query.shard {
-            self.get_leadership(shard)?.check_removed_packs().await?;
+            self.get_leadership(shard)?.check_removed_packs(query).await?;
         }
         self.member
             .check_index(read_inventory(&shard.take_linearizable_snapshot().await?.rows, query))
@@ -78,24 +80,34 @@ impl Migrator {
         packs.into_iter().map(find_row).collect()
     }
 
-    /// Calls `visit` for each pack that `query` selects in each shard of `range`.
+    /// Calls `visit` for each pack that `query` selects in each shard of `range`. It reads the shards
+    /// concurrently, because each may first send requests to the archive.
     pub(crate) async fn scan_inventories(
         &self,
         range: &KeyRange,
-        mut query: InventoryQuery,
-        mut visit: impl FnMut((PackId, Option<PackContents>)),
+        query: InventoryQuery,
+        visit: impl FnMut((PackId, Option<PackContents>)),
     ) -> Result<()> {
-        let mut key = Some(range.start.clone());
-        while let Some(start) = &key {
-            let reply = self.replicas.call_owner(start, ReadInventory(query), SCAN_TIMEOUT).await?;
-            let page = reply.result;
-            page.packs.into_iter().for_each(&mut visit);
-            query.after = page.cursor;
-            if page.cursor.is_none() {
-                key = find_next_key(range, reply.end);
+        let map = self.member.get_map();
+        let mut parts = Vec::from_iter(map.data_shards().map(|(_, shard)| shard.range.clone()));
+        parts.retain(|part| part.overlaps(range));
+        let visit = &Mutex::new(visit);
+        // The map may lack a split, so a part can have several shards.
+        let scan_part = |part: KeyRange| async move {
+            let (mut key, mut page_query) = (Some(part.start.clone()), query);
+            while let Some(start) = &key {
+                let call = ReadInventory(page_query);
+                let reply = self.replicas.call_owner(start, call, SCAN_TIMEOUT).await?;
+                let page = reply.result;
+                page.packs.into_iter().for_each(&mut *visit.lock());
+                page_query.after = page.cursor.or(query.after);
+                if page.cursor.is_none() {
+                    key = find_next_key(&part, reply.end);
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        try_join_all(Vec::from_iter(parts.into_iter().map(scan_part))).await.map(drop)
     }
 
     /// Sums the live bytes of each of `packs` over the shards of `range`; `None` if it has no row.

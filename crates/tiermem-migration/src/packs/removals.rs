@@ -1,42 +1,95 @@
 //! Finds the packs that have reappeared after their deletion, or in spite of their tombstone.
 //!
-//! The shard records each removal. The leader sends HEAD requests for those packs at ages that double
-//! and in each erasure, and registers any that exists, so that `packs` deletes it again.
+//! The shard records each removal. The leader looks for those packs at ages that double and in each
+//! erasure, and registers any that exists, so that `packs` deletes it again.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{Shared, try_join_all};
+use tiermem_placement::PACK_BYTES;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::reconciler::removal_checks::{LAST_CHECK_AGE_US, list_due_removal_times};
-use tiermem_proto::{FileId, PackId, Result, TimeBounds};
+use tiermem_proto::{Error, FileId, PackId, Result, ShardId, TimeBounds};
+use tiermem_replica::SCAN_TIMEOUT;
+use tiermem_shard::uploads::inventory::InventoryQuery;
 use tiermem_shard::uploads::removals::{PackRemoval, list_removals};
 use tiermem_shard::uploads::{UploadStep, list_newest_fenced_uploads};
 use tiermem_shard::{Command, query};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
-use crate::engine::Engine;
+use super::REQUEST_CONCURRENCY;
+use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
+use crate::pack_scrub::LISTED_PACKS_PER_REQUEST;
 
 /// An erasure checks this many tombstones even if their removals have expired.
 const CHECKED_TOMBSTONE_COUNT: usize = 64;
 /// A new leader repeats the checks of this period, which its predecessor may have missed.
 const TAKEOVER_PERIOD_US: u64 = 60_000_000;
 
+/// For each shard that erases its packs, the check whose result it has not received yet.
+pub(crate) type RemovalChecks =
+    BTreeMap<ShardId, (InventoryQuery, Shared<oneshot::Receiver<Result<()>>>)>;
+
 impl Leadership {
-    /// Registers every recorded pack that has reappeared, and those under the newest tombstones.
-    pub(crate) async fn check_removed_packs(&self) -> Result<()> {
-        let (engine, shard) = (&self.engine, &self.engine.shard);
-        let fenced = list_newest_fenced_uploads(
-            &shard.take_snapshot().rows,
-            shard.id,
-            CHECKED_TOMBSTONE_COUNT,
-        );
-        let mut packs = engine.list_removed_packs(0..=u64::MAX)?;
-        packs.extend(engine.member.check_index(fenced)?);
-        engine.register_existing_packs(packs).await
+    /// Registers the removed packs of `query` that have reappeared.
+    ///
+    /// The check runs as a task, because it may outlast the timeout of the peer call. This function then
+    /// fails, and the next call with the same `query` waits for the same task.
+    pub(crate) async fn check_removed_packs(&self, query: InventoryQuery) -> Result<()> {
+        let checks = &self.engine.task_states.removal_checks;
+        let start_check = || {
+            let (engine, (sender, receiver)) = (self.engine.clone(), oneshot::channel());
+            self.tasks.spawn_background(async move {
+                let _ = sender.send(engine.check_selected_removals(query).await);
+            });
+            (query, receiver.shared())
+        };
+        let check = {
+            let mut checks = checks.lock();
+            checks.retain(|shard, (earlier, _)| *shard != query.shard || *earlier == query);
+            checks.entry(query.shard).or_insert_with(start_check).1.clone()
+        };
+        let Ok(result) = timeout(SCAN_TIMEOUT / 2, check).await else {
+            let message = format!("shard {} still checks its removed packs", self.engine.shard.id);
+            return Err(Error::unavailable(message));
+        };
+        checks.lock().retain(|_, (other, _)| *other != query);
+        result.unwrap_or_else(|_| Err(Error::not_leader(None)))
     }
 }
 
 impl Engine {
+    /// Checks all packs that have a recorded removal or one of the newest tombstones, if `query` selects
+    /// one of them. The shards that ask at the same time share one check.
+    async fn check_selected_removals(&self, query: InventoryQuery) -> Result<()> {
+        let request_time = Instant::now();
+        if !self.list_checked_packs().await?.into_iter().any(|pack| query.selects_pack(pack)) {
+            return Ok(());
+        }
+        let mut last_start_time = self.task_states.full_removal_check_time.lock().await;
+        if *last_start_time <= Some(request_time) {
+            let start_time = Instant::now();
+            self.register_existing_packs(self.list_checked_packs().await?).await?;
+            *last_start_time = Some(start_time);
+        }
+        Ok(())
+    }
+
+    async fn list_checked_packs(&self) -> Result<Vec<PackId>> {
+        let mut packs = self.member.check_index(list_newest_fenced_uploads(
+            &self.shard.take_snapshot().rows,
+            self.shard.id,
+            CHECKED_TOMBSTONE_COUNT,
+        ))?;
+        packs.extend(self.list_removed_packs(0..=u64::MAX).await?);
+        Ok(packs)
+    }
+
     /// Records that `packs` have just been deleted or fenced.
     pub async fn record_removal(&self, packs: Vec<PackId>) -> Result<()> {
         self.member.clock.wait_for_estimate().await;
@@ -53,7 +106,7 @@ impl Engine {
         if self.find_first_removal_time_us(0..=u64::MAX)?.is_some() {
             for (age_us, times_us) in list_due_removal_times(previous_us, now_us) {
                 let last_time_us = *times_us.end();
-                let packs = self.list_removed_packs(times_us)?;
+                let packs = self.list_removed_packs(times_us).await?;
                 let has_expired_removal = age_us == LAST_CHECK_AGE_US && !packs.is_empty();
                 self.register_existing_packs(packs).await?;
                 // Forgetting is irreversible, so it needs the time of a quorum.
@@ -80,21 +133,49 @@ impl Engine {
         Ok(self.member.check_index(removals)?.first().map(|removal| removal.time_us))
     }
 
-    fn list_removed_packs(&self, times_us: RangeInclusive<u64>) -> Result<Vec<PackId>> {
-        let removals = list_removals(&self.shard.take_snapshot().rows, times_us, usize::MAX);
-        Ok(self.member.check_index(removals)?.into_iter().flat_map(|r| r.packs).collect())
+    async fn list_removed_packs(&self, times_us: RangeInclusive<u64>) -> Result<Vec<PackId>> {
+        let ((mut cursor_us, end_us), mut packs) = (times_us.into_inner(), Vec::new());
+        let mut read_page = |times_us, limit| {
+            let page = list_removals(&self.shard.take_snapshot().rows, times_us, limit);
+            let page = self.member.check_index(page)?;
+            packs.extend(page.iter().flat_map(|removal| &removal.packs));
+            Result::<_>::Ok(page.get(limit - 1).map(|removal| removal.time_us))
+        };
+        while let Some(last_us) = read_page(cursor_us..=end_us, PAGE_LENGTH)? {
+            // Several removals can have the time at which the page ends.
+            read_page(last_us..=last_us, usize::MAX)?;
+            cursor_us = last_us + 1;
+            self.store.segments.scheduler().acquire_cpu_step().await;
+        }
+        Ok(packs)
     }
 
-    /// Registers those of `packs` that exist without a row.
-    async fn register_existing_packs(&self, mut packs: Vec<PackId>) -> Result<()> {
-        packs.sort_unstable();
-        packs.dedup();
-        let (rows, mut unknown_packs) = (self.shard.take_snapshot().rows, Vec::new());
+    /// Registers those of `packs` that exist without a row. If their HEAD requests would take more round
+    /// trips than a listing, it lists their prefix, so its duration does not grow with the number of `packs`.
+    async fn register_existing_packs(&self, packs: Vec<PackId>) -> Result<()> {
+        let mut prefixes = BTreeMap::<_, BTreeSet<PackId>>::new();
         for pack in packs {
-            let record = self.member.check_index(query::get_file(&rows, FileId::Pack(pack)))?;
-            unknown_packs.extend(record.is_none().then_some(pack));
+            let record = query::get_file(&self.shard.take_snapshot().rows, FileId::Pack(pack));
+            if self.member.check_index(record)?.is_none() {
+                let prefix = (pack.shard, pack.get_backup_kind().is_some());
+                prefixes.entry(prefix).or_default().insert(pack);
+            }
+            tokio::task::coop::consume_budget().await;
         }
-        drop(rows);
-        self.register_orphans(&self.measure_packs(unknown_packs).await?).await
+        let check_prefix = |((shard, is_backup), packs): (_, BTreeSet<PackId>)| async move {
+            let stored_count = (self.get_shard_record()?.pack_bytes / PACK_BYTES) as usize;
+            let max_head_count =
+                REQUEST_CONCURRENCY * (1 + stored_count / LISTED_PACKS_PER_REQUEST);
+            let mut existing = match is_backup {
+                _ if packs.len() <= max_head_count => {
+                    self.measure_packs(Vec::from_iter(packs.clone())).await?
+                }
+                true => self.store.packs.list_backup_objects(shard).await?,
+                false => self.store.packs.list_packs(shard).await?,
+            };
+            existing.retain(|(pack, _)| packs.contains(pack));
+            self.register_orphans(&existing).await
+        };
+        try_join_all(Vec::from_iter(prefixes.into_iter().map(check_prefix))).await.map(drop)
     }
 }

@@ -13,8 +13,8 @@ use crate::engine::{Engine, TICK};
 use crate::eviction::EvictionState;
 use crate::housekeeping::HousekeepingState;
 use crate::override_copies::OverrideCopies;
-use crate::pack_erasure::DirectoryContents;
-use crate::packs::{FIRST_LISTING_DELAY, PackState};
+use crate::pack_erasure::PackErasureState;
+use crate::packs::{FIRST_LISTING_DELAY, PackState, RemovalChecks};
 use crate::rebuild::RebuiltNodes;
 use crate::repair::RepairState;
 
@@ -30,7 +30,7 @@ pub(crate) struct TaskStates {
     pub eviction: Mutex<Option<EvictionState>>,
     pub upload_batcher: Mutex<UploadBatcher>,
     pub packs: Mutex<PackState>,
-    pub pack_erasure: Mutex<DirectoryContents>,
+    pub pack_erasure: Mutex<PackErasureState>,
     /// Held during a rewrite of trimmed payloads, which every member requests.
     pub payload_rewrite: Mutex<()>,
     /// Calls and expiry also hold it, while they refresh a copy.
@@ -43,6 +43,11 @@ pub(crate) struct TaskStates {
     pub undue_position: parking_lot::Mutex<(u64, AgingTime)>,
     /// The time since which each segment compaction has found a running move of a replica.
     pub move_wait_start_time: parking_lot::Mutex<Option<tokio::time::Instant>>,
+    /// The time since which each segment compaction has found a backlog of uploads.
+    pub backlog_wait_start_time: parking_lot::Mutex<Option<tokio::time::Instant>>,
+    pub removal_checks: parking_lot::Mutex<RemovalChecks>,
+    /// The start of the last successful check of all removed packs. It is held during such a check.
+    pub full_removal_check_time: Mutex<Option<tokio::time::Instant>>,
     /// The cluster time of the last check of the removed packs.
     pub removal_check_time_us: Mutex<Option<u64>>,
 }

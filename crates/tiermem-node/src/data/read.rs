@@ -4,6 +4,7 @@ pub(super) mod archive_fetch;
 mod bulk;
 mod early_fetch;
 pub(super) mod export;
+mod export_spool;
 mod inline_source;
 mod permits;
 

@@ -33,6 +33,9 @@ impl Feature {
     /// Control group: the map keeps the IDs of all claims of its history.
     pub const RETIRED_CLAIMS: Self = Self(ClusterVersion::V6);
 
+    /// Shard: the bounds and the progress of an erasure pass in the archive are recorded.
+    pub const RESUMABLE_ERASURE: Self = Self(ClusterVersion::V6);
+
     /// Shard: a TTL starts with a log entry that follows its commit.
     pub const TTL_STAMPS: Self = Self(ClusterVersion::V6);
 }

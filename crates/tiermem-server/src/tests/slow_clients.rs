@@ -297,6 +297,9 @@ async fn slow_export_delays_an_erasure_only_for_a_part_of_the_deadline() {
 
     set_deadline("30s").await;
     let client = Client::new(&leader.get_endpoint(), ClientOptions::default()).unwrap();
+    let group = client.group("agent", "group");
+    group.commit().put("deleted", "value").await.unwrap();
+    group.commit().delete("deleted").await.unwrap();
     // The node ends an unread stream after 60 s in any case.
     client.erase_within(Duration::from_secs(45), |_| {}).await.unwrap();
     let status = parts.map_ok(drop).try_collect::<()>().await.unwrap_err();
@@ -307,4 +310,27 @@ async fn slow_export_delays_an_erasure_only_for_a_part_of_the_deadline() {
     let parts: Vec<_> = client.export_group(request).await.unwrap().try_collect().await.unwrap();
     let last_part = parts.last().unwrap();
     assert!(matches!(last_part, api::export_part::Part::Data(data) if data.ends_with(b"inline")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group() {
+    let fixture = Fixture::start(16 * MIB).await;
+    let leader = &fixture.nodes[0];
+    let client = Client::new(&leader.get_endpoint(), ClientOptions::default()).unwrap();
+    let commit = client.group("agent", "group").commit().put("title", "inline");
+    commit.append("trace", ["first", "second"]).await.unwrap();
+    client.group("agent", "group").commit().put("video", vec![7; 9 << 20]).await.unwrap();
+    client.group("agent", "other").commit().put("state", "value").await.unwrap();
+    let service = leader.gateway.get_service().unwrap();
+    service.get_node().unwrap().member.environment.index.flush().await.unwrap();
+    let request = api::ExportGroupRequest { namespace: "agent".into(), group: "group".into() };
+    let mut stub = MemoryClient::new(leader.connect_with_small_window().await);
+    let parts = stub.export_group(request.clone()).await.unwrap().into_inner();
+
+    client.group("agent", "other").delete().await.unwrap();
+    // The node ends an unread stream after 60 s in any case.
+    client.erase_within(Duration::from_secs(45), |_| {}).await.unwrap();
+    let actual: Vec<_> = parts.map_ok(|message| message.part.unwrap()).try_collect().await.unwrap();
+    let expected: Vec<_> = client.export_group(request).await.unwrap().try_collect().await.unwrap();
+    assert!(actual[1..] == expected[1..], "the pages or the data differ");
 }

@@ -28,7 +28,7 @@ impl PackContents {
 }
 
 /// Selects the packs that may have groups of `shard`: its own, and those of its ancestors.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InventoryQuery {
     /// The shard that asks. Its ancestors have lower IDs.
     pub shard: ShardId,
@@ -38,6 +38,15 @@ pub struct InventoryQuery {
     pub split_counter: u64,
     /// The cursor of the previous page.
     pub after: Option<PackId>,
+}
+
+impl InventoryQuery {
+    /// Whether `pack` is selected on any page.
+    pub fn selects_pack(&self, pack: PackId) -> bool {
+        let last_epoch =
+            if pack.shard == self.shard { self.last_epoch } else { self.split_counter };
+        pack.shard <= self.shard && pack.epoch.0 <= last_epoch
+    }
 }
 
 /// One page of the result of an [`InventoryQuery`].
@@ -51,13 +60,11 @@ pub struct InventoryPage {
 
 /// Reads the next page of the packs that `selection` selects, and that have a row in `index`.
 pub fn read_inventory(index: &dyn IndexRead, selection: InventoryQuery) -> Result<InventoryPage> {
-    let InventoryQuery { shard, last_epoch, split_counter, after } = selection;
     let (mut page, mut hash_count) = (InventoryPage::default(), 0);
     for ((pack, _), row_count) in
-        query::list_packs(index, after, MAX_PAGE_ROW_COUNT)?.into_iter().zip(1..)
+        query::list_packs(index, selection.after, MAX_PAGE_ROW_COUNT)?.into_iter().zip(1..)
     {
-        let last_epoch = if pack.shard == shard { last_epoch } else { split_counter };
-        if pack.shard <= shard && pack.epoch.0 <= last_epoch {
+        if selection.selects_pack(pack) {
             let contents = get_pack_contents(index, pack)?;
             hash_count += contents.as_ref().map_or(0, |contents| contents.0.len());
             page.packs.push((pack, contents));

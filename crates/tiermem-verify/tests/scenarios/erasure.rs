@@ -1,6 +1,7 @@
 //! Erasure under migrations, crashes and outages.
 
 mod archive_requests;
+mod duration;
 mod trims;
 mod waits;
 

@@ -4,13 +4,15 @@
 //! - All pages describe the same version, whatever is committed while the stream runs.
 //! - A page fits into one commit, and has more than [`PAGE_BYTES`] only for one value or record.
 //! - Memory does not grow with the group: pages are planned as the receiver takes them.
+//! - An erasure waits for the snapshot only until the remaining pages are in a [`Spool`].
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tiermem_admission::{BULK_STEP_BYTES, FlowId, Resource};
-use tiermem_holder::{Pin, wait_for_snapshot_expiry};
+use tiermem_holder::{ExportLease, Pin, wait_for_index_purge};
 use tiermem_migration::create_absent_group_error;
 use tiermem_proto::api::export_part::Part;
 use tiermem_proto::api::trace_read::Start;
@@ -18,8 +20,10 @@ use tiermem_proto::{Error, GroupKey, Kind, Result, api, limits};
 use tiermem_replica::ShardSnapshot;
 use tiermem_shard::query::{self, ReadPlan, Slice};
 use tiermem_shard::{GroupRecord, OverrideAddress, Slot};
+use tokio::sync::Mutex;
 
 use super::bulk::PlanSource;
+use super::export_spool::{Spool, Step};
 use super::inline_source::InlineSource;
 use super::{Reader, create_overwritten_error, merge_small_parts, split_windows};
 use crate::data::overrides::convert_overrides;
@@ -44,9 +48,39 @@ const PIN_BATCH_LENGTH: usize = 1000;
 /// The parts of `Memory.ExportGroup`.
 pub type ExportStream = BoxStream<'static, Result<Part>>;
 
-enum Step {
-    Describe(api::ExportPage),
-    Fetch(InlineSource, Vec<Slice>),
+/// Where the remaining pages of an export are.
+enum PageSource {
+    Snapshot(Box<Pager>),
+    Spool(Spool),
+}
+
+impl PageSource {
+    /// Returns the steps of the next page, or `None` after the last.
+    async fn take_page(&mut self) -> Result<Option<Vec<Step>>> {
+        match self {
+            Self::Snapshot(pager) if pager.is_finished => Ok(None),
+            Self::Snapshot(pager) => {
+                let entry_count = pager.record.object_count.min(PAGE_ENTRY_COUNT as u64);
+                let _permit = pager.reader.admit_step(entry_count * ENTRY_COST).await;
+                pager.plan_page().map(Some)
+            }
+            Self::Spool(spool) => spool.read_page().await,
+        }
+    }
+
+    /// Moves the remaining pages to a file in the data directory of `node`, and drops the snapshot.
+    async fn spool_pages(&mut self, node: &Node) -> Result<()> {
+        let quarantine_path = node.member.environment.quarantine_path.as_deref();
+        let directory =
+            quarantine_path.and_then(Path::parent).map_or_else(std::env::temp_dir, Path::to_owned);
+        let mut spool = Spool::create(directory).await?;
+        while let Some(steps) = self.take_page().await? {
+            spool.write_page(steps).await?;
+        }
+        spool.rewind().await?;
+        *self = Self::Spool(spool);
+        Ok(())
+    }
 }
 
 /// Divides one version of a group into pages.
@@ -75,6 +109,7 @@ pub(crate) async fn export_group(
     node.store.admission.check_delay(Resource::Bulk, flow)?;
     let mut permit =
         node.store.admission.admit(Resource::CallMemory, flow, BULK_STEP_BYTES).await?;
+    let lease = ExportLease::acquire(&node.store, group.clone());
     let snapshot = shard.take_owning_snapshot(group.as_bytes()).await?;
     let record = node.member.check_index(query::get_group(&snapshot.rows, &group))?;
     let record = record.ok_or_else(|| create_absent_group_error(&group))?;
@@ -110,11 +145,11 @@ pub(crate) async fn export_group(
         async move {
             let parts = match step {
                 Step::Describe(page) => vec![Part::Page(page)],
-                Step::Fetch(inline_source, slices) => {
+                Step::Fetch(slices, inline_payloads) => {
                     let source = PlanSource {
                         record: state.1.clone(),
                         stale_slots: Vec::new(),
-                        inline_source,
+                        inline_source: InlineSource::Copies(inline_payloads),
                     };
                     let tasks = state.0.node.member.tasks.clone();
                     let fetch = async move { state.0.fetch_in_steps(slices, &source).await };
@@ -126,31 +161,37 @@ pub(crate) async fn export_group(
             Ok::<_, Error>(stream::iter(parts).map(Ok))
         }
     };
-    let steps = stream::try_unfold(pager, |mut pager| async {
-        if pager.is_finished {
-            return Ok(None);
-        }
-        let tasks = pager.reader.node.member.tasks.clone();
-        let plan_page = async move {
-            let entry_count = pager.record.object_count.min(PAGE_ENTRY_COUNT as u64);
-            let _permit = pager.reader.admit_step(entry_count * ENTRY_COST).await;
-            Result::<_>::Ok(Some((stream::iter(pager.plan_page()?).map(Ok), pager)))
+    let (source, tasks) =
+        (Arc::new(Mutex::new(PageSource::Snapshot(pager.into()))), node.member.tasks.clone());
+    let steps = stream::try_unfold(source.clone(), move |source| {
+        let take_page = async move {
+            let steps = source.lock().await.take_page().await?;
+            Result::<_>::Ok(steps.map(|steps| (stream::iter(steps).map(Ok), source)))
         };
-        Subtask::spawn(&tasks, plan_page).join().await?
+        // A task releases the lock even if the stream is not polled.
+        let subtask = Subtask::spawn(&tasks, take_page);
+        async { subtask.join().await? }
     });
     let parts = steps.try_flatten().map_ok(run_step).try_buffered(STEPS_IN_FLIGHT).try_flatten();
-    let store = node.store.clone();
+    let spooling_node = node.clone();
     let cancellation = async move {
-        wait_for_snapshot_expiry(&store).await;
-        Error::unavailable(
-            "the export of the group has delayed an erasure for an eighth of erasure.deadline; \
-             repeat it, read it faster, or raise that deadline",
-        )
+        let release_snapshot = async {
+            wait_for_index_purge(&spooling_node.store).await;
+            source.lock().await.spool_pages(&spooling_node).await
+        };
+        tokio::select! {
+            biased;
+            () = lease.wait_for_expiry() => Error::unavailable(
+                "the export has delayed the erasure of deleted data of its group for an eighth of \
+                 erasure.deadline; repeat it, read it faster, or raise that deadline",
+            ),
+            Err(error) = release_snapshot => error,
+        }
     };
     Ok(spawn_relay(
         &node.member.tasks,
         stream::iter([Ok(Part::Header(header))]).chain(parts).boxed(),
-        // An export holds a snapshot, for which erasure waits, so it has the shortest timeout.
+        // An export holds a snapshot or a file, so it has the shortest timeout.
         |_| 0,
         cancellation,
     ))
@@ -230,10 +271,12 @@ impl Pager {
         }
         self.is_finished = self.pending.is_empty();
         let page = api::ExportPage { entries, is_last: self.is_finished };
-        let windows = split_windows(slices, WINDOW_BYTES)
-            .into_iter()
-            .map(|window| Step::Fetch(InlineSource::new(&self.snapshot.rows, &window), window));
-        Ok(std::iter::once(Step::Describe(page)).chain(windows).collect())
+        let mut steps = vec![Step::Describe(page)];
+        for window in split_windows(slices, WINDOW_BYTES) {
+            let payloads = InlineSource::new(&self.snapshot.rows, &window).copy_payloads(&window);
+            steps.push(Step::Fetch(window, self.reader.node.member.check_index(payloads)?));
+        }
+        Ok(steps)
     }
 
     /// Selects a whole value, or the next records of a trace: those that fit, but at least one.

@@ -32,13 +32,21 @@ impl InlineSource {
 
     /// Replaces the snapshot by the payloads of `slices`, for a stream whose client sets its duration.
     pub fn release_snapshot(&mut self, slices: &[Slice]) -> tiermem_storage::Result<()> {
+        *self = Self::Copies(self.copy_payloads(slices)?);
+        Ok(())
+    }
+
+    /// Reads the payloads of those of `slices` that are inline.
+    pub fn copy_payloads(
+        &self,
+        slices: &[Slice],
+    ) -> tiermem_storage::Result<BTreeMap<Slot, Bytes>> {
         let inline = slices.iter().filter(|slice| slice.payload.is_inline());
         let mut copies = BTreeMap::new();
         for slot in BTreeSet::from_iter(inline.map(|slice| slice.slot)) {
             copies.extend(self.read_payload(slot)?.map(|data| (slot, data)));
         }
-        *self = Self::Copies(copies);
-        Ok(())
+        Ok(copies)
     }
 
     fn read_payload(&self, slot: Slot) -> tiermem_storage::Result<Option<Bytes>> {

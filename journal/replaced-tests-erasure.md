@@ -1,0 +1,7 @@
+# Replaced tests of erasure
+
+| Old test | What it asserted | Rule | Replacement |
+|---|---|---|---|
+| `erase_removes_the_common_prefix_of_the_groups_beside_a_boundary` | As an expected failure: `erase` succeeds, and no file has the prefix. | ERASE-12: `erase ADDRESS` fails if a boundary keeps its prefix. | `erase_fails_if_a_boundary_keeps_the_common_prefix_of_erased_groups`: it fails, names the prefix, and leaves no other marker. |
+| `erase_leaves_no_name_in_the_boundaries_of_shards` | `erase` exits with 0, and no file has a name. | The same; the boundary keeps one character. | The same test expects that failure, and still finds no name. |
+| `slow_export_delays_an_erasure_only_for_a_part_of_the_deadline` | A pass without any deletion ends an export. | ERASE-29: only a deletion in its group ends an export. | The same test deletes an object of the group first. A new one covers another group. |
