@@ -10,5 +10,5 @@
 | `node_that_has_missed_take_ownership_changes_its_address` (expected failure) | The node is admitted without the option. | C1 | `node_that_has_missed_take_ownership_moves_only_with_moved_from` |
 | `cluster_resumes_after_three_or_four_nodes_have_changed_their_addresses`, the moves of three nodes in `tests/client_identity.rs`, `status_comes_from_the_majority_if_the_first_endpoint_is_cut_off`, `partial_address_change_deadlocks_cluster.py`, `idle_client_refuses_cluster_after_second_move.py` | Some nodes move without the option. | C1 | They pass the option. Their assertions are unchanged. |
 | The three tests `*_whose_packs_were_deleted_reports_a_problem_from_its_start` | The only problem names the pack. | C3 | They also require `copy_incomplete`, which names `tiermem restore`. |
-| `utilizations_of_unequal_nodes_differ_by_at_most_ten_points` (expected failure) | One of 12 seeds exceeds 10 points. | None. After C2, none of the 12 did, presumably because the start of a cluster has another timing. | It tries 36 seeds. PLACEMENT-12 is not fixed. |
+| `utilizations_of_unequal_nodes_differ_by_at_most_ten_points` (expected failure) | One of 12 seeds exceeds 10 points. | None. In two builds with C2, none of the 12 did; in a later one, the third did. The result presumably depends on the timing of the start. | It tries 36 seeds. PLACEMENT-12 is not fixed. |
 | `former_voters_with_two_…` and `former_voters_with_three_rolled_back_disks_form_no_quorum` (expected failure) | Former voters of a data shard among 12 nodes form a quorum with three old disks, and none with two. | C2 stops both, unless they are the former control group too. | The five start as the whole cluster. The audit finds the second quorum in shard 0. |

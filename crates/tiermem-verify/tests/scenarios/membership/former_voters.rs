@@ -34,9 +34,11 @@ fn check_isolated_former_voters(rolled_back_indexes: &[usize]) -> Result<()> {
         scenario.write_turn(0).await?;
         sleep_seconds(6).await;
         let images = Vec::from_iter(voters.iter().map(|machine| cluster.capture_image(*machine)));
+        for _ in &voters {
+            cluster.add_machine();
+        }
         cluster.power_off(voters[1]);
         for (index, machine) in voters.iter().enumerate() {
-            cluster.add_machine();
             cluster.power_off(*machine);
             if rolled_back_indexes.contains(&index) {
                 cluster.restore_image(*machine, &images[index]);
