@@ -1,5 +1,6 @@
-"""Selects the scripts to run."""
+"""Selects the scripts to run, and finds the earlier releases that they need."""
 
+import os
 import re
 from pathlib import Path
 
@@ -8,6 +9,9 @@ import tomllib
 
 DIRECTORY = Path(__file__).resolve().parent
 CHECKOUT = DIRECTORY.parents[1]
+BUGS = tomllib.loads((DIRECTORY / "bugs.toml").read_text())
+# The value of each variable is this path in the directory of a cached release.
+RELEASE_PATHS = {"TIERMEM_RELEASED_BINARY": "tiermem", "TIERMEM_RELEASED_PYTHONPATH": "python"}
 
 
 def pytest_addoption(parser):
@@ -23,17 +27,16 @@ def read_open_bug_ids():
 def pytest_generate_tests(metafunc):
     if "script" not in metafunc.fixturenames:
         return
-    bugs, open_ids = tomllib.loads((DIRECTORY / "bugs.toml").read_text()), read_open_bug_ids()
-    open_ids |= set(bugs["limits"])
+    open_ids = read_open_bug_ids() | set(BUGS["limits"])
     is_fixed = metafunc.config.getoption("--fixed")
     cases = [
         pytest.param(
             DIRECTORY / f"{name}.py",
             is_fixed,
-            bug_id in bugs["deterministic"],
+            bug_id in BUGS["deterministic"],
             id=f"{bug_id}-{name}",
         )
-        for bug_id, names in bugs["scripts"].items()
+        for bug_id, names in BUGS["scripts"].items()
         if (bug_id not in open_ids) == is_fixed
         for name in names
     ]
@@ -43,3 +46,22 @@ def pytest_generate_tests(metafunc):
 @pytest.fixture
 def checkout():
     return CHECKOUT
+
+
+@pytest.fixture
+def release_environment(script):
+    """Returns the variables that name the release which `script` needs, or skips the test.
+
+    A variable that is already set takes precedence over the cached build.
+    """
+    source = script.read_text()
+    variables = [name for name in RELEASE_PATHS if name in source and name not in os.environ]
+    if not variables:
+        return {}
+    script_name = str(script.relative_to(DIRECTORY).with_suffix(""))
+    commit = next((key for key, names in BUGS["releases"].items() if script_name in names), None)
+    assert commit, f"{script_name} uses {variables}, so bugs.toml must list it under [releases]"
+    directory = CHECKOUT / "target/releases" / commit
+    if not (directory / "tiermem").exists():
+        pytest.skip(f"{script_name} needs a build of {commit}; run `cargo xtask regressions`")
+    return {name: str(directory / RELEASE_PATHS[name]) for name in variables}

@@ -3,7 +3,7 @@
 A script starts its own cluster from `TIERMEM_BINARY`, and exits with 1 if its bug shows, with 0 if
 not, and with 2 if its set-up failed. With `--control`, it leaves the trigger out. Scripts use fixed
 ports, mount file systems and add firewall rules, so they must run in their own namespaces.
-The scripts of upgrades also need another build; each names its environment variable.
+The scripts of upgrades also need an earlier release; see `[releases]` in bugs.toml.
 """
 
 import os
@@ -28,7 +28,7 @@ ENVIRONMENT = {
 }
 
 
-def test_script(script, is_fixed, is_deterministic, checkout):
+def test_script(script, is_fixed, is_deterministic, checkout, release_environment):
     if subprocess.run([*ISOLATION_COMMAND, "true"]).returncode != 0:
         pytest.skip("network, mount and PID namespaces need root and iproute2")
     timeout_command = ["timeout", "--signal=KILL", str(TIMEOUT_S)]
@@ -36,7 +36,7 @@ def test_script(script, is_fixed, is_deterministic, checkout):
         [*timeout_command, *ISOLATION_COMMAND, sys.executable, script],
         stdin=subprocess.DEVNULL,
         cwd=checkout,
-        env={**os.environ, **ENVIRONMENT, "TIERMEM_CHECKOUT": str(checkout)},
+        env={**os.environ, **ENVIRONMENT, **release_environment, "TIERMEM_CHECKOUT": str(checkout)},
     ).returncode
     if is_fixed:
         assert exit_code == 0

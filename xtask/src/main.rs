@@ -1,6 +1,7 @@
-//! Development tasks: `cargo xtask test` and `cargo xtask lint`.
+//! Development tasks, such as `cargo xtask check` and `cargo xtask test`.
 
 mod fuzz;
+mod regressions;
 mod test_suites;
 
 use std::path::{Path, PathBuf};
@@ -18,8 +19,16 @@ const DEVELOPMENT_EXTRAS: [&str; 3] = ["dev", "langgraph", "openai-agents"];
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
+    /// Run the linters, the Rust unit tests and the seeded simulation, in a few minutes.
+    Check,
     /// Run every Rust and Python test.
     Test,
+    /// Run the scripts of all fixed bugs in parallel. It needs root; see docs/guarantees.md.
+    Regressions {
+        /// Passed to pytest.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        pytest_arguments: Vec<String>,
+    },
     /// Run only the Python tests.
     TestPython {
         /// Passed to pytest.
@@ -54,15 +63,16 @@ enum Task {
 
 fn main() -> Result<()> {
     match Task::parse() {
+        Task::Check => run_quick_checks(),
         Task::Test => test_suites::run_all_suites(),
+        Task::Regressions { pytest_arguments } => {
+            regressions::run_regression_scripts(&pytest_arguments)
+        }
         Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
         Task::TestS3 { pytest_arguments } => test_s3(&pytest_arguments),
         Task::TestPackages => test_packages(),
         Task::Fuzz(options) => fuzz::run_fuzz_tests(&options),
-        Task::Lint => {
-            lint_rust()?;
-            lint_python()
-        }
+        Task::Lint => run_linters(),
         Task::BenchLanggraph { script_arguments } => {
             run_benchmark("python/benchmarks/langgraph_savers.py", &script_arguments)
         }
@@ -70,6 +80,12 @@ fn main() -> Result<()> {
             run_benchmark("python/benchmarks/adapter_costs.py", &script_arguments)
         }
     }
+}
+
+fn run_quick_checks() -> Result<()> {
+    run_linters()?;
+    let targets = ["--lib", "--bins", "--test", "simulation"];
+    run_command(create_cargo_command().args(["test", "--workspace"]).args(targets))
 }
 
 fn test_python(pytest_arguments: &[String]) -> Result<()> {
@@ -123,6 +139,11 @@ fn create_install_command(extras: &[&str], profile: &str) -> Command {
     command.args(["install", "--quiet", &format!(".[{}]", extras.join(","))]);
     command.env("MATURIN_PEP517_ARGS", format!("--profile {profile}"));
     command
+}
+
+fn run_linters() -> Result<()> {
+    lint_rust()?;
+    lint_python()
 }
 
 fn lint_rust() -> Result<()> {

@@ -30,7 +30,7 @@ def is_rewrite_refusal(stderr: str, checkpoint_id: str) -> bool:
 def check_rerun(cluster: Cluster) -> bool:
     path, environment = f"{cluster.directory}/source.db", dict(os.environ, PYTHONSAFEPATH="1")
     if not IS_CONTROL:
-        environment["PYTHONPATH"] = os.environ.get("TIERMEM_RELEASED_PYTHONPATH", "")
+        environment["PYTHONPATH"] = os.environ["TIERMEM_RELEASED_PYTHONPATH"]
     config = create_config("thread") | {"metadata": {"email": "bela@example.com"}}
     with SqliteSaver.from_conn_string(path) as source:
         build_chat_graph(PlainState, source).invoke(create_input("question"), config)

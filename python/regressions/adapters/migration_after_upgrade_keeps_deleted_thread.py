@@ -3,7 +3,7 @@ of what the source has deleted".
 
 Trigger: the released package migrates two threads. The source deletes one, and the current package
 repeats the migration twice. The interpreter must import the released package when PYTHONPATH is
-TIERMEM_RELEASED_PYTHONPATH, by default empty.
+TIERMEM_RELEASED_PYTHONPATH.
 
 Expected: the copy of that thread is deleted, or a rerun names it.
 With --control, the current package also runs the first migration.
@@ -22,7 +22,7 @@ import tiermem
 def check_rerun(cluster: Cluster) -> bool:
     path, environment = f"{cluster.directory}/source.db", dict(os.environ)
     if not IS_CONTROL:
-        environment["PYTHONPATH"] = os.environ.get("TIERMEM_RELEASED_PYTHONPATH", "")
+        environment["PYTHONPATH"] = os.environ["TIERMEM_RELEASED_PYTHONPATH"]
         environment["PYTHONSAFEPATH"] = "1"  # The working directory may have the current package.
     with SqliteSaver.from_conn_string(path) as source:
         graph = build_chat_graph(PlainState, source)

@@ -3,7 +3,7 @@ refreshed its TTL".
 
 Trigger: the source refreshes the TTL of an item, and its copy expires. A worker with the released
 package sweeps the store. The interpreter must import the released package when PYTHONPATH is
-TIERMEM_RELEASED_PYTHONPATH, by default empty.
+TIERMEM_RELEASED_PYTHONPATH.
 
 Expected: a rerun copies the item again, or exits with 1.
 With --control, the worker has the current package.
@@ -30,7 +30,7 @@ assert tiermem.langgraph.TiermemStore(tiermem.Client(sys.argv[1])).sweep_ttl() =
 def check_rerun(cluster: Cluster) -> bool:
     path, environment = f"{cluster.directory}/source.db", dict(os.environ, PYTHONSAFEPATH="1")
     if not IS_CONTROL:
-        environment["PYTHONPATH"] = os.environ.get("TIERMEM_RELEASED_PYTHONPATH", "")
+        environment["PYTHONPATH"] = os.environ["TIERMEM_RELEASED_PYTHONPATH"]
     with SqliteStore.from_conn_string(path, ttl={"refresh_on_read": True}) as source:
         source.setup()
         source.put(("user",), "key", {"text": "value"}, ttl=TTL_S / 60)

@@ -4,7 +4,7 @@ Trigger: the released package migrates a thread, and answers its first interrupt
 thread is exported and imported. The current package repeats the migration of the unchanged source.
 
 Expected: the answer stays. `--control` reruns with the released package, which the interpreter must
-import when PYTHONPATH is TIERMEM_RELEASED_PYTHONPATH, by default empty.
+import when PYTHONPATH is TIERMEM_RELEASED_PYTHONPATH.
 """
 
 import os
@@ -32,7 +32,7 @@ def build_form(saver: Any) -> Any:
 
 
 def run_released(command: list[str]) -> None:
-    path = os.environ.get("TIERMEM_RELEASED_PYTHONPATH", "")
+    path = os.environ["TIERMEM_RELEASED_PYTHONPATH"]
     subprocess.run(command, env={**os.environ, "PYTHONPATH": path}, check=True, timeout=60)
 
 

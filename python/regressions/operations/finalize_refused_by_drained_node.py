@@ -2,21 +2,27 @@
 
 Promise: U2. docs/operations.md: "refused while a node supports less or does not answer, unless that node is lost or drained".
 Trigger (plain use): node-6 is drained and left running, and the other five are upgraded.
-Expected: `finalize` succeeds. TIERMEM_NEXT_BINARY must name a build that supports one more cluster version.
+Expected: `finalize` activates the next version. TIERMEM_BINARY needs debug assertions, so that it can act as that version.
 Control: the drained node is stopped.
 """
 
+import json
 import os
 import signal
 
-from _cluster import run_reproduction, start_cluster
+from _cluster import Cluster, run_reproduction, start_cluster
+
+
+def get_active_version(cluster: Cluster) -> int:
+    result = cluster.run_command("upgrade", "status", "--json", numbers=[1])
+    return json.loads(result.stdout)["active_version"]
 
 
 def reproduce_bug(is_control: bool) -> bool:
-    next_binary = os.environ["TIERMEM_NEXT_BINARY"]
     with start_cluster(6) as cluster:
         cluster.check_command("node", "drain", "node-6")
-        cluster.binary = next_binary
+        expected_version = get_active_version(cluster) + 1
+        os.environ["TIERMEM_DEBUG_NEXT_VERSION"] = "1"
         for number in range(1, 6):
             cluster.stop_nodes([number], signal.SIGTERM)
             cluster.start_node(number)
@@ -27,7 +33,7 @@ def reproduce_bug(is_control: bool) -> bool:
         print(
             f"finalize: expected exit code 0, actual {result.returncode}: {(result.stdout + result.stderr).strip()}"
         )
-        return result.returncode != 0
+        return result.returncode != 0 or f"version {expected_version} is" not in result.stdout
 
 
 if __name__ == "__main__":
