@@ -17,13 +17,15 @@ use tiermem_backup::restore::{
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{BootId, Error, ErrorKind, Result, api};
 use tiermem_storage::pack::PackStore;
-use tiermem_transport::{Network, PeerCall};
+use tiermem_transport::{CALL_TIMEOUT, CallError, PeerCall};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::participant::RestoreState;
 use self::participant::{FinishRestore, GetPlan, PollFirstBackups, PollRestore, Progress, SetPlan};
 use crate::NodeService;
-use crate::cluster::{ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders};
+use crate::cluster::{
+    ADMISSION_TIMEOUT, Describe, Description, create_membership_error, describe_founders,
+};
 
 impl NodeService {
     fn open_packs(&self, cluster_id: BootId) -> PackStore {
@@ -160,12 +162,16 @@ impl NodeService {
             empty_shard_ids: Vec::new(),
         };
         let own_reports = Vec::from_iter(outsiders.iter().filter_map(|(_, report)| *report));
-        if let Some(error) = own_reports.iter().find_map(|report| report.failure.clone()) {
+        let failure = own_reports
+            .iter()
+            .find_map(|report| Some((report.failure.clone()?, report.extension.damaged_object)));
+        if let Some((error, damaged_object)) = failure {
             if error.kind() == ErrorKind::InvalidArgument && member_map.is_none() {
                 self.open_packs(first_report.cluster_id).delete_claim(claim_id).await?;
                 self.call_addresses(addresses, SetPlan(None)).await?;
                 if options.accepts_data_loss
-                    && self.restore_state.damaged_rows.record_load_error(&error)
+                    && let Some(object) = damaged_object
+                    && self.restore_state.damaged_rows.insert(object)
                 {
                     // The next call selects other backups.
                     return Ok(create_progress_response(0));
@@ -327,14 +333,20 @@ impl NodeService {
     /// Fails if a node of the source answers, because the restored cluster will delete its packs.
     async fn check_source_stopped(&self, plan: &RestorePlan, is_archive_full: bool) -> Result<()> {
         let addresses = BTreeSet::from_iter(&plan.source_addresses);
+        let network = &self.environment.network;
         let nodes = join_all(Vec::from_iter(
-            addresses.into_iter().map(|address| self.fetch_description(address)),
+            addresses
+                .into_iter()
+                .map(|address| network.probe_address(address, &Describe, CALL_TIMEOUT)),
         ));
         let nodes = nodes.await;
-        let mut errors = nodes.iter().filter_map(|node| node.as_ref().err());
+        let handshake_failure = nodes.iter().find_map(|node| match node {
+            Err(CallError::Handshake(error)) => Some(error),
+            _ => None,
+        });
         // The address may also have been reused, so only a recent claim makes it count as the source.
         // In a full archive, a running source cannot replace its claim.
-        if let Some(error) = errors.find(|error| <dyn Network>::is_handshake_failure(error))
+        if let Some(error) = handshake_failure
             && (is_archive_full
                 || plan.has_recent_source_claim(&self.open_packs(plan.map.cluster_id)).await?)
         {

@@ -16,6 +16,6 @@ pub use batching::split_by_size;
 pub use calls::{CALL_TIMEOUT, CallRouter, PeerCall, PeerRequest, PeerResponse};
 pub use limits::{ConnectionLimits, MAX_CLIENT_COUNT, compute_connection_limits};
 pub use messages::{Lane, PeerState, RaftBatch, Route, Sender, SenderExtension};
-pub use network::{Network, PeerProtocol};
+pub use network::{CallError, Network, PeerProtocol};
 pub use peer_latency::PeerLatencies;
 pub use tcp::{Handler, Protocol, Transport, TransportError, serve_peers};

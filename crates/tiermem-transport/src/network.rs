@@ -7,7 +7,38 @@ use tiermem_proto::{Error, Result};
 
 use crate::calls::{PeerCall, PeerRequest, PeerResponse};
 use crate::messages::RaftBatch;
-use crate::tcp::{Protocol, Transport};
+use crate::tcp::{Protocol, Transport, TransportError, TransportFailure};
+
+/// Why a call to an address has failed.
+#[derive(Debug)]
+pub enum CallError {
+    /// A process has answered at the address, but with other credentials, versions or protocol.
+    Handshake(Error),
+    /// The connection has failed in another way, or the recipient has returned this error.
+    Other(Error),
+}
+
+impl From<Error> for CallError {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl From<TransportError> for CallError {
+    fn from(cause: TransportError) -> Self {
+        let error = Error::unavailable(cause.to_string());
+        match cause.failure {
+            TransportFailure::Handshake(_) => Self::Handshake(error),
+            TransportFailure::Other(_) => Self::Other(error),
+        }
+    }
+}
+
+impl From<CallError> for Error {
+    fn from((CallError::Handshake(error) | CallError::Other(error)): CallError) -> Self {
+        error
+    }
+}
 
 /// The connections to other nodes, by peer address.
 #[async_trait]
@@ -17,7 +48,7 @@ pub trait Network: Send + Sync {
 
     /// Sends `request` and returns the response, or `Unavailable` if the connection fails. The
     /// caller sets the timeout by dropping the future.
-    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse>;
+    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse, CallError>;
 }
 
 impl dyn Network {
@@ -28,22 +59,23 @@ impl dyn Network {
         call: &C,
         timeout: Duration,
     ) -> Result<C::Reply> {
+        Ok(self.probe_address(address, call, timeout).await?)
+    }
+
+    /// As `call_address`, for a caller that must know whether another kind of process has answered.
+    pub async fn probe_address<C: PeerCall>(
+        &self,
+        address: &str,
+        call: &C,
+        timeout: Duration,
+    ) -> Result<C::Reply, CallError> {
         let response = self.call(address, PeerRequest::new(None, call));
         let response = tokio::time::timeout(timeout, response).await.map_err(|_| {
             Error::unavailable(format!("the node at {address} did not answer within {timeout:?}"))
         })?;
-        response?.decode_reply::<C>()
-    }
-
-    /// Whether the call that failed with `error` reached a process with other credentials, versions or
-    /// protocol.
-    pub fn is_handshake_failure(error: &Error) -> bool {
-        error.message.contains(HANDSHAKE_FAILURE)
+        Ok(response?.decode_reply::<C>()?)
     }
 }
-
-/// Ends the message of a connection that was refused in its handshake.
-pub(crate) const HANDSHAKE_FAILURE: &str = " (the handshake failed)";
 
 /// The protocol between nodes.
 pub struct PeerProtocol;
@@ -67,8 +99,47 @@ impl Network for Transport<PeerProtocol> {
         }
     }
 
-    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
-        let response = Transport::call(self, address, request.lane, request).await;
-        response.map_err(|error| Error::unavailable(error.to_string()))?
+    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse, CallError> {
+        let response = Transport::call(self, address, request.lane, request).await?;
+        Ok(response?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::{Deserialize, Serialize};
+    use tiermem_storage::Tasks;
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Ping;
+
+    impl PeerCall for Ping {
+        const NAME: &str = "Ping";
+        type Reply = ();
+    }
+
+    async fn send_ping(address: &str) -> Result<(), CallError> {
+        let tasks = Tasks::default();
+        let transport = Transport::<PeerProtocol>::new("caller", Default::default(), &tasks);
+        (&transport as &dyn Network).probe_address(address, &Ping, Duration::from_secs(60)).await
+    }
+
+    #[tokio::test]
+    async fn other_protocol_is_a_handshake_failure_but_a_closed_connection_is_not() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (result, _stream) = tokio::join!(send_ping(&address), async {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            stream.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").await.unwrap();
+            stream
+        });
+        assert!(matches!(result, Err(CallError::Handshake(_))), "{result:?}");
+        let close_connection = async { drop(listener.accept().await.unwrap()) };
+        let (result, ()) = tokio::join!(send_ping(&address), close_connection);
+        assert!(matches!(result, Err(CallError::Other(_))), "{result:?}");
     }
 }

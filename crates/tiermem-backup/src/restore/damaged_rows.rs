@@ -4,34 +4,27 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use tiermem_proto::{Error, PackId};
+use tiermem_proto::PackId;
 use tiermem_storage::StorageError;
 
-const MESSAGE_PREFIX: &str = "cannot read the rows of";
-
-/// Names `object` in the error of a load, in the form that [`DamagedRows`] recognizes.
-pub(super) fn describe_damaged_rows(object: PackId) -> String {
-    format!("{MESSAGE_PREFIX} {object:?}:")
-}
-
-/// The messages of the loads that have failed for damaged rows.
+/// The objects in which a load has found damaged rows.
 #[derive(Default)]
-pub struct DamagedRows(Mutex<BTreeSet<String>>);
+pub struct DamagedRows(Mutex<BTreeSet<PackId>>);
 
 impl DamagedRows {
-    /// Records the `error` of a load. Returns whether it reports damaged rows that were not yet known.
-    pub fn record_load_error(&self, error: &Error) -> bool {
-        error.message.contains(MESSAGE_PREFIX) && self.0.lock().insert(error.message.to_string())
+    /// Records that the rows of `object` are damaged. Returns whether that was not yet known.
+    pub fn insert(&self, object: PackId) -> bool {
+        self.0.lock().insert(object)
     }
 
-    /// Removes all errors.
+    /// Removes all objects.
     pub fn clear(&self) {
         self.0.lock().clear();
     }
 
-    /// Fails with `Corrupt` if a recorded error names `object`.
+    /// Fails with `Corrupt` if `object` has been recorded.
     pub(super) fn check_object(&self, object: PackId) -> Result<(), StorageError> {
-        match self.0.lock().iter().any(|message| message.contains(&describe_damaged_rows(object))) {
+        match self.0.lock().contains(&object) {
             true => Err(StorageError::Corrupt(format!("the rows of {object:?} are damaged"))),
             false => Ok(()),
         }

@@ -17,7 +17,6 @@ use tiermem_storage::pack::PackStore;
 use tiermem_storage::{Result, StorageError};
 use tokio::task::yield_now;
 
-use super::damaged_rows::describe_damaged_rows;
 use super::{RestorePlan, convert_error};
 use crate::format::{Manifest, decode_block, is_manifest, read_manifest, read_row_blocks};
 use crate::listing::{list_objects, read_live_packs, select_missing_packs};
@@ -26,6 +25,33 @@ const OBJECT_CONCURRENCY: usize = 4;
 /// Bounds the memory of a load, because [`Index::write`] never waits for the disk.
 const MAX_UNFLUSHED_BYTES: usize = 16 << 20;
 const SCAN_PAGE_LENGTH: usize = 4096;
+
+/// Why a load has failed.
+#[derive(Clone, Debug)]
+pub struct LoadError {
+    /// The error for the operator.
+    pub error: Error,
+    /// The object whose rows are damaged, if that is the cause.
+    pub damaged_object: Option<PackId>,
+}
+
+impl From<Error> for LoadError {
+    fn from(error: Error) -> Self {
+        Self { error, damaged_object: None }
+    }
+}
+
+/// A failure while the rows of a backup are read or converted.
+struct RowError {
+    cause: StorageError,
+    damaged_object: Option<PackId>,
+}
+
+impl From<StorageError> for RowError {
+    fn from(cause: StorageError) -> Self {
+        Self { cause, damaged_object: None }
+    }
+}
 
 /// The keyspace of the replica.
 struct Replica<'a> {
@@ -43,23 +69,30 @@ pub async fn load_replica(
     plan: &RestorePlan,
     shard: ShardId,
     checks_packs: bool,
-) -> tiermem_proto::Result<()> {
+) -> Result<(), LoadError> {
     let mut replica = Replica { index, prefix, unflushed_bytes: 0 };
-    replica.load_shard(packs, plan, shard).await.map_err(convert_error)?;
+    replica.load_shard(packs, plan, shard).await.map_err(
+        |RowError { cause, damaged_object }| LoadError {
+            error: convert_error(cause),
+            damaged_object,
+        },
+    )?;
     if checks_packs && !plan.options.accepts_data_loss {
-        let missing = list_missing_packs(packs, &replica.take_snapshot()).await?;
+        let missing =
+            list_missing_packs(packs, &replica.take_snapshot()).await.map_err(Error::from)?;
         if missing.contains(&get_absent_pack()) {
             return Err(Error::invalid_argument(format!(
                 "the backup of shard {shard} lacks payloads that its source could not read; select \
                  another time with --at, or restore the other data with --accept-data-loss"
-            )));
+            ))
+            .into());
         }
         if let Some(pack) = missing.first() {
             return Err(Error::invalid_argument(format!(
                 "the archive lacks {} packs of the backup of shard {shard}, or they are damaged, such as \
                  {pack:?}; select another time, or restore the other data with --accept-data-loss",
                 missing.len()
-            )));
+            )).into());
         }
     }
     Ok(())
@@ -92,16 +125,20 @@ async fn find_restore_marker(packs: &PackStore, manifest: PackId) -> Result<u64>
 }
 
 /// As [`read_row_blocks`]. A second read rules out damage in transit, because the error may exclude the backup.
-async fn read_rows_or_report_damage(packs: &PackStore, object: PackId) -> Result<Vec<Bytes>> {
+async fn read_rows_or_report_damage(
+    packs: &PackStore,
+    object: PackId,
+) -> Result<Vec<Bytes>, RowError> {
     let mut result = read_row_blocks(packs, object).await;
     if matches!(result, Err(StorageError::Corrupt(_))) {
         result = read_row_blocks(packs, object).await;
     }
     result.map_err(|error| match error {
-        StorageError::Corrupt(cause) => {
-            StorageError::Corrupt(format!("{} {cause}", describe_damaged_rows(object)))
-        }
-        error => error,
+        StorageError::Corrupt(cause) => RowError {
+            cause: StorageError::Corrupt(format!("cannot read the rows of {object:?}: {cause}")),
+            damaged_object: Some(object),
+        },
+        error => error.into(),
     })
 }
 
@@ -145,7 +182,7 @@ impl Replica<'_> {
         packs: &PackStore,
         plan: &RestorePlan,
         shard: ShardId,
-    ) -> Result<()> {
+    ) -> Result<(), RowError> {
         let (range, object) = (&plan.map.shards[&shard].range, plan.manifests.get(&shard));
         let mut unrestored_data = UnrestoredData::InAncestorPacks;
         if let Some(&object) = object {
@@ -174,12 +211,11 @@ impl Replica<'_> {
             unrestored_data: (!plan.options.is_clone).then_some(unrestored_data),
         };
         self.update_rows(|rows| reset_shard(rows, parameters)).await?;
-        self.apply_command(Command::ActivateVersion(plan.map.extension.cluster_version))
-            .await
-            .map(drop)
+        self.apply_command(Command::ActivateVersion(plan.map.extension.cluster_version)).await?;
+        Ok(())
     }
 
-    async fn load_rows(&mut self, packs: &PackStore, objects: Vec<PackId>) -> Result<()> {
+    async fn load_rows(&mut self, packs: &PackStore, objects: Vec<PackId>) -> Result<(), RowError> {
         let read_object = |object| async move {
             read_rows_or_report_damage(packs, object).await.map(|blocks| (object, blocks))
         };

@@ -34,7 +34,7 @@ pub(crate) const ADMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Asks a node, which may have no cluster, for its identity.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Describe;
+pub(crate) struct Describe;
 
 impl PeerCall for Describe {
     const NAME: &str = "Describe";

@@ -33,7 +33,9 @@ pub(crate) use declarations::{RunningDeclarations, collect_replica_reports, decl
 pub(crate) use endpoints::hide_foreign_endpoints;
 pub(crate) use heartbeat::Heartbeat;
 pub(crate) use heartbeat::PeerContact;
-pub(crate) use join::{ADMISSION_TIMEOUT, Description, create_membership_error, describe_founders};
+pub(crate) use join::{
+    ADMISSION_TIMEOUT, Describe, Description, create_membership_error, describe_founders,
+};
 pub(crate) use policy::PolicyVotes;
 pub use refresh::refresh_map;
 pub use stored_files::can_catch_up;

@@ -112,7 +112,7 @@ mod tests {
     use tiermem_control::{ClusterMap, Founder, NodeInfo};
     use tiermem_proto::BootId;
     use tiermem_proto::codec::version::get_supported_versions;
-    use tiermem_transport::{CallRouter, PeerRequest, PeerResponse, RaftBatch};
+    use tiermem_transport::{CallError, CallRouter, PeerRequest, PeerResponse, RaftBatch};
 
     use super::*;
 
@@ -129,7 +129,11 @@ mod tests {
     impl Network for ReleasedPeers {
         fn send_raft(&self, _: &str, _: RaftBatch) {}
 
-        async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
+        async fn call(
+            &self,
+            address: &str,
+            request: PeerRequest,
+        ) -> Result<PeerResponse, CallError> {
             let mut versions = get_supported_versions();
             versions.max = versions.min;
             let description = Arc::new(Description {
@@ -146,7 +150,7 @@ mod tests {
             calls.register(&description, |description, Describe| async move {
                 Ok((*description).clone())
             });
-            calls.serve_request(request).await
+            Ok(calls.serve_request(request).await?)
         }
     }
 

@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tiermem_backup::restore::{DamagedRows, RestoreOptions, RestorePlan, load_replica};
+use tiermem_backup::restore::{DamagedRows, LoadError, RestoreOptions, RestorePlan, load_replica};
 use tiermem_control::{ClusterMap, RestoreOrigin};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{RESTORE_KEY, encode_row, load_row};
+use tiermem_proto::codec::Extension;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{BootId, Error, NodeId, Result, ShardId, VOTER_COUNT};
+use tiermem_proto::{BootId, Error, NodeId, PackId, Result, ShardId, VOTER_COUNT};
 use tiermem_replica::{
     Genesis, KeyspaceId, create_initial_rows, delete_keyspace, has_surplus_keyspaces,
     list_initial_keyspaces,
@@ -52,6 +53,15 @@ pub(super) struct Progress {
     pub is_loaded: bool,
     /// Why the load has stopped. It is reported once, and the next poll resumes the load.
     pub failure: Option<Error>,
+    pub extension: Extension<ProgressExtension>,
+}
+
+/// The fields that version 6 has added to [`Progress`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct ProgressExtension {
+    /// The object whose damaged rows have caused `failure`.
+    pub damaged_object: Option<PackId>,
 }
 
 /// Starts or resumes the load, if the node has a plan.
@@ -124,7 +134,7 @@ enum Load {
     #[default]
     Stopped,
     Running(Tasks),
-    Failed(Error),
+    Failed(LoadError),
     Complete,
 }
 
@@ -227,9 +237,14 @@ impl NodeService {
             loaded_count: row.loaded_shards.len() as u32,
             is_loaded: matches!(*load, Load::Complete),
             failure: None,
+            extension: Extension::default(),
         };
         match &*load {
-            Load::Failed(error) => (progress.failure, *load) = (Some(error.clone()), Load::Stopped),
+            Load::Failed(LoadError { error, damaged_object }) => {
+                progress.failure = Some(error.clone());
+                progress.extension.0.damaged_object = *damaged_object;
+                *load = Load::Stopped;
+            }
             Load::Stopped => {
                 let (service, tasks) = (self.clone(), self.environment.tasks.create_child());
                 *load = Load::Running(tasks.clone());
@@ -246,7 +261,7 @@ impl NodeService {
         Ok(Some(progress))
     }
 
-    async fn load_replicas(&self, row: RestoreRow, tasks: &Tasks) -> Result<()> {
+    async fn load_replicas(&self, row: RestoreRow, tasks: &Tasks) -> Result<(), LoadError> {
         let _keyspaces = self.restore_state.keyspaces.lock().await;
         let RestoreRow { loaded_shards, plan, .. } = row;
         let node = plan.map.resolve_node(&self.options.info.name)?;
@@ -258,12 +273,13 @@ impl NodeService {
         let mut loads = loads.buffer_unordered(REPLICA_CONCURRENCY);
         while let Some(shard) = loads.try_next().await? {
             let _load = self.restore_state.load.lock().await;
-            if let Some(mut row) = self.read_restore_row()?.filter(|_| !tasks.is_stopped()) {
+            let row = self.read_restore_row().map_err(Error::from)?;
+            if let Some(mut row) = row.filter(|_| !tasks.is_stopped()) {
                 row.loaded_shards.insert(shard);
                 self.environment.index.write(vec![encode_row(RESTORE_KEY, &row)]);
             }
         }
-        Ok(self.environment.index.flush().await?)
+        Ok(self.environment.index.flush().await.map_err(Error::from)?)
     }
 
     async fn load_keyspace(
@@ -272,9 +288,9 @@ impl NodeService {
         plan: &RestorePlan,
         node: NodeId,
         (shard, keyspace): (ShardId, KeyspaceId),
-    ) -> Result<ShardId> {
+    ) -> Result<ShardId, LoadError> {
         let index = &*self.environment.index;
-        delete_keyspace(index, keyspace).await?;
+        delete_keyspace(index, keyspace).await.map_err(Error::from)?;
         if shard != ShardId::CONTROL {
             let checks_packs = plan.map.shards[&shard].replicas[0] == node;
             load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs).await?;

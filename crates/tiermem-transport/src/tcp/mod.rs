@@ -60,8 +60,18 @@ pub trait Handler<P: Protocol>: Send + Sync + 'static {
 
 /// A call without a response. The peer may have handled the request.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("peer {address}: {reason}")]
+#[error("peer {address}: {failure}")]
 pub struct TransportError {
     address: String,
-    reason: String,
+    pub(crate) failure: TransportFailure,
+}
+
+/// The cause of a [`TransportError`].
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum TransportFailure {
+    /// The peer has other credentials, versions or protocol.
+    #[error("{0} (the handshake failed)")]
+    Handshake(String),
+    #[error("{0}")]
+    Other(String),
 }

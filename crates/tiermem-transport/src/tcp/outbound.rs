@@ -20,9 +20,8 @@ use super::connection::{
     measure_frame, run_connection,
 };
 use super::liveness::Role;
-use super::{Protocol, TransportError};
+use super::{Protocol, TransportError, TransportFailure};
 use crate::messages::Lane;
-use crate::network::HANDSHAKE_FAILURE;
 
 /// The unsent messages and the unanswered requests of one connection.
 const QUEUE_BYTES: usize = 64 << 20;
@@ -31,7 +30,7 @@ const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
 /// A connection without traffic for one or two such periods is closed, which ends its pings.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, String>>;
+type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, TransportFailure>>;
 
 /// The sending side of a node.
 pub struct Transport<P: Protocol> {
@@ -66,9 +65,9 @@ enum Outgoing<P: Protocol> {
 }
 
 impl<P: Protocol> Outgoing<P> {
-    fn fail(self, reason: &io::Error) {
+    fn fail(self, failure: &TransportFailure) {
         if let Self::Frame { call: Some((_, reply)), .. } = self {
-            let _ = reply.send(Err(reason.to_string()));
+            let _ = reply.send(Err(failure.clone()));
         }
     }
 }
@@ -77,7 +76,7 @@ impl<P: Protocol> Outgoing<P> {
 struct PendingCall<P: Protocol> {
     call_id: u64,
     queue: mpsc::UnboundedSender<Outgoing<P>>,
-    response: oneshot::Receiver<Result<P::Response, String>>,
+    response: oneshot::Receiver<Result<P::Response, TransportFailure>>,
 }
 
 impl<P: Protocol> Drop for PendingCall<P> {
@@ -121,10 +120,10 @@ impl<P: Protocol> Transport<P> {
         lane: Lane,
         request: P::Request,
     ) -> Result<P::Response, TransportError> {
-        let make_error = |reason| TransportError { address: address.to_owned(), reason };
+        let make_error = |failure| TransportError { address: address.to_owned(), failure };
         let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
         let request = CallerFrame::<(), _>::Request { call_id, request };
-        let size = measure_frame(&request).map_err(make_error)?;
+        let size = measure_frame(&request).map_err(TransportFailure::Other).map_err(make_error)?;
         let Link { queue, budget } = self.get_link(address, lane);
         let reservation = budget.reserve(size).await;
         let (frame, (reply, response)) = (encode_frame(&request, size), oneshot::channel());
@@ -132,7 +131,9 @@ impl<P: Protocol> Transport<P> {
         let _ = queue.send(Outgoing::Frame { frame, call: Some((call_id, reply)), reservation });
         let mut call = PendingCall { call_id, queue, response };
         let response = (&mut call.response).await;
-        response.unwrap_or_else(|_| Err("this node is stopping".into())).map_err(make_error)
+        response
+            .unwrap_or_else(|_| Err(TransportFailure::Other("this node is stopping".into())))
+            .map_err(make_error)
     }
 
     fn get_link(&self, address: &str, lane: Lane) -> Link<P> {
@@ -180,17 +181,19 @@ async fn run_link<P: Protocol>(
             }
             Err(error) => {
                 let is_mismatch = error.kind() == io::ErrorKind::InvalidData;
-                let suffix = if is_mismatch { HANDSHAKE_FAILURE } else { "" };
                 if is_mismatch && !has_reported_mismatch {
                     has_reported_mismatch = true;
                     tracing::error!(address, %error, "cannot connect to a peer");
                 }
-                let error =
-                    io::Error::new(error.kind(), format!("cannot connect: {error}{suffix}"));
-                first.fail(&error);
+                let reason = format!("cannot connect: {error}");
+                let failure = match is_mismatch {
+                    true => TransportFailure::Handshake(reason),
+                    false => TransportFailure::Other(reason),
+                };
+                first.fail(&failure);
                 let deadline = Instant::now() + RECONNECT_BACKOFF;
                 while let Ok(Some(outgoing)) = timeout_at(deadline, queue.recv()).await {
-                    outgoing.fail(&error);
+                    outgoing.fail(&failure);
                 }
             }
         }
@@ -224,8 +227,8 @@ async fn run_calls<P: Protocol>(
     let handle_frame = |frame: ResponseFrame<IfKnown<P::Response>>, _| {
         if let Some((reply, _)) = pending.lock().remove(&frame.call_id) {
             let describe_unknown = || "this build does not know the response".to_owned();
-            let _ = reply
-                .send(frame.result.and_then(|response| response.0.ok_or_else(describe_unknown)));
+            let result = frame.result.and_then(|response| response.0.ok_or_else(describe_unknown));
+            let _ = reply.send(result.map_err(TransportFailure::Other));
         }
     };
     let wait_until_idle = async {
@@ -243,7 +246,7 @@ async fn run_calls<P: Protocol>(
         error = run_connection(stream, role, Some(first), queue, prepare_frame, handle_frame) => error,
     };
     for (reply, _) in pending.into_inner().into_values() {
-        let _ = reply.send(Err(error.to_string()));
+        let _ = reply.send(Err(TransportFailure::Other(error.to_string())));
     }
     error
 }

@@ -13,7 +13,7 @@ use tiermem_node::NodeService;
 use tiermem_proto::codec::measure_encoding;
 use tiermem_proto::{Error, Result};
 use tiermem_transport::Network;
-use tiermem_transport::{PeerRequest, PeerResponse, RaftBatch};
+use tiermem_transport::{CallError, PeerRequest, PeerResponse, RaftBatch};
 use tokio::sync::oneshot;
 
 use self::slow_link::SlowLink;
@@ -139,14 +139,14 @@ impl Network for SimulatedNetwork {
         }
     }
 
-    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse> {
+    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse, CallError> {
         let refused = || Error::unavailable(format!("the connection to {address} failed"));
         let (cluster, to) = self.connect(address).ok_or_else(refused)?;
         let is_exempt = cluster.network.lock().allows_clock_calls
             && request.decode_call::<tiermem_member::ReadClocks>().is_some();
         let is_cut = |index| cluster.network.lock().call_cuts.contains(&index);
         if !is_exempt && (is_cut(self.index) || is_cut(to)) {
-            return Err(refused());
+            return Err(refused().into());
         }
         let lane = request.lane;
         cluster.transfer_frame((self.index, to, lane), || measure_encoding(&request)).await;
@@ -155,6 +155,6 @@ impl Network for SimulatedNetwork {
         let response =
             cluster.call_node(Some(self.index), to, handler).await.ok_or_else(refused)?;
         cluster.transfer_frame((to, self.index, lane), || measure_encoding(&response)).await;
-        response
+        Ok(response?)
     }
 }
