@@ -7,6 +7,8 @@
 
 use std::sync::Arc;
 
+use hyper::HeaderMap;
+use hyper::header::AUTHORIZATION;
 use tiermem_control::{AccessTable, ClusterMap, create_token_denial};
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{
@@ -14,10 +16,8 @@ use tiermem_proto::{
     FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result, TENANT_METADATA_KEY, api, limits,
 };
 use tiermem_security::{Credentials, SecretHash, TokenParts};
-use tonic::codegen::http::HeaderMap;
-use tonic::codegen::http::header::AUTHORIZATION;
 
-use crate::grpc::confirm_map;
+use crate::gateway::confirm_map;
 use crate::hidden_boundaries::{CursorAliases, hide_boundaries};
 use crate::rate_limit::RateLimiter;
 
@@ -30,8 +30,8 @@ pub(crate) struct Principal {
     /// `None` if the token is not in the access table, and so cannot be revoked. In a forwarded
     /// call it is that of the first caller, because the forwarding node may have an older map.
     pub token_id: Option<u64>,
-    /// The oldest map version in which a node has authorized the call; `u64::MAX` before that.
-    pub map_version: u64,
+    /// The map version in which a forwarding node has authorized the call, or else `u64::MAX`.
+    map_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,9 +46,14 @@ impl Principal {
         self.tenant.as_deref().unwrap_or(DEFAULT_TENANT)
     }
 
-    /// Binds a write to the tenant as it existed when the call was authorized.
-    pub fn get_caller(&self) -> Caller<'_> {
-        Caller { tenant: self.get_tenant(), token_id: self.token_id, map_version: self.map_version }
+    /// Binds a write to the tenant as it existed when the call was first authorized: in `map_version`, or
+    /// earlier on a forwarding node.
+    pub fn get_caller(&self, map_version: u64) -> Caller<'_> {
+        Caller {
+            tenant: self.get_tenant(),
+            token_id: self.token_id,
+            map_version: self.map_version.min(map_version),
+        }
     }
 
     /// Fails with `Unavailable` if the tenant is absent from a map that this node cannot confirm.

@@ -8,7 +8,8 @@ use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, li
 use tiermem_security::{Secret, Token};
 use tonic::{Request, Response};
 
-use crate::grpc::{Gateway, Reply, extract_request_id, get_principal, run_change};
+use crate::gateway::{Gateway, run_change};
+use crate::grpc::{Reply, extract_request_id, get_principal};
 
 /// The secret that all attempts of `request` share, or a new one unless they are deduplicated: a late
 /// attempt would then make a revoked secret valid again.

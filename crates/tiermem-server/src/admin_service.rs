@@ -15,10 +15,8 @@ use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response};
 
-use crate::grpc::{
-    Effect, Gateway, Reply, confirm_token, extract_request_id, get_principal, run_change,
-    run_until_stopped,
-};
+use crate::gateway::{Effect, Gateway, confirm_token, run_change, run_until_stopped};
+use crate::grpc::{Reply, extract_request_id, get_principal};
 use crate::options::derive_peer_address;
 use crate::status::{describe_cluster, merge_node_status, summarize_cluster};
 

@@ -19,8 +19,8 @@ use tonic::codegen::http::{Request, Response};
 use tower::Service;
 
 use crate::access::{Principal, create_denial};
-use crate::grpc::Gateway;
-use crate::grpc::account::StreamAccount;
+use crate::account::StreamAccount;
+use crate::gateway::Gateway;
 use crate::grpc::connections::{begin_data_call, get_connection};
 use crate::grpc::method::DataMethod;
 use crate::grpc::request_body::RequestBody;

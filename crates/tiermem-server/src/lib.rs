@@ -6,12 +6,15 @@
 
 mod access;
 mod access_service;
+mod account;
 mod admin_service;
 mod authentication;
 mod boot;
+mod data_service;
 mod directory;
 mod directory_identity;
 mod error;
+mod gateway;
 mod grpc;
 mod hidden_boundaries;
 mod memory_service;
@@ -35,7 +38,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::boot::{Boot, Host};
 use self::directory::DataDirectory;
-use self::grpc::Gateway;
+use self::gateway::Gateway;
 use self::monitoring::Monitor;
 use self::security::Security;
 

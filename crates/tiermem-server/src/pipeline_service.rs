@@ -9,8 +9,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
-use tiermem_admission::{Resource, run_with_deadline};
-use tiermem_node::{NodeService, read_small};
+use tiermem_admission::Resource;
 use tiermem_proto::api::pipeline_request::Call;
 use tiermem_proto::api::pipeline_response::Result as CallResult;
 use tiermem_proto::api::pipeline_server::Pipeline;
@@ -21,37 +20,38 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::access::{AccessControl, Metering, Principal};
-use crate::grpc::Gateway;
-use crate::grpc::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES, get_account};
+use crate::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
+use crate::data_service::DataService;
+use crate::gateway::Gateway;
 use crate::grpc::connections::{begin_data_call, get_connection};
-use crate::monitoring::{Operation, RequestMetrics};
+use crate::grpc::{get_account, get_principal};
 
 /// A stream with this many running calls and unread responses is not read further.
 const MAX_CONCURRENT_CALLS: usize = 1024;
 
+pub(crate) struct PipelineService(pub Arc<Gateway>);
+
 #[tonic::async_trait]
-impl Pipeline for Gateway {
+impl Pipeline for PipelineService {
     type RunStream = BoxStream<'static, Result<PipelineResponse, Status>>;
 
     async fn run(
         &self,
         request: Request<Streaming<PipelineRequest>>,
     ) -> Result<Response<Self::RunStream>, Status> {
-        let (service, principal) = self.authorize(&request, Metering::Exempt).await?;
-        let tasks = service.environment.tasks.clone();
-        let (access, metrics) = (self.access.clone(), self.request_metrics.clone());
+        let service = DataService::new(self.0.clone(), get_principal(&request)?.clone())?;
         let connection = get_connection(request.extensions())?.clone();
-        let account = get_account(request.extensions())?;
-        let caller = Caller { connection, account, service, principal, access, metrics };
+        let account = get_account(&request)?;
         let (sender, mut receiver) = mpsc::channel(MAX_CONCURRENT_CALLS);
-        tasks.spawn(async move {
+        let serve_calls = |service| async move {
+            let caller = Caller { connection, account, service };
             tokio::select! {
                 biased;
                 () = sender.closed() => {}
                 () = caller.answer_requests(request.into_inner(), &sender) => {}
             }
-        });
+        };
+        service.spawn_stream(serve_calls).await?;
         let responses = stream::poll_fn(move |context| receiver.poll_recv(context));
         Ok(Response::new(responses.map_ok(|(response, _charge)| response).boxed()))
     }
@@ -73,10 +73,7 @@ fn detach_slices(response: &mut ReadResponse) {
 struct Caller {
     connection: ConnectionHandle,
     account: Arc<StreamAccount>,
-    service: Arc<NodeService>,
-    principal: Principal,
-    access: Arc<AccessControl>,
-    metrics: Arc<RequestMetrics>,
+    service: DataService,
 }
 
 impl Caller {
@@ -116,7 +113,7 @@ impl Caller {
     async fn answer_request(&self, request: PipelineRequest) -> QueuedResponse {
         let timeout = Duration::from_millis(request.timeout_ms.into());
         let deadline = (!timeout.is_zero()).then(|| Instant::now() + timeout);
-        let result = run_with_deadline(deadline, self.run_call(request.call)).await;
+        let result = self.run_call(request.call, deadline).await;
         let mut charge = None;
         let result = result.and_then(|mut result| {
             if let CallResult::Read(response) = &mut result {
@@ -136,34 +133,16 @@ impl Caller {
         (PipelineResponse { call_id, result, voter_ids: Vec::new() }, charge)
     }
 
-    /// The calls are boxed, because the queue of the stream would move their large states.
-    async fn run_call(&self, call: Option<Call>) -> Result<CallResult> {
-        let Self { connection, service, principal, access, metrics, .. } = self;
-        let _guard = begin_data_call(connection)?;
-        principal.confirm_absent_tenant(service).await?;
-        let tenant = principal.get_tenant();
-        match call.ok_or_else(|| Error::invalid_argument("the request has no call"))? {
-            Call::Commit(request) => {
-                let mut timer = metrics.start_timer(Operation::Commit);
-                let map_version = timer.check(service.get_node())?.member.get_map().version;
-                let caller = tiermem_node::Caller { map_version, ..principal.get_caller() };
-                timer.check(access.admit(service, principal, Metering::for_commit(&request)))?;
-                timer
-                    .record(Box::pin(service.commit(caller, &request)).await)
-                    .map(CallResult::Commit)
+    async fn run_call(&self, call: Option<Call>, deadline: Option<Instant>) -> Result<CallResult> {
+        let _guard = begin_data_call(&self.connection)?;
+        match &call {
+            Some(Call::Commit(request)) => {
+                self.service.commit_locally(deadline, request).await.map(CallResult::Commit)
             }
-            Call::Read(request) => {
-                let mut timer = metrics.start_timer(Operation::Read);
-                timer.check(access.admit(service, principal, Metering::Counted))?;
-                let read = read_small(timer.check(service.get_node())?, tenant, &request);
-                let response = timer.record(Box::pin(read).await)?;
-                // A read that was delayed past the deletion of its tenant may have read the next one.
-                access.admit(service, principal, Metering::Exempt)?;
-                if response.streamed {
-                    access.defer_read(principal);
-                }
-                Ok(CallResult::Read(response))
+            Some(Call::Read(request)) => {
+                self.service.read_small(deadline, request).await.map(CallResult::Read)
             }
+            None => Err(Error::invalid_argument("the request has no call")),
         }
     }
 }

@@ -27,6 +27,8 @@ mod halts;
 mod late_attempts;
 mod metadata_recovery;
 mod partial_views;
+#[cfg(debug_assertions)]
+mod pipeline_checks;
 mod request_age;
 mod row_repair;
 mod slow_clients;

@@ -212,6 +212,9 @@ impl Reader {
             let result = catch_violation(|| planner.advance());
             drop(step_permit.take());
             if let Some(plan) = node.member.check_index(result)? {
+                if plan.is_err() {
+                    reach_failpoint(node.member.id, "Read.after_refusal").await;
+                }
                 return Ok(Some(self.inject_faults(plan?).await));
             }
             let (plan_bytes, cost) = (planner.get_plan_bytes(), planner.get_cost());

@@ -1,9 +1,8 @@
-//! The deadline of a gRPC call, and the admission of the calls that a node forwards.
+//! The deadline of a gRPC call.
 
 use std::time::Duration;
 
-use tiermem_admission::{Admission, FlowId, Resource};
-use tiermem_proto::{Result, TIMEOUT_METADATA_KEY};
+use tiermem_proto::TIMEOUT_METADATA_KEY;
 use tokio::time::Instant;
 use tonic::metadata::MetadataMap;
 
@@ -25,16 +24,6 @@ pub(super) fn parse_timeout(text: &str) -> Option<Duration> {
         _ => return None,
     };
     Some(unit * count.parse().ok()?)
-}
-
-/// Runs `call`, which passes a request of `tenant` to a leader, once it is admitted.
-pub(crate) async fn run_forwarded_call<T>(
-    admission: &Admission,
-    tenant: &str,
-    call: impl Future<Output = Result<T>>,
-) -> Result<T> {
-    let permit = admission.admit(Resource::Forwards, FlowId::of_tenant(tenant), 1).await?;
-    permit.run_work(call).await
 }
 
 #[cfg(test)]

@@ -30,12 +30,15 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use super::account::is_saturated;
 use super::client_socket::ClientSocket;
+use super::convert_receive_error;
 use super::deadline::parse_timeout;
 use super::response_body::run_until_stalled;
-use super::{Gateway, convert_receive_error};
+use crate::account::is_saturated;
 use crate::authentication::Authentication;
+use crate::gateway::Gateway;
+use crate::memory_service::MemoryService;
+use crate::pipeline_service::PipelineService;
 
 const FRAME_BYTES: u32 = 64 << 10;
 /// Each upload fills its window before any admission, so many at once stall the node in page faults.
@@ -107,8 +110,8 @@ fn lacks_response_memory(gateway: &Gateway) -> bool {
 }
 
 fn create_routes(gateway: &Arc<Gateway>) -> Routes {
-    let memory = MemoryServer::from_arc(gateway.clone());
-    let pipeline = PipelineServer::from_arc(gateway.clone());
+    let memory = MemoryServer::new(MemoryService(gateway.clone()));
+    let pipeline = PipelineServer::new(PipelineService(gateway.clone()));
     Routes::new(memory.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(pipeline.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(AccessServer::from_arc(gateway.clone()))

@@ -16,10 +16,10 @@ use tiermem_proto::limits::MAX_MESSAGE_BYTES;
 use tonic::Status;
 use tonic::body::Body;
 
-use super::account::{Charge, LARGE_MESSAGE_BYTES, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 use super::element_count::check_element_count;
 use super::method::DataMethod;
 use super::stall::{StallTimer, TRANSFER_TIMEOUT};
+use crate::account::{Charge, LARGE_MESSAGE_BYTES, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 
 /// The compression flag and the length of a gRPC message.
 const PREFIX_BYTES: usize = 5;

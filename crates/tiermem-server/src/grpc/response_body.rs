@@ -16,9 +16,9 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::HeaderMap;
 
-use super::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 use super::method::DataMethod;
 use super::stall::StallTimer;
+use crate::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 
 /// hyper queues a whole frame as soon as the client accepts one byte of it. Only small frames
 /// therefore show whether the client reads.

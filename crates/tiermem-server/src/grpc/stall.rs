@@ -11,7 +11,7 @@ use tiermem_admission::Permit;
 use tiermem_proto::Error;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::account::StreamAccount;
+use crate::account::StreamAccount;
 
 /// The timeout for the next bytes of a request message, and for a client to read its socket.
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);

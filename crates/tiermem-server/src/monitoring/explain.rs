@@ -7,7 +7,7 @@ use tiermem_proto::Result;
 use tiermem_proto::api::{ExplainRequest, target};
 
 use super::requests::get_tier_label;
-use crate::grpc::Gateway;
+use crate::gateway::Gateway;
 
 const EXPLAIN_TIMEOUT: Duration = Duration::from_secs(10);
 

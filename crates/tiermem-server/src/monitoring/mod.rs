@@ -27,7 +27,7 @@ use self::overview::Collector;
 use self::readiness::Readiness;
 use self::sample::Sample;
 use super::directory::DataDirectory;
-use super::grpc::Gateway;
+use super::gateway::Gateway;
 use super::security::Security;
 
 pub(super) use self::requests::{Measured, Operation, RequestMetrics};

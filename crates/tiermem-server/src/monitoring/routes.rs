@@ -193,7 +193,7 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
         "/api/explain" => {
             let principal = gateway.access.authenticate(&service, &request.headers)?;
             if principal.token_id.is_some() {
-                crate::grpc::confirm_token(&service, &principal).await??;
+                crate::gateway::confirm_token(&service, &principal).await??;
             }
             let GroupQuery { tenant, namespace, group } = parse_query(request)?;
             let tenant = tenant.as_deref().unwrap_or(DEFAULT_TENANT);

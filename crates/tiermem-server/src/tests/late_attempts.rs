@@ -28,19 +28,19 @@ async fn late_deletion_and_late_forwarded_write_spare_the_next_tenant() {
     let (nodes, client) = start_cluster(root.path()).await;
     create_tenant(&client).await;
     let incarnation = client.list_tenants().await.unwrap()[0].incarnation;
-    let (gateway, mut call) = (&nodes[0].gateway, Request::new(()));
+    let gateway = &nodes[0].gateway;
     let headers = [(TENANT_METADATA_KEY.parse().unwrap(), TENANT.parse().unwrap())];
     let service = gateway.get_service().unwrap();
     let principal = gateway.access.authenticate(&service, &headers.into_iter().collect());
-    call.extensions_mut().insert(principal.unwrap());
-    let (_, principal) = gateway.authorize(&call, access::Metering::Exempt).await.unwrap();
+    let data_service = data_service::DataService::new(gateway.clone(), principal.unwrap()).unwrap();
+    let caller = data_service.authorize(access::Metering::Exempt).await.unwrap();
 
     client.delete_tenant(TENANT).await.unwrap();
     create_tenant(&client).await;
     let group = client.with_tenant(TENANT).unwrap().group("n", "g");
     group.commit().put("state", "value").await.unwrap();
 
-    let forwarder = gateway.get_principal_forwarder(&principal).unwrap().with_timeout(TIMEOUT);
+    let forwarder = gateway.get_caller_forwarder(caller).unwrap().with_timeout(TIMEOUT);
     let error = forwarder.delete_namespace("n").await.unwrap_err();
     assert!(error.message.contains("a deletion of the tenant"), "{error}");
     let deletion = api::DeleteTenantRequest { name: TENANT.into(), recursive: true, incarnation };
@@ -85,6 +85,6 @@ async fn change_without_an_answer_has_an_unknown_outcome() {
         while service.update_policy(&request).await.unwrap_err().kind() != ErrorKind::Unavailable {}
     };
     tokio::time::timeout(TIMEOUT, wait_for_no_leader).await.unwrap();
-    let error = grpc::run_change(&service, service.update_policy(&request)).await.unwrap_err();
+    let error = gateway::run_change(&service, service.update_policy(&request)).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::OutcomeUnknown, "{error}");
 }

@@ -1,13 +1,12 @@
-//! Counts the messages that one gRPC stream holds in memory against the share of its tenant.
+//! Counts the messages that one client stream holds in memory against the share of its tenant.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tiermem_admission::{Admission, BULK_STEP_BYTES, FlowId, Permit, Resource};
-use tiermem_proto::{Error, Result};
+use tiermem_proto::Result;
 use tiermem_security::ConnectionHandle;
-use tonic::Extensions;
 
 /// A message of up to this size takes no more memory than the state of its stream. It is never refused.
 pub(crate) const UNCOUNTED_MESSAGE_BYTES: usize = 4 << 10;
@@ -41,11 +40,6 @@ pub(crate) struct StreamAccount {
 pub(crate) struct Charge {
     permit: Permit,
     charged_bytes: Arc<AtomicU64>,
-}
-
-/// The account of the request with `extensions`.
-pub(crate) fn get_account(extensions: &Extensions) -> Result<Arc<StreamAccount>> {
-    extensions.get().cloned().ok_or_else(|| Error::internal("the request has no account"))
 }
 
 /// Whether `resource` is used up to its capacity.

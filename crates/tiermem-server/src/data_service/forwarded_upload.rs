@@ -7,13 +7,13 @@ use tiermem_client::{Client, REPLAY_LIMIT_BYTES};
 use tiermem_proto::Result;
 use tiermem_proto::api::{CommitRequest, CommitResponse, commit_part};
 
-use super::account::StreamAccount;
+use crate::account::StreamAccount;
 
 /// The parts that are sent before the refusal of a node arrives, and that the next attempt repeats.
 const MIN_REPLAY_BYTES: usize = 4 << 20;
 
 /// Beyond `MIN_REPLAY_BYTES`, it keeps parts for another attempt only while the node has buffers.
-pub(crate) async fn forward_upload(
+pub(super) async fn forward_upload(
     forwarder: Client,
     admission: Admission,
     account: &StreamAccount,

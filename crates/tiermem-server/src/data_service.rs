@@ -1,0 +1,155 @@
+//! The data API, without the types of any transport.
+//!
+//! A transport authenticates the caller, decodes a request, calls a method of [`DataService`], and encodes
+//! the result. This file has the steps that those methods share: authorization, metering, deadlines,
+//! metrics, forwarding and the check after a read.
+
+mod forwarded_upload;
+mod streams;
+mod unary;
+
+use std::sync::Arc;
+
+use tiermem_admission::{FlowId, Resource, run_with_deadline};
+use tiermem_client::{Client, ClientOptions};
+use tiermem_node::{Caller, NodeService};
+use tiermem_proto::{ErrorKind, Result, api};
+use tokio::time::Instant;
+
+use crate::access::{Metering, Principal};
+use crate::gateway::{Effect, Gateway, run_until_stopped};
+use crate::monitoring::Measured;
+
+/// Serves one principal on one boot. Each call is authorized again, so a stream of calls can keep it.
+#[derive(Clone)]
+pub(crate) struct DataService {
+    gateway: Arc<Gateway>,
+    service: Arc<NodeService>,
+    principal: Principal,
+}
+
+/// What a client states about a call beside its request.
+#[derive(Clone, Copy)]
+pub(crate) struct CallOptions {
+    /// The time at which the client stops waiting.
+    pub deadline: Option<Instant>,
+    /// Whether a node that does not lead passes the call on, instead of failing with `NotLeader`.
+    pub may_forward: bool,
+}
+
+impl CallOptions {
+    fn requires_forwarding<T>(self, local_result: &Result<T>) -> bool {
+        self.may_forward
+            && local_result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotLeader)
+    }
+}
+
+/// Gives an unknown outcome in the `result` of a write the ID with which the write can be retried.
+fn attach_request_id<T>(result: Result<T>, request_id: Option<api::RequestId>) -> Result<T> {
+    result.map_err(|error| match request_id {
+        Some(id) if error.kind() == ErrorKind::OutcomeUnknown => error.with_request_id(id),
+        _ => error,
+    })
+}
+
+impl DataService {
+    /// Fails if the current boot of `gateway` has stopped.
+    pub fn new(gateway: Arc<Gateway>, principal: Principal) -> Result<Self> {
+        Ok(Self { service: gateway.get_service()?, gateway, principal })
+    }
+
+    /// Runs the future of `serve_calls` in a task that ends with the boot. It fails instead if the
+    /// principal has no access.
+    pub async fn spawn_stream<Task: Future<Output = ()> + Send + 'static>(
+        self,
+        serve_calls: impl FnOnce(Self) -> Task,
+    ) -> Result<()> {
+        self.authorize(Metering::Exempt).await?;
+        let tasks = self.service.environment.tasks.clone();
+        tasks.spawn(serve_calls(self));
+        Ok(())
+    }
+
+    /// Admits one call, and binds it to the tenant as that exists now. Each data method does this itself.
+    pub async fn authorize(&self, metering: Metering) -> Result<Caller<'_>> {
+        self.principal.confirm_absent_tenant(&self.service).await?;
+        // The version is read first, so the tenant existed in it or in a later one.
+        let map_version = self.service.get_node().map_or(0, |node| node.member.get_map().version);
+        self.check_access(metering)?;
+        Ok(self.principal.get_caller(map_version))
+    }
+
+    fn check_access(&self, metering: Metering) -> Result<()> {
+        self.gateway.access.admit(&self.service, &self.principal, metering)
+    }
+
+    /// Authorizes a call, runs the future of `start_call` on this node, and records its result.
+    async fn run_call<'a, T: Measured, Call: Future<Output = Result<T>>>(
+        &'a self,
+        options: CallOptions,
+        effect: Effect,
+        metering: Metering,
+        start_call: impl FnOnce(Caller<'a>) -> Call,
+    ) -> Result<T> {
+        let mut timer = self.gateway.request_metrics.start_timer(T::OPERATION);
+        timer.may_forward = options.may_forward;
+        let caller = timer.check(self.authorize(metering).await)?;
+        let result = timer.record(run_with_deadline(options.deadline, start_call(caller)).await);
+        if matches!(effect, Effect::None) {
+            // A query that was delayed past the deletion of its tenant may have read the next one.
+            // Its error can describe that data too.
+            self.check_access(Metering::Exempt)?;
+        }
+        result
+    }
+
+    /// Runs `run_locally` as a call, and then `forward` if this node does not lead and `options` allow it.
+    /// Both end with an error when the boot stops.
+    async fn dispatch<Request, T: Measured, Forwarded: Future<Output = Result<T>>>(
+        &self,
+        options: CallOptions,
+        request: Request,
+        effect: Effect,
+        metering: Metering,
+        run_locally: impl AsyncFnOnce(&NodeService, Caller<'_>, &Request) -> Result<T>,
+        forward: impl FnOnce(Client, Request) -> Forwarded,
+    ) -> Result<T> {
+        let (service, mut authorized_caller) = (&*self.service, None);
+        let start_call = |caller| {
+            authorized_caller = Some(caller);
+            run_until_stopped(service, effect, run_locally(service, caller, &request))
+        };
+        let result = self.run_call(options, effect, metering, start_call).await;
+        let Some(caller) = authorized_caller.filter(|_| options.requires_forwarding(&result))
+        else {
+            return result;
+        };
+        let (admission, client) =
+            (service.get_admission()?, self.gateway.get_caller_forwarder(caller)?);
+        let call = async {
+            let permit =
+                admission.admit(Resource::Forwards, FlowId::of_tenant(caller.tenant), 1).await?;
+            let max_timeout = ClientOptions::default().timeout;
+            let timeout =
+                options.deadline.map_or(max_timeout, |time| max_timeout.min(time - Instant::now()));
+            permit.run_work(forward(client.with_timeout(timeout), request)).await
+        };
+        // Boxed, so that the common path does not carry the state of a whole client call.
+        let call = Box::pin(run_with_deadline(options.deadline, call));
+        run_until_stopped(service, effect, call).await
+    }
+
+    /// [`Self::dispatch`] for a counted request that is safe to repeat after any error.
+    async fn dispatch_query<Request, T: Measured, Forwarded: Future<Output = Result<T>>>(
+        &self,
+        options: CallOptions,
+        request: Request,
+        run_locally: impl AsyncFnOnce(&NodeService, &str, &Request) -> Result<T>,
+        forward: impl FnOnce(Client, Request) -> Forwarded,
+    ) -> Result<T> {
+        let run_locally = async |service: &NodeService, caller: Caller<'_>, request: &Request| {
+            run_locally(service, caller.tenant, request).await
+        };
+        self.dispatch(options, request, Effect::None, Metering::Counted, run_locally, forward).await
+    }
+}

@@ -1,0 +1,208 @@
+//! The calls with one request and one response. `memory.proto` describes their behavior.
+
+use std::time::Duration;
+
+use tiermem_client::Client;
+use tiermem_node::{Caller, NodeService, read_small};
+use tiermem_proto::{Result, api};
+use tokio::time::Instant;
+
+use super::{CallOptions, DataService, attach_request_id};
+use crate::access::Metering;
+use crate::gateway::Effect;
+
+/// A move takes as long as its group is large, so the deadline of the caller is the real limit.
+const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// The calls for a task of [`DataService::spawn_stream`]. They are never forwarded, and need not watch for
+/// the end of the boot. Their work is boxed, because the queue of the stream would move its large state.
+impl DataService {
+    pub async fn commit_locally(
+        &self,
+        deadline: Option<Instant>,
+        request: &api::CommitRequest,
+    ) -> Result<api::CommitResponse> {
+        let options = CallOptions { deadline, may_forward: false };
+        let commit = |caller| Box::pin(self.service.commit(caller, request));
+        let result =
+            self.run_call(options, Effect::Possible, Metering::for_commit(request), commit).await;
+        attach_request_id(result, request.request_id)
+    }
+
+    /// Returns a `streamed` response without data if the client must repeat the read as a stream.
+    pub async fn read_small<'a>(
+        &'a self,
+        deadline: Option<Instant>,
+        request: &api::ReadRequest,
+    ) -> Result<api::ReadResponse> {
+        let options = CallOptions { deadline, may_forward: false };
+        let read = |caller: Caller<'a>| {
+            Box::pin(
+                async move { read_small(self.service.get_node()?, caller.tenant, request).await },
+            )
+        };
+        let response = self.run_call(options, Effect::None, Metering::Counted, read).await?;
+        if response.streamed {
+            self.gateway.access.defer_read(&self.principal);
+        }
+        Ok(response)
+    }
+}
+
+impl DataService {
+    pub async fn commit(
+        &self,
+        options: CallOptions,
+        request: api::CommitRequest,
+    ) -> Result<api::CommitResponse> {
+        let (request_id, metering) = (request.request_id, Metering::for_commit(&request));
+        let write =
+            async |service: &NodeService, caller: Caller<'_>, request: &api::CommitRequest| {
+                service.commit(caller, request).await
+            };
+        let forward = async |client: Client, request| client.commit(request).await;
+        let call = self.dispatch(options, request, Effect::Possible, metering, write, forward);
+        attach_request_id(call.await, request_id)
+    }
+
+    pub async fn read(
+        &self,
+        options: CallOptions,
+        request: api::ReadRequest,
+    ) -> Result<api::ReadResponse> {
+        let forward = async |client: Client, request| client.read(request).await;
+        self.dispatch_query(options, request, NodeService::read, forward).await
+    }
+
+    pub async fn stat(
+        &self,
+        options: CallOptions,
+        request: api::StatRequest,
+    ) -> Result<api::StatResponse> {
+        let forward = async |client: Client, request| client.stat(request).await;
+        self.dispatch_query(options, request, NodeService::stat, forward).await
+    }
+
+    pub async fn move_group(
+        &self,
+        options: CallOptions,
+        request: api::MoveRequest,
+    ) -> Result<api::MoveResponse> {
+        let move_group =
+            async |service: &NodeService, caller: Caller<'_>, request: &api::MoveRequest| {
+                service.move_group(caller.tenant, request).await
+            };
+        let forward = async |client: Client, request| {
+            client.with_timeout(FORWARDED_MOVE_TIMEOUT).move_group(request).await
+        };
+        self.dispatch(options, request, Effect::Possible, Metering::Counted, move_group, forward)
+            .await
+    }
+
+    pub async fn explain(
+        &self,
+        options: CallOptions,
+        request: api::ExplainRequest,
+    ) -> Result<api::ExplainResponse> {
+        let forward = async |client: Client, request| client.explain(request).await;
+        self.dispatch_query(options, request, NodeService::explain, forward).await
+    }
+
+    pub async fn prefetch(
+        &self,
+        options: CallOptions,
+        request: api::PrefetchRequest,
+    ) -> Result<api::PrefetchResponse> {
+        let forward = async |client: Client, request| client.prefetch(request).await;
+        self.dispatch_query(options, request, NodeService::prefetch, forward).await
+    }
+
+    pub async fn set_overrides(
+        &self,
+        options: CallOptions,
+        request: api::SetOverridesRequest,
+    ) -> Result<api::SetOverridesResponse> {
+        let (request_id, metering) = (request.request_id, Metering::Counted);
+        let write = async |service: &NodeService,
+                           caller: Caller<'_>,
+                           request: &api::SetOverridesRequest| {
+            service.set_overrides(caller, request).await
+        };
+        let forward = async |client: Client, request| client.set_overrides(request).await;
+        let call = self.dispatch(options, request, Effect::Possible, metering, write, forward);
+        attach_request_id(call.await, request_id)
+    }
+
+    pub async fn get_overrides(
+        &self,
+        options: CallOptions,
+        request: api::GetOverridesRequest,
+    ) -> Result<api::Overrides> {
+        let forward = async |client: Client, request| client.get_overrides(request).await;
+        self.dispatch_query(options, request, NodeService::get_overrides, forward).await
+    }
+
+    pub async fn list_groups(
+        &self,
+        options: CallOptions,
+        mut request: api::ListGroupsRequest,
+    ) -> Result<api::NamePage> {
+        let map = self.service.get_node()?.member.get_map();
+        let aliases = self.principal.find_cursor_aliases(&map, &request);
+        aliases.restore_name(&mut request.cursor);
+        let forward = async |client: Client, request| client.list_groups_page(request).await;
+        let mut page =
+            self.dispatch_query(options, request, NodeService::list_groups, forward).await?;
+        aliases.hide_name(&mut page.next_cursor);
+        Ok(page)
+    }
+
+    pub async fn list_namespaces(
+        &self,
+        options: CallOptions,
+        request: api::ListNamespacesRequest,
+    ) -> Result<api::NamePage> {
+        let forward = async |client: Client, request| client.list_namespaces_page(request).await;
+        let Some(shard_id) = request.shard_id else {
+            let caller = self.authorize(Metering::Counted).await?;
+            // Without a cluster, the forwarder would retry until its timeout.
+            self.service.get_node()?;
+            return forward(self.gateway.get_caller_forwarder(caller)?, request).await;
+        };
+        let list =
+            async |service: &NodeService, tenant: &str, request: &api::ListNamespacesRequest| {
+                service.list_namespaces(tenant, shard_id, request).await
+            };
+        self.dispatch_query(options, request, list, forward).await
+    }
+
+    pub async fn delete_namespace(
+        &self,
+        options: CallOptions,
+        request: api::DeleteNamespaceRequest,
+    ) -> Result<api::DeleteNamespaceResponse> {
+        let (request_id, metering) = (request.request_id, Metering::Exempt);
+        let write = async |service: &NodeService,
+                           caller: Caller<'_>,
+                           request: &api::DeleteNamespaceRequest| {
+            service.delete_namespace(caller, request).await
+        };
+        let forward = async |client: Client, request: api::DeleteNamespaceRequest| {
+            client.delete_namespace(request).await
+        };
+        let call = self.dispatch(options, request, Effect::Possible, metering, write, forward);
+        attach_request_id(call.await, request_id)
+    }
+
+    pub async fn get_routing(&self, request: api::GetRoutingRequest) -> Result<api::Routing> {
+        self.authorize(Metering::Exempt).await?;
+        let member = &self.service.get_node()?.member;
+        let sampled_bounds = match request.verify_time {
+            true => Some(member.clock.sample_bounds().await?.into()),
+            false => None,
+        };
+        let mut routing = self.service.get_routing_since(request.known_map_version)?;
+        routing.time_bounds = sampled_bounds.or(routing.time_bounds);
+        Ok(self.principal.redact_routing(&member.get_map(), routing))
+    }
+}
