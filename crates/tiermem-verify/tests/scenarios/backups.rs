@@ -13,6 +13,7 @@ mod repairs;
 mod restores;
 mod resumption;
 mod slow_archive;
+mod split_adoption;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -87,3 +87,52 @@ impl DroppedSplits {
         has_newer_backup
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tiermem_control::{Founder, NodeInfo};
+    use tiermem_proto::{BackupObjectKind, BootId};
+
+    use super::*;
+    use crate::restore::selection::ShardBackups;
+
+    fn create_backup(
+        map: &ClusterMap,
+        id: u32,
+        counter: u64,
+        map_version: u64,
+    ) -> (PackId, Manifest) {
+        let (id, kind) = (ShardId(id), BackupObjectKind::Manifest);
+        let range = map.shards[&id].range.clone();
+        let (time_us, row_objects, pack_sizes, extension) = Default::default();
+        (
+            PackId::for_backup(id, counter, BootId::default(), kind, 0),
+            Manifest { time_us, counter, range, map_version, row_objects, pack_sizes, extension },
+        )
+    }
+
+    #[test]
+    fn child_with_a_higher_counter_replaces_no_backup_that_needs_a_later_map() {
+        let founders = [1, 2, 3, 4, 5].map(|index| {
+            let name = format!("node-{index}");
+            let (endpoint, peer_address) = (name.clone(), name.clone());
+            let info = NodeInfo { name, endpoint, peer_address, ..NodeInfo::default() };
+            Founder { info, boot: BootId([index; 16]) }
+        });
+        let state = ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap();
+        let mut merged = state.clone();
+        merged.insert_shard(ShardId(2), &"m".into());
+        for (parent_map_version, expected) in [(7, true), (7 + RESUME_STEP, false)] {
+            let parent = create_backup(&state, 1, 100, parent_map_version);
+            let selected = vec![parent.clone(), create_backup(&merged, 2, 200, 7)];
+            let backups = ShardBackups { selected, unreadable: Vec::new(), max_counter: 200 };
+            let splits = DroppedSplits {
+                merged: merged.clone(),
+                current_backups: [(ShardId(1), parent)].into(),
+                are_counters_ordered: true,
+            };
+            let actual = splits.should_adopt(&state, &Candidates::new(vec![backups]));
+            assert_eq!(actual, expected, "parent_map_version={parent_map_version}");
+        }
+    }
+}

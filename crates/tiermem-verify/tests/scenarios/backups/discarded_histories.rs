@@ -183,7 +183,7 @@ fn restore_prefers_the_backups_after_a_dropped_split() -> Result<()> {
 }
 
 /// Copies the newest backup of the map, under an ID that follows those of all later backups.
-async fn copy_map_backup(source: &Cluster) -> Result<(PackId, PackBuilder)> {
+pub(super) async fn copy_map_backup(source: &Cluster) -> Result<(PackId, PackBuilder)> {
     let packs = PackStore::new(Arc::new(source.archive.clone()), source.get_cluster_id());
     let newest = packs.list_backup_objects(ShardId::CONTROL).await?.pop();
     let (mut object, _) = newest.context("the map has no backup")?;
@@ -208,7 +208,7 @@ fn restore_adopts_a_dropped_split_beside_one_with_a_backup_of_its_child() -> Res
 }
 
 /// Backs up the shards with the keys in `ranges`, and no others.
-async fn back_up_ranges(service: &NodeService, ranges: Vec<KeyRange>) -> Result<()> {
+pub(super) async fn back_up_ranges(service: &NodeService, ranges: Vec<KeyRange>) -> Result<()> {
     let ranges = Vec::from_iter(ranges.into_iter().map(|range| (range, u64::MAX)));
     let mut cursor = bytes::Bytes::from(codec::encode(&ranges));
     wait_until("the ranges of the cursor are backed up", 60, async || {
