@@ -9,4 +9,4 @@ because that group resumes only with its map.
 **Tests.** `survivor_that_is_down_brings_no_dropped_split_into_its_parent` could not read its group without the fix. `control_survivor_that_is_down_brings_its_split_into_the_map`
 covers the exemption.
 
-**Not covered.** A split that a survivor has only as an unapplied entry; see `open-leads.md`.
+**Not covered.** A split that a survivor has only as an unapplied entry; QUORUM-74 fixes that, and ends the exemption.

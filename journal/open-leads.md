@@ -8,7 +8,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions and the probe; see [ERASE-31](bug-erase-31-new-process-hides-versions.md). |
-| QUORUM | A survivor that answers `declare-lost` may have a split only as an unapplied log entry, and no map may have its request. No shard would then own the keys of the child, as in QUORUM-71. |
+| QUORUM | An accepted loss of the control group does not wait for a `down` node that has become a member of a data shard only in entries that no answering voter has applied. That node may have an unknown split, as in QUORUM-74. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
 | CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
 | TIME | A rerun of the store migration deletes an outdated item whose source row has expired, without the bound of TIME-23. |

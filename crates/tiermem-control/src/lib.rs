@@ -35,7 +35,7 @@ pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
 pub use leader_transfer::{BASE_SHARD_LOAD, TransferableShard, plan_transfers};
 pub use loss_hold::LossHold;
-pub use losses::{Declaration, RESUME_STEP, ReplicaReports, ReplicaSummary};
+pub use losses::{Declaration, RESUME_STEP, ReplicaReports, ReplicaSummary, UnappliedSplit};
 pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{
@@ -37,6 +38,20 @@ pub struct ReplicaSummary {
     pub range: Option<KeyRange>,
     /// The nodes with copies of live payloads, and whether any of their copies is damaged.
     pub holders: BTreeMap<NodeId, bool>,
+    /// The encoding of this type is released, so a report sends this field in its extension.
+    #[serde(skip)]
+    pub unapplied_splits: Vec<UnappliedSplit>,
+}
+
+/// A split that a replica has in its log, and has not applied. A later leader may commit it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnappliedSplit {
+    /// The ID of the new shard.
+    pub child: ShardId,
+    /// The first key of the new shard.
+    pub key: Bytes,
+    /// The term of the entry.
+    pub term: u64,
 }
 
 /// The replicas of each node that has answered.
@@ -88,9 +103,16 @@ impl Declaration<'_> {
             let is_split_dropped = resumed_ranges.iter().any(|range| range.can_split_at(start_key));
             let assessment = self.assess_group(id, start_key, assignment, is_split_dropped);
             let floor = self.plan_floor(id, &assessment)?;
-            // A repeated request resumes the group too, if its survivors have restarted.
-            if floor.is_resuming && self.accept_data_loss {
-                let control_floor = floors.get_floor(ShardId::CONTROL);
+            let control_floor = floors.get_floor(ShardId::CONTROL);
+            if self.accept_data_loss && self.map.precedes_control_loss(&floors) {
+                // Any member may have a split in its log that the control group must not resume without.
+                let members = assessment.newest.iter().flat_map(|r| r.membership.members.keys());
+                self.require_answers(
+                    id,
+                    &members.chain(&assessment.unreachable).copied().collect(),
+                )?;
+            } else if self.accept_data_loss && floor.is_resuming {
+                // A repeated request resumes the group too, if its survivors have restarted.
                 self.require_answers(id, &list_required_survivors(&floor, &control_floor))?;
             }
             let resumed = assessment.newest.filter(|_| floor.is_resuming);
@@ -289,16 +311,29 @@ impl Declaration<'_> {
 /// resume from its log without the keys of the child, and no shard would own them.
 fn list_required_survivors(floor: &CommitFloor, control_floor: &CommitFloor) -> BTreeSet<NodeId> {
     match (floor.losses.last(), control_floor.losses.last()) {
-        // The control group resumes only after it has adopted the maps of all its own survivors.
-        (Some(loss), Some(control_loss)) if loss.term == control_loss.term => {
-            &loss.survivors - &control_loss.survivors
-        }
         (Some(loss), Some(_)) => loss.survivors.clone(),
         _ => BTreeSet::new(),
     }
 }
 
 impl ClusterMap {
+    /// Whether the control group has yet to resume after an accepted loss in `floors`.
+    pub fn precedes_control_loss(&self, floors: &CommitFloors) -> bool {
+        self.extension.resume_term < floors.get_floor(ShardId::CONTROL).get_resume_term()
+    }
+
+    /// Adds the children of those `splits` whose requests this map lacks. A parent
+    /// either commits such an entry, or repeats the split because the map has its child.
+    pub fn insert_unapplied_splits(&mut self, splits: &[UnappliedSplit]) {
+        for split in splits {
+            if self.split_requests.values().all(|request| request.child != split.child)
+                && !self.is_split_dropped(split.child, &split.key, split.term)
+            {
+                self.insert_shard(split.child, &split.key);
+            }
+        }
+    }
+
     /// Continues from `newest` after an accepted loss in the control group. The other nodes have
     /// acted on that map, so its shard IDs, node IDs and revocations must remain.
     pub(crate) fn resume_from(&mut self, mut newest: Self) {

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_control::{Command, ReplicaSummary};
+use tiermem_control::{Command, ReplicaSummary, UnappliedSplit};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{CommitFloor, CommitFloors, Error, LogPosition, Result, ShardId, codec};
 use tiermem_shard::query;
 use tokio::sync::oneshot;
 
 use crate::event_loop::EventLoop;
+use crate::hosted::HostedReplica;
 use crate::input::Input;
 use crate::{ReplicaHost, Shard};
 
@@ -115,6 +116,20 @@ impl ReplicaHost {
     }
 }
 
+fn list_unapplied_splits(hosted: &HostedReplica) -> Vec<UnappliedSplit> {
+    if !hosted.has_data() {
+        return Vec::new();
+    }
+    let decode_split = |(term, data): (u64, Bytes)| match codec::decode(&data) {
+        Ok(tiermem_shard::Command::Split { child, key }) => {
+            Some(UnappliedSplit { child, key, term })
+        }
+        _ => None,
+    };
+    let commands = hosted.replica.list_commands_after(hosted.row.applied.index);
+    commands.into_iter().filter_map(decode_split).collect()
+}
+
 impl EventLoop {
     pub(crate) fn summarize_replicas(&self) -> BTreeMap<ShardId, ReplicaSummary> {
         let mut summaries = BTreeMap::<ShardId, ReplicaSummary>::new();
@@ -125,6 +140,7 @@ impl EventLoop {
                 term: hosted.replica.term(),
                 membership: hosted.replica.applied().membership.clone(),
                 range: hosted.shard.range.read().clone(),
+                unapplied_splits: list_unapplied_splits(hosted),
                 ..ReplicaSummary::default()
             };
             summaries.insert(*id, summary);

@@ -3,13 +3,14 @@
 Promise: O5 (`declare-lost` resumes waiting shards).
 
 Trigger:
-1. node-2 stops and is marked as down. node-1 stops, and node-2 starts. Three nodes join and become voters.
-2. All nodes stop. node-1 starts, and all nodes but node-2 are declared lost with --accept-data-loss.
-3. node-2 and three replacements start.
+1. node-1, which has no data shard, stops with node-6 and is marked as down. node-2 stops, and node-1 starts.
+   Three nodes join and become voters.
+2. All nodes stop. node-2 starts, and all other nodes but node-1 are declared lost with --accept-data-loss.
+3. node-1 and three replacements start.
 
 Expected: the cluster becomes healthy.
 
-With --control, node-2 does not start in step 1, so its map lacks the joins too.
+With --control, node-1 does not start in step 1, so its map lacks the joins too.
 """
 
 import time
@@ -18,10 +19,13 @@ from _cluster import Cluster, run_main, wait_until
 
 
 def main(is_control):
-    with Cluster(5, '[cluster]\nfailure_timeout = "4s"\n') as cluster:
+    with Cluster(6, '[cluster]\nfailure_timeout = "4s"\nmax_moves_per_node = 0\n') as cluster:
         cluster.start(shard_count=1)
-        first_survivor, late_survivor, *retired_nodes = cluster.nodes
+        late_survivor, first_survivor, *retired_nodes = cluster.nodes
+        # A member of a data shard would have to answer the command.
+        assert late_survivor not in cluster.get_voters()[1], "node-1 has a data shard"
         late_survivor.stop()
+        retired_nodes[-1].stop()
         time.sleep(12)
         first_survivor.stop()
         if not is_control:

@@ -1,5 +1,7 @@
 //! The effects of the [`CommitFloor`] of the group.
 
+use bytes::Bytes;
+use raft::GetEntriesContext;
 use tiermem_proto::{CommitFloor, LogPosition};
 
 use super::Replica;
@@ -47,6 +49,18 @@ impl Replica {
     pub fn get_last_position(&self) -> LogPosition {
         let log = &self.raw.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Lists the terms and the bytes of the commands in the log after `index`, committed or not.
+    pub fn list_commands_after(&self, index: u64) -> Vec<(u64, Bytes)> {
+        let log = &self.raw.raft.raft_log;
+        let entries = log
+            .entries(log.first_index().max(index + 1), None, GetEntriesContext::empty(false))
+            .expect("all entries from first_index on are in memory");
+        // A configuration change and a rejoin have a context.
+        let commands =
+            entries.into_iter().filter(|entry| entry.context.is_empty() && !entry.data.is_empty());
+        commands.map(|entry| (entry.term, entry.data)).collect()
     }
 
     /// Whether `message` comes from a candidate or a leader that lacks the entry of the floor.

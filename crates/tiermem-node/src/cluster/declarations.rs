@@ -11,8 +11,11 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
-use tiermem_control::{ClusterMap, Declaration, NodeState, ReplicaReports, ReplicaSummary};
+use tiermem_control::{
+    ClusterMap, Declaration, NodeState, ReplicaReports, ReplicaSummary, UnappliedSplit,
+};
 use tiermem_member::{Member, PreparedLoss};
+use tiermem_proto::codec::Extension;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
@@ -112,6 +115,14 @@ struct PreparationReport {
     /// The nodes of the other running requests.
     pending: BTreeSet<NodeId>,
     replicas: BTreeMap<ShardId, ReplicaSummary>,
+    extension: Extension<ReportExtension>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct ReportExtension {
+    /// Those of all replicas of the node.
+    unapplied_splits: Vec<UnappliedSplit>,
 }
 
 pub(super) fn register_calls(node: &Arc<Node>) {
@@ -140,12 +151,12 @@ pub(super) fn register_calls(node: &Arc<Node>) {
         requests.insert(request_id, (nodes, Instant::now()));
         drop(requests);
         async move {
-            Ok(PreparationReport {
-                map_version: node.member.get_map().version,
-                lost: LostNodes::clone(&node.member.cluster.get_lost_nodes()),
-                pending,
-                replicas: node.replicas.summarize_replicas().await?,
-            })
+            let map_version = node.member.get_map().version;
+            let lost = LostNodes::clone(&node.member.cluster.get_lost_nodes());
+            let replicas = node.replicas.summarize_replicas().await?;
+            let splits = replicas.values().flat_map(|replica| &replica.unapplied_splits);
+            let extension = ReportExtension { unapplied_splits: splits.cloned().collect() }.into();
+            Ok(PreparationReport { map_version, lost, pending, replicas, extension })
         }
     });
 }
@@ -248,19 +259,20 @@ pub(crate) async fn declare_lost(
 }
 
 /// Asks all nodes, also those that only a newer map has, and adopts what they know of the cluster.
-/// Returns the nodes of concurrent requests.
+/// Returns the nodes of concurrent requests, and the unapplied splits of all replicas.
 async fn collect_first_reports(
     node: &Node,
     request: &PrepareDeclaration,
     reports: &mut ReplicaReports,
-) -> Result<BTreeSet<NodeId>> {
+) -> Result<(BTreeSet<NodeId>, Vec<UnappliedSplit>)> {
+    let mut unapplied_splits = Vec::new();
     let (mut asked, mut pending) = (request.nodes.clone(), BTreeSet::new());
     loop {
         asked.extend(node.member.cluster.get_lost_nodes().keys());
         let mut peers = Vec::from_iter(node.member.get_map().nodes.keys().copied());
         peers.retain(|peer| asked.insert(*peer));
         if peers.is_empty() {
-            return Ok(pending);
+            return Ok((pending, unapplied_splits));
         }
         let replies = call_peers(node, &peers, request).await;
         reports.extend(replies.iter().map(|(peer, report)| (*peer, report.replicas.clone())));
@@ -272,6 +284,7 @@ async fn collect_first_reports(
             }
             adopt_lost_nodes(node, peer, report.lost).await?;
             pending.extend(report.pending);
+            unapplied_splits.extend(report.extension.0.unapplied_splits);
             for (id, replica) in report.replicas {
                 if let Some(range) = replica.range
                     && !node.member.get_map().is_split_dropped(
@@ -296,10 +309,11 @@ async fn execute_declaration(
 ) -> Result<()> {
     let (cluster, named) = (&node.member.cluster, &request.nodes);
     let node_names = async { if accept_data_loss { fetch_node_names(node).await } else { None } };
-    let (node_names, lost) =
+    let (node_names, collected) =
         futures::join!(node_names, collect_first_reports(node, request, first_reports));
+    let (mut lost, unapplied_splits) = collected?;
     // A later floor may be newer than all reports.
-    let (mut lost, earlier_map) = (lost?, cluster.get_map_with_lost_nodes());
+    let mut earlier_map = cluster.get_map_with_lost_nodes();
     let replies = call_peers(node, first_reports.keys(), request).await;
     let reports = &replies.into_iter().map(|(peer, report)| (peer, report.replicas)).collect();
     reach_failpoint(node.member.id, "Declaration.after_reports").await;
@@ -314,16 +328,18 @@ async fn execute_declaration(
     {
         return Err(Error::unavailable("another command has changed the cluster during this one"));
     }
-    let mut floors = Declaration {
-        map: &earlier_map,
-        named,
-        unknown_names,
-        lost: &lost,
-        accept_data_loss,
-        first_reports,
-        reports,
+    let plan_floors = |map: &ClusterMap| {
+        let lost = &lost;
+        Declaration { map, named, unknown_names, lost, accept_data_loss, first_reports, reports }
+            .plan_floors()
+    };
+    let mut floors = plan_floors(&earlier_map)?;
+    if earlier_map.precedes_control_loss(&floors) {
+        // The control group may have lost the requests of these splits, and their children need floors.
+        earlier_map.insert_unapplied_splits(&unapplied_splits);
+        map.merge_shards(&earlier_map);
+        floors = plan_floors(&earlier_map)?;
     }
-    .plan_floors()?;
     let (node_names, claim_ids) =
         node_names.map(|listing| (listing.names, listing.claim_ids)).unzip();
     let earlier_floor = earlier_map.extension.commit_floors.get_floor(ShardId::CONTROL);

@@ -32,7 +32,11 @@ async fn find_child_state(node: &Node, child: ShardId) -> Option<bool> {
 pub(super) async fn repeat_lost_splits(node: &Node, map: &ClusterMap) {
     let get_loss = |id| node.member.cluster.get_quorum_inputs(id).1.losses.pop();
     for shard in node.replicas.list_shards().into_iter().filter(|shard| shard.is_leading()) {
-        let Some(loss) = get_loss(shard.id) else { continue };
+        // After a loss of the control group, the map may have a split that an intact shard has not committed.
+        let loss = get_loss(shard.id);
+        if loss.is_none() && map.extension.resume_term == 0 || shard.id == ShardId::CONTROL {
+            continue;
+        }
         let range = shard.get_range();
         let starts = map.data_shards().map(|(id, other)| (other.range.start.clone(), id));
         let Some((key, child)) = starts.filter(|(key, _)| range.can_split_at(key)).max() else {
@@ -40,7 +44,7 @@ pub(super) async fn repeat_lost_splits(node: &Node, map: &ClusterMap) {
         };
         // A child with replicas of its own must not get a second first state. A split that names
         // the parent as its child creates none.
-        let has_state = match get_loss(child) == Some(loss) {
+        let has_state = match loss.is_some() && get_loss(child) == loss {
             true => Some(false),
             // Without the accepted loss, a new child needs three active voters.
             false => find_child_state(node, child)

@@ -10,6 +10,7 @@ mod lost_splits;
 mod outdated_survivors;
 mod prepared_losses;
 mod skipped_splits;
+mod unapplied_splits;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::{ErrorKind, Tier, api};

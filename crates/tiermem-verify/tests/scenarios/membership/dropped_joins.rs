@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::api;
-use tiermem_verify::simulation::Cluster;
+use tiermem_verify::simulation::{Cluster, ClusterOptions};
 
-use super::declare_lost;
+use super::declarations::list_voters;
 use super::outdated_survivors::{
     accept_loss, accept_loss_of, add_drained_machine, ensure_exit, get_exit_error,
     replace_majority, run_without_failure_detection, start_twin,
 };
-use crate::fixture::{Scenario, run_script, sleep_seconds};
+use super::{CONTROL_SHARD, declare_lost};
+use crate::fixture::{DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds};
 
 #[test]
 fn lost_nodes_that_only_the_archive_lists_exit_again_behind_a_partition() -> Result<()> {
@@ -34,20 +35,28 @@ fn lost_nodes_that_only_the_archive_lists_exit_again_behind_a_partition() -> Res
 
 #[test]
 fn late_survivor_does_not_wait_for_nodes_that_were_lost_by_name() -> Result<()> {
-    run_script(async |scenario| {
+    let mut options = ClusterOptions { node_count: 6, ..ClusterOptions::new(0) };
+    options.config.cluster.max_moves_per_node = 0;
+    run_script_with_options(options, async |scenario| {
         let cluster = &scenario.cluster;
-        cluster.power_off(1);
+        // A member of a data shard would have to answer the command.
+        ensure!(!list_voters(scenario, DATA_SHARD)?.contains(&0), "machine 0 has a data shard");
+        ensure!(
+            list_voters(scenario, CONTROL_SHARD)?.contains(&0),
+            "machine 0 is no control voter"
+        );
+        [0, 5].into_iter().for_each(|machine| cluster.power_off(machine));
         sleep_seconds(60).await;
-        cluster.power_off(0);
-        cluster.power_on(1);
+        cluster.power_off(1);
+        cluster.power_on(0);
         (0..3).for_each(|_| drop(cluster.add_machine()));
         sleep_seconds(60).await;
-        cluster.power_off(1);
-        (2..8).for_each(|machine| cluster.destroy(machine));
-        cluster.power_on(0);
-        sleep_seconds(5).await;
-        declare_lost(scenario, 0, &[2, 3, 4, 5, 6, 7], true).await?;
+        cluster.power_off(0);
+        (2..9).for_each(|machine| cluster.destroy(machine));
         cluster.power_on(1);
+        sleep_seconds(5).await;
+        declare_lost(scenario, 1, &Vec::from_iter(2..9), true).await?;
+        cluster.power_on(0);
         (0..3).for_each(|_| drop(cluster.add_machine()));
         scenario.wait_until_healthy().await
     })

@@ -8,7 +8,7 @@ use super::declarations::list_voters;
 use super::{CONTROL_SHARD, declare_lost};
 use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds};
 
-async fn split_before(scenario: &Scenario, machine: usize, group: usize) -> Result<u32> {
+pub(super) async fn split_before(scenario: &Scenario, machine: usize, group: usize) -> Result<u32> {
     let (namespace, _) = scenario.workload.name_group(group);
     let request = api::SplitShardRequest { namespace, ..Default::default() };
     Ok(scenario.get_service(machine)?.split_shard(&request).await?.shard_id)
@@ -71,11 +71,11 @@ fn control_survivor_that_is_down_brings_its_split_into_the_map() -> Result<()> {
         (2..5).for_each(|machine| cluster.destroy(machine));
         cluster.power_on(0);
         sleep_seconds(5).await;
-        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
-        sleep_seconds(30).await;
+        let error = declare_lost(scenario, 0, &[2, 3, 4], true).await.err();
+        let error = error.context("the loss was accepted without a report of machine 1")?;
+        ensure!(error.to_string().contains(&cluster.get_machine(1).name()), "error: {error}");
         cluster.power_on(1);
         sleep_seconds(30).await;
-        // The first command has not known the child.
         declare_lost(scenario, 0, &[2, 3, 4], true).await?;
         (0..3).for_each(|_| drop(cluster.add_machine()));
         sleep_seconds(60).await;
