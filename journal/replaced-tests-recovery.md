@@ -13,3 +13,18 @@
 | `older_copy_erases_the_later_writes_of_its_original_at_version_4` | Expected failure of `erase` at version 4 | V2 | It requires a refusal, finalizes, and makes the same check. |
 | `loss_at_version_4_keeps_the_dropped_backups_for_their_retention`, event `erasure` | `erase` succeeds at version 4, and the group leaves later. | V2 | It finalizes first, and requires that the group has left when `erase` returns. |
 | `group_without_a_finite_ttl_needs_no_stamp` | Equal rows at the versions 4 and 6 | V2 | Equal rows at the versions 5 and 6 |
+
+## Verdict of the independent tester
+
+Each entry matches its commit, and each replacement is as strict within its rule. The commits of these rules weaken no unlisted test. Three remarks:
+
+- Q1 holds from version 6 on, so the old expected failure with two leaders still describes version 5, and no test shows that.
+- The two tests with a full archive lost the case of `take-ownership` while empty objects are refused. QUORUM-72 causes that refusal, not a rule of the plan; the manual states it.
+- `check_backup_at` passes the count at every version. Other scenarios still restore versions 5 and 6 without it.
+
+## Replaced by that tester for QUORUM-74, and not yet reviewed
+
+| Old test | What it asserted | Rule | Replacement |
+|---|---|---|---|
+| `control_survivor_that_is_down_brings_its_split_into_the_map` | The loss is accepted while that survivor is down, and the group is readable. | Members of data shards must answer. | It requires a refusal, and then makes the same check. |
+| `late_survivor_does_not_wait_for_nodes_that_were_lost_by_name`, `late_survivor_waits_for_lost_names.py` | The cluster becomes healthy with a late survivor. | The same | Six nodes, so that the late survivor has only the control group; same assertion. Not run without the fix of QUORUM-53. |
