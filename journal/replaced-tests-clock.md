@@ -13,3 +13,10 @@
 | `test_sweep_waits_for_a_confirmed_time`, `test_unconfirmed_time_decides_no_ttl`, `test_unconfirmed_time_omits_no_item` | A time with the flag "unconfirmed" decides nothing, and a put replaces an item with a TTL under it. | T2: a time is an interval or an error. | `test_sweep_deletes_by_the_earliest_time`, `test_items_without_a_ttl_need_no_clock_samples`; the third uses a wide interval. |
 | `test_ttl_starts_at_the_time_of_the_leader_after_a_read` | The order of the native calls | Renamed call | `test_ttl_starts_at_a_time_that_is_sampled_after_the_read` |
 | `worker_on_jumped_machine_misses_live_items.py`, `jumped_node_gives_clients_a_future_time.py` | A worker with a correct clock reads an item that expires within the jump. | T2: that read raises `UnavailableError`. | The stopped nodes start before the last read; the assertions are unchanged. |
+
+# Tests that the tagged commit entry has changed
+
+| Old test | It asserted | Contradiction | Replacement |
+|---|---|---|---|
+| `shard_matches_the_model` | The effect of `SetInitialOffset` at any position | It is a field of an append, and no release wrote it elsewhere. | The same test and seed, in which some appends have an `initial_offset` |
+| `ttl_of_an_imported_group_counts_from_the_import` | The effect of `RestartTtl` | The decoder converts it. | The same assertions with `ttl_start_time`; `recorded_entries_keep_their_effect_in_every_encoding` has entries with `RestartTtl`. |

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, Command, ControlBackup};
 use tiermem_holder::PayloadStore;
 use tiermem_member::get_ownership;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BackupObjectKind, BootId, Error, KeyRange, PackId, Result, ShardId, codec};
 use tiermem_storage::pack::PackBuilder;
 use tiermem_transport::PeerCall;
@@ -182,7 +182,8 @@ impl ControlBackups {
     /// first call with the random `request_id`, or `None` while that is in progress.
     pub async fn poll_map_backup(&self, request_id: u64) -> Result<Option<u64>> {
         let replicas = &self.store.replicas;
-        if self.store.member.get_map().extension.cluster_version < ClusterVersion::V5 {
+        let version = self.store.member.get_map().extension.cluster_version;
+        if !version.supports(Feature::POLLED_MAP_BACKUPS) {
             let call =
                 replicas.call_leader_within(ShardId::CONTROL, BackUpMap, LEADER_CALL_TIMEOUT);
             return call.await.map(Some);

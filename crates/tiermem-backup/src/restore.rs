@@ -17,7 +17,7 @@ use tiermem_control::{
     ArchiveOwnership, ClusterMap, ClusterPolicy, ControlBackup, Founder, LossHold, RestoreOrigin,
 };
 use tiermem_member::get_ownership;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, PackBuilder, PackStore};
@@ -201,14 +201,14 @@ pub async fn create_plan(
     }
     let mut map = state.assign_to_founders(nodes, counter)?;
     // Below version 5, the cluster would accept the nodes of a source that send no restore ID.
-    let min_version = founders.cluster_version.min(ClusterVersion::V5);
+    let min_version = founders.cluster_version.min(Feature::SENDER_RESTORE_IDS.get_first_version());
     map.extension.cluster_version = map.extension.cluster_version.max(min_version);
     let RestoreOptions { is_clone, .. } = options;
     let mut ownership =
         ArchiveOwnership { claim: Some(claim_id), is_copy: is_clone, ..Default::default() };
     if !is_clone {
         adopt_source_claims(packs, &mut ownership).await?;
-        if map.extension.cluster_version >= ClusterVersion::V5 {
+        if map.extension.cluster_version.supports(Feature::LOSS_HOLDS) {
             map.extension.loss_hold = LossHold::for_restore(time_us);
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{
     AcceptedLoss, CommitFloor, CommitFloors, Error, KeyRange, LogPosition, Membership, NodeId,
     ShardId, VOTER_COUNT,
@@ -177,7 +177,7 @@ impl Declaration<'_> {
             let is_target = |node| assignment.moves.iter().any(|change| change.target == node);
             // The map forgets the target of a redirected move, so any node may be a voter.
             // At cluster version 4, healthy voters may send no report, so only the map counts.
-            let has_reports = self.map.extension.cluster_version >= ClusterVersion::V5;
+            let has_reports = self.map.extension.cluster_version.supports(Feature::LOSS_REPORTS);
             let is_missing = |node: &&NodeId| {
                 self.is_lost(node) && (has_reports || candidates.contains(node))
                     || candidates.contains(node) && is_empty(node) && !is_target(**node)
@@ -296,7 +296,7 @@ impl Declaration<'_> {
         });
         let names = Vec::from_iter(required.map(|(_, record)| &record.info.name));
         // A build of cluster version 4 sends no report.
-        if names.is_empty() || self.map.extension.cluster_version < ClusterVersion::V5 {
+        if names.is_empty() || !self.map.extension.cluster_version.supports(Feature::LOSS_REPORTS) {
             return Ok(());
         }
         Err(Error::invalid_argument(format!(
@@ -361,6 +361,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use tiermem_proto::BootId;
+    use tiermem_proto::codec::version::ClusterVersion;
 
     use super::*;
     use crate::{Founder, NodeInfo};

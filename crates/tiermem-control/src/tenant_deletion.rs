@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, ShardId, limits};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -76,7 +76,7 @@ impl ClusterMap {
             }
             _ => return Arc::make_mut(&mut self.access).apply(command),
         };
-        let is_successor = self.extension.cluster_version >= ClusterVersion::V5
+        let is_successor = self.extension.cluster_version.supports(Feature::TENANT_FIRST_SHARD_IDS)
             && self.find_deletion_version(&new_name).is_some();
         let first_shard_id = self.get_next_shard_id();
         let deletions = &mut self.extension.tenant_deletions;

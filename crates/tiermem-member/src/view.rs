@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
 use tiermem_control::{ClusterMap, NodeState};
-use tiermem_proto::codec::version::{ClusterVersion, check_readable};
+use tiermem_proto::codec::version::{Feature, check_readable};
 use tiermem_proto::{BootId, CommitFloor, CommitFloors, NodeId, ShardId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::{Index, IndexRead};
@@ -206,7 +206,7 @@ impl ClusterView {
         let (mut lost, mut floor) =
             (record.lost.clone(), record.extension.commit_floors.get_floor(shard));
         floor.is_resuming &= self.are_floors_confirmed();
-        if record.map.extension.cluster_version >= ClusterVersion::V5
+        if record.map.extension.cluster_version.supports(Feature::COMMIT_FLOORS)
             && lost.values().any(|is_accepted| *is_accepted != floor.is_resuming)
         {
             lost = Arc::new(lost.keys().map(|node| (*node, floor.is_resuming)).collect());
@@ -237,7 +237,7 @@ impl ClusterView {
         // A loss at cluster version 4 has no resume term.
         let accepted_count =
             record.lost.values().filter(|is_accepted| **is_accepted).count() as u64;
-        if record.map.extension.cluster_version < ClusterVersion::V5 {
+        if !record.map.extension.cluster_version.supports(Feature::LOSS_HOLDS) {
             return Some(accepted_count)
                 .filter(|count| *count > self.released_term_sum.load(Ordering::Relaxed));
         }

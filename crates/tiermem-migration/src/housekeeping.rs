@@ -7,7 +7,7 @@ use tiermem_member::Warning;
 use tiermem_placement::ArchiveLatencyFilter;
 use tiermem_placement::Policy;
 use tiermem_placement::reconciler::{Task, TaskReport};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Epoch, Result};
 use tiermem_shard::{Command, ShardRecord, query};
 use tokio::time::Instant;
@@ -54,7 +54,9 @@ impl Engine {
         }
         let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
         let extension = self.member.check_index(extension)?;
-        if extension.cluster_version >= ClusterVersion::V5 && !extension.has_prompt_scheduling {
+        if extension.cluster_version.supports(Feature::PROMPT_SCHEDULING)
+            && !extension.has_prompt_scheduling
+        {
             self.shard.propose(&Command::EnablePromptScheduling).await?;
         }
         let targets = *Policy::new(&self.member.policy.get_config()).kind_targets();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiermem_holder::{RewriteTrimmedPayloads, get_copy_count};
 use tiermem_proto::codec::compute_checksum;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Epoch, Error, PayloadId, Result};
 use tiermem_shard::trimmed_payloads::{
@@ -59,7 +59,7 @@ impl Engine {
         let _lock = self.task_states.payload_rewrite.lock().await;
         let rows = self.shard.take_linearizable_snapshot().await?.rows;
         let version = self.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
-        if version < ClusterVersion::V5 {
+        if !version.supports(Feature::TRIMMED_PAYLOAD_REPLACEMENT) {
             return Err(Error::unavailable("the shard has not activated cluster version 5"));
         }
         if self.find_trimmed_payloads(&rows, traces)?.is_empty() {
@@ -162,7 +162,13 @@ impl Engine {
                 PayloadReplacement {
                     trace: suffix.trace.clone(),
                     old_id: suffix.old_id,
-                    suffix: NewPayload { id, size: data.len() as u32, checksum, locations },
+                    suffix: NewPayload {
+                        id,
+                        size: data.len() as u32,
+                        checksum,
+                        locations,
+                        inline_data: None,
+                    },
                 }
             }));
         let time = self.member.get_aging_time();

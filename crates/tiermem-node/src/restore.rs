@@ -14,7 +14,7 @@ use tiermem_backup::restore::{
     Founders, MAX_CLAIM_AGE, RestoreOptions, RestorePlan, compute_claim_id, compute_restore_id,
     create_plan, find_source_cluster, read_source_version,
 };
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BootId, Error, ErrorKind, Result, api};
 use tiermem_storage::pack::PackStore;
 use tiermem_transport::{CALL_TIMEOUT, CallError, PeerCall};
@@ -271,7 +271,7 @@ impl NodeService {
         if stated_count == 0
             && read_source_version(packs, options)
                 .await?
-                .is_some_and(|version| version < ClusterVersion::V5)
+                .is_some_and(|version| !version.supports(Feature::ARCHIVE_SERVICE_RECORDS))
         {
             return Err(Error::invalid_argument(format!(
                 "the backup is of cluster version 4, which has not recorded its archive services, and a \

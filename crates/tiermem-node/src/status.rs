@@ -4,6 +4,7 @@ use tiermem_consensus::RecoveryState;
 use tiermem_control::NodeState;
 use tiermem_holder::get_scrub_status;
 use tiermem_member::Warning;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId, api};
 use tiermem_replica::Shard;
 use tiermem_shard::query;
@@ -55,8 +56,7 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     let mut shards: Vec<_> = shards.collect();
     shards.sort_by(|left, right| left.start_key.cmp(&right.start_key));
     let window = node.member.policy.get_config().cluster.deduplication_window;
-    let can_replace_ids =
-        map.extension.cluster_version >= tiermem_proto::codec::version::ClusterVersion::V5;
+    let can_replace_ids = map.extension.cluster_version.supports(Feature::REQUEST_ID_REPLACEMENT);
     node.member.clock.detect_wall_clock_step();
     let is_time_unconfirmed = !node.member.clock.is_undisputed();
     let time_bounds =

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{Command, ReplicaSummary, UnappliedSplit};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{CommitFloor, CommitFloors, Error, LogPosition, Result, ShardId, codec};
 use tiermem_shard::query;
 use tokio::sync::oneshot;
@@ -42,7 +42,7 @@ impl ReplicaHost {
         let membership = &view.applied.membership;
         if (view.leader, view.term) != (Some(self.member.id), view.applied.term)
             || !membership.outgoing_voters.is_empty()
-            || self.member.get_map().extension.cluster_version < ClusterVersion::V5
+            || !self.member.get_map().extension.cluster_version.supports(Feature::COMMIT_FLOORS)
         {
             return None;
         }
@@ -108,7 +108,9 @@ impl ReplicaHost {
                 vec![codec::encode(&Command::Resume(Box::new(map)))]
             }
             _ => vec![
-                codec::encode(&tiermem_shard::Command::ActivateVersion(ClusterVersion::V5)),
+                codec::encode(&tiermem_shard::Command::ActivateVersion(
+                    Feature::RESUME_ENTRIES.get_first_version(),
+                )),
                 codec::encode(&tiermem_shard::Command::Resume { term }),
             ],
         };

@@ -520,7 +520,7 @@ fn apply_commands(
         return Ok((outcomes.collect::<Result<_>>()?, None));
     }
     let mut split = None;
-    let decoded = commands.map_while(|command| match codec::decode(&command.data) {
+    let decoded = commands.map_while(|command| match tiermem_shard::decode_entry(&command.data) {
         Ok(Command::Split { child, key }) => {
             split = Some(CommittedSplit { child, key, applied: locate_command(command) });
             None

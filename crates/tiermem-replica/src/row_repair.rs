@@ -243,7 +243,8 @@ async fn run_repairs(host: Arc<ReplicaHost>) {
 
 fn apply_command(transaction: &mut Transaction<'_>, command: &CommittedCommand) -> Result<()> {
     catch_violation(|| {
-        tiermem_shard::apply(transaction, &command.membership, codec::decode(&command.data)?)
+        let decoded = tiermem_shard::decode_entry(&command.data)?;
+        tiermem_shard::apply(transaction, &command.membership, decoded)
     })
     .map(drop)
 }

@@ -6,9 +6,10 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 use tiermem_consensus::{AppliedState, RecoveryState};
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
-use tiermem_shard::{Command, Outcome};
+use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::index::{Index, Keyspace};
 use tokio::sync::oneshot;
 
@@ -132,6 +133,11 @@ impl Shard {
         self.final_snapshot.get().cloned().unwrap_or_else(current)
     }
 
+    /// The cluster version of the applied state.
+    pub fn get_cluster_version(&self) -> tiermem_storage::Result<ClusterVersion> {
+        Ok(query::get_shard_extension(&self.take_snapshot().rows)?.cluster_version)
+    }
+
     /// Keeps the current state readable through this handle while its rows are deleted.
     pub(crate) fn freeze(&self) {
         let _ = self.final_snapshot.set(self.take_snapshot());
@@ -155,9 +161,11 @@ impl Shard {
     }
 
     /// Commits and applies a command of a data shard. After `NotLeader` it had no effect. After
-    /// `OutcomeUnknown`, or if the future is dropped, it may still be applied.
+    /// `OutcomeUnknown`, or if the future is dropped, it may still be applied. The encoding of a
+    /// commit depends on the cluster version, so a commit needs [`Shard::propose_encoded`].
     pub async fn propose(&self, command: &Command) -> Result<Outcome> {
         assert_ne!(self.id, ShardId::CONTROL, "the control group takes no shard commands");
+        debug_assert!(!matches!(command, Command::Commit(_)), "a commit needs encode_entry");
         self.propose_encoded(codec::encode(command)).await
     }
 

@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use tiermem_control::{AccessCommand, Quota, TokenRecord};
 use tiermem_proto::api::access_server::Access;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, limits};
 use tiermem_security::{Secret, Token};
 use tonic::{Request, Response};
@@ -14,7 +14,7 @@ use crate::grpc::{Reply, extract_request_id, get_principal};
 /// The secret that all attempts of `request` share, or a new one unless they are deduplicated: a late
 /// attempt would then make a revoked secret valid again.
 fn resolve_secret<T>(request: &Request<T>, version: ClusterVersion) -> Result<Secret> {
-    if extract_request_id(request)?.is_none() || version < ClusterVersion::V5 {
+    if extract_request_id(request)?.is_none() || !version.supports(Feature::CONTROL_REQUEST_LOG) {
         return Ok(Secret::generate());
     }
     let value = request.metadata().get(TOKEN_SECRET_METADATA_KEY);

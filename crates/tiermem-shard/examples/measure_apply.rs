@@ -11,11 +11,11 @@ use rand_distr::Zipf;
 use rustix::time::{ClockId, clock_gettime};
 use tiermem_proto::{
     AgingTime, BootId, FileId, GroupKey, KeyRange, Location, Member, Membership, NodeId, PayloadId,
-    SegmentId, api, codec,
+    SegmentId, TtlTime, api, codec,
 };
 use tiermem_shard::{
     Command, Commit, NewPayload, ObjectKind, Operation, Outcome, RequestKey, WriteOutcome,
-    apply_batch, initialize, query,
+    apply_batch, decode_entry, encode_entry, initialize, query,
 };
 use tiermem_storage::Tasks;
 use tiermem_storage::index::{Index, Keyspace, LsmIndex, Transaction};
@@ -72,10 +72,10 @@ impl Generator {
         });
         let id = PayloadId { boot: self.boots[0], sequence: self.payload_count };
         let checksum = self.random.random();
-        vec![NewPayload { id, size, checksum, locations: locations.collect() }]
+        vec![NewPayload { id, size, checksum, locations: locations.collect(), inline_data: None }]
     }
 
-    fn encode_commit(&mut self, group: &GroupKey, record_count: u32) -> Vec<u8> {
+    fn encode_commit(&mut self, group: &GroupKey, record_count: u32) -> Bytes {
         let values = [("state", ObjectKind::State, 8192), ("vector", ObjectKind::Vector, 4096)];
         let mut operations = Vec::from(values.map(|(name, kind, size)| Operation::Put {
             name: name.to_owned(),
@@ -88,17 +88,17 @@ impl Generator {
             name: "trace".to_owned(),
             record_sizes: vec![1024; record_count as usize],
             payloads: self.create_payload(1, 1024 * record_count),
+            initial_offset: None,
         });
         self.time_us += TURN_INTERVAL_US;
-        codec::encode(&Command::Commit(Commit {
-            request: RequestKey { issue_time_us: self.time_us, nonce: self.random.random() },
-            group: group.clone(),
-            conditions: Vec::new(),
-            operations,
+        let request = RequestKey { issue_time_us: self.time_us, nonce: self.random.random() };
+        let command = Command::Commit(Commit {
             time: AgingTime(self.time_us),
             due_time: AgingTime(self.time_us) + Duration::from_secs(900),
-            extension: Default::default(),
-        }))
+            ttl_start_time: TtlTime(self.time_us),
+            ..Commit::new(request, group.clone(), operations)
+        });
+        encode_entry(&command, codec::version::get_supported_versions().max).into()
     }
 }
 
@@ -126,9 +126,9 @@ impl Node {
         Ok(())
     }
 
-    fn apply_commands(&self, shard: usize, commands: &[Vec<u8>]) -> Result<()> {
+    fn apply_commands(&self, shard: usize, commands: &[Bytes]) -> Result<()> {
         self.update_shard(shard, |transaction| {
-            let decode = |command: &Vec<u8>| Ok((&self.membership, codec::decode(command)?));
+            let decode = |command: &Bytes| Ok((&self.membership, decode_entry(command)?));
             for outcome in apply_batch(transaction, commands.iter().map(decode))? {
                 let is_applied =
                     matches!(outcome, Outcome::Done | Outcome::Write(WriteOutcome::Applied { .. }));
@@ -141,7 +141,7 @@ impl Node {
     fn collect_garbage(&self, shard: usize, request_floor_us: u64) -> Result<()> {
         while query::has_garbage(&self.open_shard(shard), request_floor_us)? {
             let command = codec::encode(&Command::CollectGarbage { request_floor_us });
-            self.apply_commands(shard, &[command])?;
+            self.apply_commands(shard, &[command.into()])?;
         }
         Ok(())
     }

@@ -8,14 +8,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::is_default;
+use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{
     AgingTime, BootId, Epoch, Error, FileId, GroupKey, KeyRange, Location, NodeId, PackId,
     PayloadId, SegmentId, TtlTime,
 };
 
+use crate::compat::PositionalCommit;
 use crate::{DurableTier, KindTargets, ObjectKind, Requirement, SegmentFence, Slot, Target};
 
-/// One entry of the log.
+/// One entry of the log. [`crate::encode_entry`] and [`crate::decode_entry`] convert its stored form.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Yields [`Outcome::Write`].
@@ -253,7 +256,27 @@ pub struct RequestKey {
     pub nonce: [u8; 16],
 }
 
+/// What apply checks before it executes a write of a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct WriteGuard {
+    /// Must equal the digest in a stored result of the request ID. Format 3 wrote none.
+    #[serde(rename = "d")]
+    pub digest: Option<ContentDigest>,
+    /// A version of the cluster map in which the tenant existed. It must not have been deleted since.
+    #[serde(rename = "v")]
+    pub map_version: u64,
+    /// The version that the group of a change of overrides must have.
+    #[serde(rename = "g", skip_serializing_if = "is_default")]
+    pub group_version: Option<u64>,
+    /// For a client's change of the TTL of a namespace, the ID of the restore that created the cluster.
+    #[serde(rename = "r", skip_serializing_if = "is_default")]
+    pub restore_id: Option<u64>,
+}
+
 /// A payload that has been written and fsynced, or whose bytes are in its commit.
+///
+/// Its `serde` form is part of positional entries, so that form skips every field after `locations`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewPayload {
     /// Its immutable ID.
@@ -262,8 +285,11 @@ pub struct NewPayload {
     pub size: u32,
     /// The CRC-32C of its bytes.
     pub checksum: u32,
-    /// Three segments on distinct nodes, or none if `CommitExtension::inline_data` has the bytes.
+    /// Three segments on distinct nodes, or none if `inline_data` has the bytes.
     pub locations: Vec<Location>,
+    /// The bytes of a payload without locations.
+    #[serde(skip)]
+    pub inline_data: Option<Bytes>,
 }
 
 /// A condition of a commit.
@@ -278,7 +304,7 @@ pub enum Condition {
 }
 
 /// One operation of a commit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Operation {
     /// Only as the first operation.
@@ -296,21 +322,39 @@ pub enum Operation {
         payloads: Vec<NewPayload>,
     },
     /// The concatenation of the records equals that of `payloads`; a record may span payloads.
-    /// An append to an object that is not a trace is refused.
-    Append { name: String, record_sizes: Vec<u32>, payloads: Vec<NewPayload> },
-    /// Makes a TTL count from `time` at the earliest. Only format 3 wrote it, for imports.
-    RestartTtl { time: TtlTime },
-    /// Makes a TTL count from `time` on the TTL clock, instead of from the time of the commit. From
-    /// cluster version 6 on, [`Command::StampTtls`] replaces that time.
-    SetTtlStart { time: TtlTime },
+    /// An append to an object that is not a trace is refused. If the append creates its trace, the
+    /// first record gets `initial_offset`, or 0.
+    Append {
+        name: String,
+        record_sizes: Vec<u32>,
+        payloads: Vec<NewPayload>,
+        initial_offset: Option<u64>,
+    },
     /// Removes the oldest records of a trace, if it exists. A trim of a value is refused.
     Trim { name: String, bound: crate::TrimBound },
-    /// If the next append creates its trace, the first record gets `offset`.
-    SetInitialOffset { offset: u64 },
 }
 
-/// An atomic change of one group.
+impl Operation {
+    /// The payloads of a put or an append. Other operations have none.
+    pub fn get_payloads(&self) -> &[NewPayload] {
+        match self {
+            Self::Put { payloads, .. } | Self::Append { payloads, .. } => payloads,
+            _ => &[],
+        }
+    }
+
+    /// As [`Self::get_payloads`], for changing them.
+    pub fn get_payloads_mut(&mut self) -> &mut [NewPayload] {
+        match self {
+            Self::Put { payloads, .. } | Self::Append { payloads, .. } => payloads,
+            _ => &mut [],
+        }
+    }
+}
+
+/// An atomic change of one group. Its `serde` form is the entry of the cluster versions below 6.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "PositionalCommit", try_from = "PositionalCommit")]
 pub struct Commit {
     /// Deduplicates retries.
     pub request: RequestKey,
@@ -324,8 +368,36 @@ pub struct Commit {
     pub time: AgingTime,
     /// The due time of the group is lowered to this, or to `time` if the group is in the archive.
     pub due_time: AgingTime,
-    /// The fields that were added after format 3.
-    pub extension: tiermem_proto::codec::Extension<crate::CommitExtension>,
+    /// A TTL counts from this time at the earliest. From cluster version 6 on,
+    /// [`Command::StampTtls`] replaces it.
+    pub ttl_start_time: TtlTime,
+    /// As [`WriteGuard::digest`].
+    pub digest: Option<ContentDigest>,
+    /// As [`WriteGuard::map_version`].
+    pub map_version: u64,
+    /// Whether a put has the name of a tag. In format 3, such a name had no meaning.
+    pub has_tags: bool,
+    /// An earlier load of the group is no access to the payloads. It needs cluster version 5.
+    pub is_import: bool,
+}
+
+impl Commit {
+    /// Creates a commit without conditions and without a digest. All its times are zero.
+    pub fn new(request: RequestKey, group: GroupKey, operations: Vec<Operation>) -> Self {
+        Self {
+            request,
+            group,
+            conditions: Vec::new(),
+            operations,
+            time: AgingTime::default(),
+            due_time: AgingTime::default(),
+            ttl_start_time: TtlTime::default(),
+            digest: None,
+            map_version: 0,
+            has_tags: false,
+            is_import: false,
+        }
+    }
 }
 
 /// A persisted touch.

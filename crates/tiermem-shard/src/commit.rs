@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, MAX_TRACE_LENGTH, check_limit, validate_bound};
 use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, TtlTime, codec};
@@ -21,7 +20,8 @@ use crate::trace_trimming::TraceExtension;
 use crate::writer::Writer;
 use crate::{
     Commit, Condition, DurableTier, GroupOverrides, GroupRecord, NewPayload, ObjectKind, Operation,
-    Overrides, PayloadRecord, Placement, Receipt, Slot, Target, TrimBound, Usage, WriteOutcome,
+    Overrides, PayloadRecord, Placement, Receipt, Slot, Target, TrimBound, Usage, WriteGuard,
+    WriteOutcome,
 };
 
 impl Writer<'_> {
@@ -30,9 +30,9 @@ impl Writer<'_> {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
         let group = commit.group.clone();
-        self.execute_once(commit.request, commit.extension.guard, group.as_bytes(), |writer| {
-            writer.execute_commit(commit)
-        })
+        let Commit { request, digest, map_version, .. } = commit;
+        let guard = WriteGuard { digest, map_version, ..WriteGuard::default() };
+        self.execute_once(request, guard, group.as_bytes(), |writer| writer.execute_commit(commit))
     }
 
     fn execute_commit(&mut self, commit: Commit) -> Result<Execution> {
@@ -40,7 +40,7 @@ impl Writer<'_> {
             return Ok(Execution::Malformed(error));
         }
         // Replicas may have applied a commit of format 3 with a build that counts no metadata.
-        let metadata_bytes = commit.extension.guard.digest.map(|_| 0);
+        let metadata_bytes = commit.digest.map(|_| 0);
         let Commit { group, conditions, operations, time, due_time, .. } = commit;
         let mut existing = rows::get_group_row(&self.rows, &group)?;
         if let Some(record) = &existing
@@ -63,10 +63,7 @@ impl Writer<'_> {
         let is_new_group = existing.is_none();
         let is_write =
             |operation| matches!(operation, &Operation::Put { .. } | &Operation::Append { .. });
-        let has_changes = operations
-            .iter()
-            .any(|o| !matches!(o, Operation::RestartTtl { .. } | Operation::SetTtlStart { .. }));
-        if is_new_group && has_changes && !operations.iter().any(is_write) {
+        if is_new_group && !operations.is_empty() && !operations.iter().any(is_write) {
             return Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false });
         }
         let version = self.advance_counter();
@@ -86,13 +83,12 @@ impl Writer<'_> {
         let deletion_budget = DeletionBudget::new(&operations, self.extension.cluster_version);
         let has_prompt_scheduling = self.extension.has_prompt_scheduling;
         let is_out_of_order = has_prompt_scheduling && due_time < record.placement.last_access_time;
-        let ignores_load = commit.extension.is_import && time < record.extension.parts.load_time;
+        let ignores_load = commit.is_import && time < record.extension.parts.load_time;
         let mut editor = GroupEditor {
             writer: self,
             group: &group,
             record,
             time,
-            ttl_time: TtlTime::from_format_3(time),
             is_out_of_order,
             ignores_load,
             next_ordinal: 0,
@@ -102,9 +98,7 @@ impl Writer<'_> {
             stale_segments: BTreeSet::new(),
             has_deleted_objects: false,
             copies_targets: metadata_bytes.is_some(),
-            initial_offset: 0,
-            has_tags: commit.extension.has_tags,
-            inline_data: commit.extension.0.inline_data.into_iter(),
+            has_tags: commit.has_tags,
         };
         for operation in operations {
             match editor.apply_operation(operation)? {
@@ -115,16 +109,14 @@ impl Writer<'_> {
                 Err(error) => return Ok(Execution::Refused(error)),
             }
         }
-        let GroupEditor {
-            mut record, ttl_time, receipt, stale_segments, has_deleted_objects, ..
-        } = editor;
+        let GroupEditor { mut record, receipt, stale_segments, has_deleted_objects, .. } = editor;
         if !stale_segments.is_empty() {
             return Ok(Execution::StaleLocations(stale_segments.into_iter().collect()));
         }
         if has_deleted_objects {
             self.record_group_deletion(&group)?;
         }
-        record.raise_ttl_start(ttl_time);
+        record.raise_ttl_start(commit.ttl_start_time);
         self.record_ttl_start(record.ttl_start_time);
         self.mark_committed_group(&mut record);
         record.update_requirement(&self.shard.kind_targets, time);
@@ -200,7 +192,6 @@ struct GroupEditor<'w, 'a> {
     /// Already has the version of the commit.
     record: GroupRecord,
     time: AgingTime,
-    ttl_time: TtlTime,
     /// Earlier payloads may be much younger, and would keep the cursor from reaching the new ones.
     is_out_of_order: bool,
     /// The commit imports payloads whose last access precedes the latest load of the group.
@@ -213,11 +204,7 @@ struct GroupEditor<'w, 'a> {
     has_deleted_objects: bool,
     /// Whether new payloads get the target of their object, which format 3 did not do.
     copies_targets: bool,
-    /// The offset at which the next append creates its trace.
-    initial_offset: u64,
     has_tags: bool,
-    /// The bytes of the inline payloads in the remaining operations.
-    inline_data: std::vec::IntoIter<Bytes>,
 }
 
 impl GroupEditor<'_, '_> {
@@ -250,13 +237,11 @@ impl GroupEditor<'_, '_> {
             Operation::Put { name, kind, metadata, if_absent, payloads } => {
                 return self.put_value(&name, kind, metadata, if_absent, payloads);
             }
-            Operation::Append { name, record_sizes, payloads } => {
-                return self.append_records(&name, record_sizes, payloads);
+            Operation::Append { name, record_sizes, payloads, initial_offset } => {
+                let start_offset = initial_offset.unwrap_or(0);
+                return self.append_records(&name, record_sizes, payloads, start_offset);
             }
-            Operation::RestartTtl { time } => self.record.raise_ttl_start(time),
-            Operation::SetTtlStart { time } => self.ttl_time = time,
             Operation::Trim { name, bound } => return self.trim_trace(&name, bound),
-            Operation::SetInitialOffset { offset } => self.initial_offset = offset,
         }
         Ok(Ok(()))
     }
@@ -299,9 +284,6 @@ impl GroupEditor<'_, '_> {
             Some(_) if if_absent => {
                 self.receipt.skipped_puts.push(put_index);
                 self.writer.dropped_payloads.extend(payloads.iter().map(|payload| payload.id));
-                for _ in payloads.iter().filter(|payload| payload.locations.is_empty()) {
-                    self.inline_data.next();
-                }
                 return Ok(Ok(()));
             }
             Some(ObjectRow::Trace(_)) => {
@@ -324,14 +306,15 @@ impl GroupEditor<'_, '_> {
         Ok(Ok(()))
     }
 
+    /// `start_offset` is the offset of the first record if the trace does not exist.
     fn append_records(
         &mut self,
         name: &str,
         record_sizes: Vec<u32>,
         payloads: Vec<NewPayload>,
+        start_offset: u64,
     ) -> Result<Result<(), Error>> {
-        let (version, start_offset) =
-            (self.record.version, std::mem::take(&mut self.initial_offset));
+        let version = self.record.version;
         let (key, existing) = self.get_object(name)?;
         if let Some(object) = &existing {
             self.record.uncharge_object(self.group, &key, object)?;
@@ -427,7 +410,7 @@ impl GroupEditor<'_, '_> {
         }
         let first_slot = Slot { version: self.record.version, ordinal: self.next_ordinal };
         let sizes = payloads.iter().map(|payload| payload.size).collect();
-        for NewPayload { id, size, checksum, locations } in payloads {
+        for NewPayload { id, size, checksum, locations, inline_data } in payloads {
             let slot = Slot { ordinal: self.next_ordinal, ..first_slot };
             self.next_ordinal += 1;
             for location in &locations {
@@ -447,7 +430,7 @@ impl GroupEditor<'_, '_> {
                 extension: extension.into(),
             };
             if payload.is_inline() {
-                let data = self.inline_data.next().expect("validate_commit has found the bytes");
+                let data = inline_data.expect("validate_commit has found the bytes");
                 self.writer.add_inline_row(self.group, slot, data);
             }
             self.record.logical_bytes += u64::from(size);
@@ -468,12 +451,10 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
             validate_bound("object", name)?;
         }
     }
-    let mut inline_data = commit.extension.inline_data.iter();
     for (index, operation) in commit.operations.iter().enumerate() {
         let report = |defect: &str| Err(Error::internal(format!("operation {index} {defect}")));
         match operation {
             Operation::DeleteGroup if index == 0 => {}
-            Operation::RestartTtl { .. } | Operation::SetTtlStart { .. } => {}
             Operation::DeleteGroup => return report("deletes the group, but is not the first"),
             Operation::DeleteRange { prefix, start, end } => {
                 [prefix, start, end].iter().try_for_each(|name| validate_bound("object", name))?;
@@ -481,19 +462,15 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
             Operation::Delete { name } | Operation::Trim { name, .. } => {
                 validate_bound("object", name)?
             }
-            Operation::SetInitialOffset { offset } => {
-                let limit = if version < ClusterVersion::V5 { 1 << 62 } else { MAX_TRACE_LENGTH };
-                let quantity = format_args!("an initial offset at cluster version {}", version.0);
-                check_limit(quantity, *offset, limit)?
-            }
             Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
             Operation::Put { name, payloads, .. } => {
                 validate_bound("object", name)?;
-                payloads.iter().try_for_each(|new| validate_payload(new, &mut inline_data))?;
+                payloads.iter().try_for_each(validate_payload)?;
             }
-            Operation::Append { name, record_sizes, payloads } => {
+            Operation::Append { name, record_sizes, payloads, initial_offset } => {
+                initial_offset.map_or(Ok(()), |offset| validate_initial_offset(offset, version))?;
                 validate_bound("object", name)?;
-                payloads.iter().try_for_each(|new| validate_payload(new, &mut inline_data))?;
+                payloads.iter().try_for_each(validate_payload)?;
                 let record_bytes = rows::sum_sizes(record_sizes);
                 let payload_bytes: u64 =
                     payloads.iter().map(|payload| u64::from(payload.size)).sum();
@@ -508,16 +485,21 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
     Ok(())
 }
 
+fn validate_initial_offset(offset: u64, version: ClusterVersion) -> Result<(), Error> {
+    let limit =
+        if version.supports(Feature::LARGE_INITIAL_OFFSETS) { MAX_TRACE_LENGTH } else { 1 << 62 };
+    check_limit(format_args!("an initial offset at cluster version {version}"), offset, limit)
+}
+
 fn validate_payload(
-    NewPayload { id, size, checksum, locations }: &NewPayload,
-    inline_data: &mut std::slice::Iter<'_, Bytes>,
+    NewPayload { id, size, checksum, locations, inline_data }: &NewPayload,
 ) -> Result<(), Error> {
     if !(1..=MAX_PAYLOAD_BYTES).contains(&(*size as usize)) {
         let message = format!("{id:?} has size {size}, outside 1..={MAX_PAYLOAD_BYTES}");
         return Err(Error::internal(message));
     }
     if locations.is_empty() {
-        let actual = inline_data.next().map(|data| (data.len(), codec::compute_checksum(data)));
+        let actual = inline_data.as_ref().map(|data| (data.len(), codec::compute_checksum(data)));
         if actual != Some((*size as usize, *checksum)) {
             return Err(Error::internal(format!(
                 "{id:?} has no location, size={size} and checksum={checksum}, but its inline data has {actual:?}"

@@ -18,10 +18,11 @@ pub mod accounting;
 pub mod backup;
 mod command;
 mod commit;
-mod commit_extension;
+mod compat;
 mod copies;
 mod counter;
 mod dram_entries;
+mod entry;
 pub mod erasure;
 mod expiry;
 mod file_cache;
@@ -56,9 +57,9 @@ mod version_4_cleanup;
 mod writer;
 
 pub use command::*;
-pub use commit_extension::{CommitExtension, WriteGuard};
 pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use dram_entries::DramEntries;
+pub use entry::{decode_entry, encode_entry};
 pub use files::is_pack_released;
 pub use inline_payloads::{
     InlinePayload, PayloadLocations, get_inline_payload, scan_inline_payloads,

@@ -6,7 +6,7 @@
 //! range, except for the span of the names that have been written in it since.
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, codec};
 use tiermem_storage::Result;
 
@@ -37,8 +37,8 @@ impl DeletionBudget {
 
     pub fn new(operations: &[Operation], cluster_version: ClusterVersion) -> Self {
         let ranges = operations.iter().filter(|o| matches!(o, Operation::DeleteRange { .. }));
-        let has_reserve =
-            cluster_version >= ClusterVersion::V5 && ranges.count() > MAX_PENDING_DELETION_COUNT;
+        let has_reserve = cluster_version.supports(Feature::RANGE_DELETION_RESERVE)
+            && ranges.count() > MAX_PENDING_DELETION_COUNT;
         let reserve_row_count = if has_reserve { MANY_RANGES_BUDGET } else { 0 };
         Self { row_count: INLINE_DELETION_BUDGET, reserve_row_count }
     }

@@ -157,7 +157,7 @@ impl Writer<'_> {
         let slot = Slot { ordinal, ..old.slot };
         self.remove_payload(&keys::encode_payload(group, old.slot), &old.record)?;
         record.usage.decrease(old.record.usage())?;
-        let NewPayload { id, size, checksum, locations } = suffix;
+        let NewPayload { id, size, checksum, locations, .. } = suffix;
         let mut payload = PayloadRecord { id, size, checksum, locations, ..old.record };
         record.track_restored_payload(slot, &mut payload);
         self.add_payload(group, &mut record, slot, &payload)?;

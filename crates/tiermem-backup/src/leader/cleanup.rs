@@ -1,6 +1,6 @@
 //! Expires backups, and deletes the objects that no retained backup uses.
 
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BackupObjectKind, PackId, Result};
 use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
 use tiermem_shard::query;
@@ -26,7 +26,9 @@ pub(super) async fn expire_backups(host: &ShardHost, schedule: Schedule) -> Resu
         if schedule.is_enabled && backup.range != query::get_shard(&host.take_snapshot())?.range {
             let (counter, is_forced) = (backup.counter, !record.demand.retained.admits(backup));
             let call = match host.store.member.get_map().extension.cluster_version {
-                version if version < ClusterVersion::V5 => BackupCall::BackUpAfter { counter },
+                version if !version.supports(Feature::ANCESTOR_BACKUP_REPLACEMENT) => {
+                    BackupCall::BackUpAfter { counter }
+                }
                 _ => BackupCall::ReplaceAncestorBackup { counter, is_forced },
             };
             let pending = call_owners(&host.store.replicas, &backup.range, call).await;

@@ -142,6 +142,7 @@ impl LocalShard {
             size: payload.data.len() as u32,
             checksum: payload.checksum,
             locations: copies.iter().map(|locations| locations[index]).collect(),
+            inline_data: None,
         };
         Ok(payloads.iter().enumerate().map(describe_payload).collect())
     }

@@ -92,6 +92,7 @@ impl Traffic {
             TRACE_INDEX => Operation::Append {
                 name: TRACE_NAME.into(),
                 record_sizes: vec![payload.size],
+                initial_offset: None,
                 payloads: vec![payload],
             },
             _ => Operation::Put {
@@ -102,14 +103,10 @@ impl Traffic {
                 payloads: vec![payload],
             },
         });
+        let request = RequestKey { issue_time_us: number, nonce: [0; 16] };
         let commit = Commit {
-            request: RequestKey { issue_time_us: number, nonce: [0; 16] },
-            group: shard.group.clone(),
-            conditions: Vec::new(),
-            operations: operations.collect(),
-            time: AgingTime::default(),
             due_time: AgingTime::NEVER,
-            extension: Default::default(),
+            ..Commit::new(request, shard.group.clone(), operations.collect())
         };
         let version = match shard.propose(Command::Commit(commit)).await? {
             Outcome::Write(WriteOutcome::Applied { receipt, .. }) => receipt.version,

@@ -6,11 +6,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tiermem_control::ArchiveCommand;
 use tiermem_member::Warning;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Result, ShardId};
 use tiermem_transport::PeerCall;
 
 use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, find_last_shard_id};
-use super::{ClaimManager, TICK_INTERVAL, has_version_5, propose_archive_command};
+use super::{ClaimManager, TICK_INTERVAL, propose_archive_command, supports_feature};
 use crate::packs::REQUEST_CONCURRENCY;
 
 const PROBLEM_CODE: &str = "archive_unverified";
@@ -35,7 +36,7 @@ fn report_problem(manager: &ClaimManager) {
 /// As the control leader, starts the check. It must precede the requests that adopt the archive.
 /// Below cluster version 5, only the later sweep of foreign packs finds the missing ones.
 pub(super) async fn begin_adoption(manager: &ClaimManager) -> Result<()> {
-    if has_version_5(manager) {
+    if supports_feature(manager, Feature::ARCHIVE_ADOPTION) {
         let id = manager.member.draw_random();
         propose_archive_command(manager, ArchiveCommand::BeginAdoption(id)).await?;
         report_problem(manager);

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tiermem_member::{Warning, get_ownership};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, TAKEOVER_DELAY};
-use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim, has_version_5};
+use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim, supports_feature};
 use crate::Migrator;
 
 const PROBLEM_CODE: &str = "copy_unverified";
@@ -54,7 +55,8 @@ async fn run_first_check(migrator: &Migrator) {
         let is_running =
             |id: &&NodeId| **id == member.id || member.get_peer_health(**id).is_responsive;
         shards.retain(|shard| {
-            let caller = match has_version_5(&migrator.ownership) {
+            let caller = match supports_feature(&migrator.ownership, Feature::FOLLOWER_COPY_CHECKS)
+            {
                 true => shard.get_membership().members.keys().find(is_running).copied(),
                 // Another node may not know the call.
                 false => shard.get_leader(),

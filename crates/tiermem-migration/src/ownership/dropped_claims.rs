@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tiermem_control::{ClusterMap, NodeState, OwnershipCommand};
 use tiermem_identity::{AcceptedLoss, ChallengeVerdict, ClaimChallenge, ClaimOrigin};
 use tiermem_member::Warning;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, ClaimExtension};
@@ -19,7 +19,7 @@ use super::{ClaimManager, LEADER_CALL_TIMEOUT, OwnershipCall, get_ownership, pro
 const PROBLEM_CODE: &str = "claim_unverified";
 
 pub(super) fn describe_history(map: &ClusterMap) -> ClaimExtension {
-    if map.extension.cluster_version < ClusterVersion::V5 {
+    if !map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS) {
         return ClaimExtension::default();
     }
     let nodes = map.nodes.values().filter(|node| !matches!(node.state, NodeState::Lost { .. }));

@@ -6,11 +6,12 @@
 
 use tiermem_control::{Command, LossHold};
 use tiermem_proto::Result;
+use tiermem_proto::codec::version::Feature;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::claims::CHECK_INTERVAL;
 use super::holds::HoldTimer;
-use super::{ClaimManager, has_version_5};
+use super::{ClaimManager, supports_feature};
 
 pub(super) const HOLD_CAUSE: &str =
     "no pack is deleted for backup.retention after an accepted loss or a restore";
@@ -32,7 +33,8 @@ pub(super) async fn run_loss_hold(manager: &ClaimManager) {
         loop {
             sleep(CHECK_INTERVAL).await;
             if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
-                && (manager.replicas.is_control_leader() || !has_version_5(manager))
+                && (manager.replicas.is_control_leader()
+                    || !supports_feature(manager, Feature::LOSS_HOLDS))
             {
                 observation.take_if(|observation| observation.term_sum != term_sum);
                 let observation = observation.get_or_insert(Observation {
@@ -70,7 +72,7 @@ async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> 
         (config.erasure.deadline / 8).saturating_sub(observation.start_time.elapsed());
     let sample_start_us =
         async || member.clock.sample_bounds().await.map(|bounds| bounds.latest_us);
-    let start_us = if !has_version_5(manager) {
+    let start_us = if !supports_feature(manager, Feature::LOSS_HOLDS) {
         let is_replaced = member
             .cluster
             .get_lost_nodes()
@@ -100,7 +102,7 @@ async fn advance_hold(manager: &ClaimManager, observation: &mut Observation) -> 
 }
 
 async fn release_hold(manager: &ClaimManager, released_term_sum: u64) -> Result<()> {
-    if !has_version_5(manager) {
+    if !supports_feature(manager, Feature::LOSS_HOLDS) {
         manager.member.cluster.release_hold_locally(released_term_sum);
         return Ok(());
     }

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::{ArchiveCommand, ArchiveOwnership, Command, OwnershipCommand};
 use tiermem_holder::PayloadStore;
 use tiermem_member::Member;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::ReplicaHost;
 use tiermem_storage::StorageError;
@@ -146,8 +146,8 @@ fn get_ownership(manager: &ClaimManager) -> ArchiveOwnership {
     manager.member.get_map().extension.ownership.as_deref().cloned().unwrap_or_default()
 }
 
-fn has_version_5(manager: &ClaimManager) -> bool {
-    manager.member.get_map().extension.cluster_version >= ClusterVersion::V5
+fn supports_feature(manager: &ClaimManager, feature: Feature) -> bool {
+    manager.member.get_map().extension.cluster_version.supports(feature)
 }
 
 /// Why the archive may keep packs with deleted data, whatever an erasure pass does.

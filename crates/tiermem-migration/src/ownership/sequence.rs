@@ -17,6 +17,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_control::ArchiveCommand;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{ArchiveOperation, SequenceAdvance, SequenceMarkers, SequenceWriter};
@@ -26,7 +27,7 @@ use tokio::time::{Instant, sleep};
 use super::claims::{CHECK_INTERVAL, ClaimError};
 use super::{
     ClaimManager, ELECTION_TIMEOUT, TICK_INTERVAL, authorize_upload, call_responsive_leader,
-    get_ownership, has_version_5, propose_archive_command,
+    get_ownership, propose_archive_command, supports_feature,
 };
 
 /// Limits the advances that no migration waits for. Each changes the map.
@@ -185,7 +186,9 @@ async fn request_advance(
     change_time: Instant,
     is_urgent: bool,
 ) -> Result<(), ClaimError> {
-    if manager.sequence.is_marked(change_time) || !has_version_5(manager) {
+    if manager.sequence.is_marked(change_time)
+        || !supports_feature(manager, Feature::SEQUENCE_MARKERS)
+    {
         return Ok(());
     }
     let create_request = || AdvanceMarkers { change_age: change_time.elapsed(), is_urgent };
@@ -314,7 +317,7 @@ async fn record_new_markers(
 
 /// As the control leader, makes the archive current, whatever it lacks.
 pub(super) async fn adopt_sequence(manager: &ClaimManager) -> Result<(), ClaimError> {
-    if !has_version_5(manager) {
+    if !supports_feature(manager, Feature::SEQUENCE_MARKERS) {
         return Ok(());
     }
     record_new_markers(manager, &mut *manager.sequence.advances.lock().await, true).await

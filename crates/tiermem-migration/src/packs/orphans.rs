@@ -6,7 +6,7 @@
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::backup::BackupStep;
 use tiermem_shard::erasure::ErasureStep;
@@ -30,8 +30,8 @@ impl Leadership {
         engine.register_orphans(&listed).await?;
         let packs = listed.into_iter().map(|(pack, _)| pack);
         engine.delete_packs(packs.filter(|pack| pack.epoch.0 > last_epoch).collect()).await?;
-        let extension = query::get_shard_extension(&engine.shard.take_snapshot().rows);
-        if engine.member.check_index(extension)?.cluster_version >= ClusterVersion::V5 {
+        let version = engine.member.check_index(engine.shard.get_cluster_version())?;
+        if version.supports(Feature::FOREIGN_WRITE_ERASURE) {
             engine.shard.propose(&Command::Erasure(ErasureStep::RecordForeignWrites)).await?;
         }
         Ok(())

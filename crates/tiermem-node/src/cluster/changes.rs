@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{AccessCommand, ClusterMap, Command, NodeState};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ErrorKind, Result, api};
 use tiermem_replica::{broadcast_map, submit, submit_and_broadcast};
 
@@ -45,7 +45,8 @@ pub(super) async fn submit_change(
     command: Command,
     request_id: Option<api::RequestId>,
 ) -> Result<ClusterMap> {
-    let has_request_log = node.member.get_map().extension.cluster_version >= ClusterVersion::V5;
+    let has_request_log =
+        node.member.get_map().extension.cluster_version.supports(Feature::CONTROL_REQUEST_LOG);
     let command = match request_id.filter(|_| has_request_log) {
         Some(id) => {
             check_issue_time(node, id)?;

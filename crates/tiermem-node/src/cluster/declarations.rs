@@ -16,7 +16,7 @@ use tiermem_control::{
 };
 use tiermem_member::{Member, PreparedLoss};
 use tiermem_proto::codec::Extension;
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -168,7 +168,7 @@ pub(super) async fn adopt_lost_nodes(node: &Node, peer: NodeId, lost: LostNodes)
     let is_dropped = |id| map.extension.resume_term > 0 && !map.nodes.contains_key(id);
     if lost.iter().all(|(id, accepted)| known.get(id) >= Some(accepted) || is_dropped(id)) {
         Ok(())
-    } else if map.extension.cluster_version < ClusterVersion::V5 {
+    } else if !map.extension.cluster_version.supports(Feature::PREPARED_LOSSES) {
         Ok(node.member.cluster.add_lost_nodes(lost).await?)
     } else {
         fetch_declarations(node, peer).await
@@ -351,7 +351,7 @@ async fn execute_declaration(
     }
     if accept_data_loss
         && floors.0.values().any(|floor| floor.is_resuming)
-        && map.extension.cluster_version >= ClusterVersion::V5
+        && map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS)
     {
         check_unknown_nodes(&earlier_map, node_names, unknown_names)?;
     }
@@ -361,7 +361,7 @@ async fn execute_declaration(
     {
         map.resolve_node(name)?;
     }
-    if map.extension.cluster_version < ClusterVersion::V5 {
+    if !map.extension.cluster_version.supports(Feature::PREPARED_LOSSES) {
         declared.extend(named.iter().map(|id| (*id, accept_data_loss)));
         cluster.add_lost_nodes(declared.clone()).await?;
         let survivors = Vec::from_iter(map.nodes.keys().filter(|id| !declared.contains_key(id)));

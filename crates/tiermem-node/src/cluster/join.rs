@@ -13,7 +13,7 @@ use tiermem_control::{ClusterMap, ClusterPolicy, Founder, NodeInfo, NodeState};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{GENESIS_KEY, encode_row, load_row};
 use tiermem_proto::codec::Extension;
-use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
+use tiermem_proto::codec::version::{Feature, get_supported_versions};
 use tiermem_proto::{Error, NodeId, Result};
 use tiermem_replica::{Genesis, create_initial_rows};
 use tiermem_storage::StorageError;
@@ -247,7 +247,7 @@ impl NodeService {
         self.describe_earlier_files().map(Error::invalid_argument).map_or(Ok(()), Err)?;
         let id = NodeId(position as u32 + 1);
         let mut rows = create_initial_rows(id, &genesis);
-        if genesis.map.extension.cluster_version >= ClusterVersion::V5 {
+        if genesis.map.extension.cluster_version.supports(Feature::STORED_GENESIS) {
             rows.push(encode_row(GENESIS_KEY, &genesis));
         }
         let record = ClusterRecord::new(id, genesis.map.clone());

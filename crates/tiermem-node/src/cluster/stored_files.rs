@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::{RecoveryState, VOTER_COUNT};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, Network, PeerCall};
 
@@ -91,7 +91,7 @@ pub async fn can_catch_up(network: &Arc<dyn Network>, name: &str, addresses: &[S
         };
         // An older build lacks the call, so its map must suffice.
         if !has_listed
-            && versions.max < ClusterVersion::V5
+            && !versions.max.supports(Feature::STORED_SHARD_LISTS)
             && let Some(id) = peer_map.find_node(&identity.info.name)
         {
             let shards = peer_map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&id));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{Command, TenantDeletionStep};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Result, ShardId};
 use tiermem_replica::submit_and_broadcast;
@@ -39,7 +39,7 @@ pub(super) fn register_calls(node: &Node) {
         |member, shard, call: FenceTenant| async move {
             let FenceTenant { tenant, map_version } = call.clone();
             let extension = query::get_shard_extension(&shard.take_snapshot().rows);
-            if member.check_index(extension)?.cluster_version < ClusterVersion::V5 {
+            if !member.check_index(extension)?.cluster_version.supports(Feature::TENANT_FENCES) {
                 return Err(Error::unavailable(format!(
                     "shard {} is still being upgraded",
                     shard.id
@@ -58,7 +58,7 @@ impl NodeService {
     /// a namespace. No concurrent write is both acknowledged and deleted.
     pub async fn delete_empty_tenant(&self, name: &str, incarnation: u64) -> Result<bool> {
         let node = self.get_node()?;
-        if node.member.get_map().extension.cluster_version < ClusterVersion::V5 {
+        if !node.member.get_map().extension.cluster_version.supports(Feature::TENANT_SEALS) {
             return Err(Error::invalid_argument(
                 "a deletion without --recursive needs cluster version 5; run `tiermem upgrade finalize`",
             ));

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{ClusterMap, Command, NodeInfo, NodeState};
 use tiermem_member::{Warning, get_ownership};
-use tiermem_proto::codec::version::{ClusterVersion, Feature};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_replica::submit;
 use tiermem_storage::StorageError;
@@ -74,7 +74,7 @@ pub(super) async fn register_new_node(node: &Node, info: NodeInfo) -> Result<Clu
         publish_join(node, &map, &info.name).await?;
     }
     let map = submit(&node.replicas, Command::Register(info)).await?;
-    if !has_markers && map.extension.cluster_version >= ClusterVersion::V5 {
+    if !has_markers && map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS) {
         // Until the upgrade is finalized, only the claim can list the node.
         let _ = tokio::time::timeout(ARCHIVE_TIMEOUT, node.migrator.ownership.update_claim()).await;
     }

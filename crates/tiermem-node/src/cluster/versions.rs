@@ -10,10 +10,12 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, NodeState, ReplicaReports};
-use tiermem_proto::codec::version::{ClusterVersion, VersionRange, get_supported_versions};
+use tiermem_proto::codec::version::{
+    ClusterVersion, Feature, VersionRange, get_supported_versions,
+};
 use tiermem_proto::{Error, NodeId, Result, api};
-use tiermem_replica::{Shard, submit_and_broadcast};
-use tiermem_shard::{Command, query};
+use tiermem_replica::submit_and_broadcast;
+use tiermem_shard::Command;
 use tiermem_storage::StorageError;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -42,13 +44,6 @@ struct VersionReport {
     applied: ClusterVersion,
 }
 
-fn get_shard_version(node: &Node, shard: &Shard) -> Result<ClusterVersion> {
-    Ok(node
-        .member
-        .check_index(query::get_shard_extension(&shard.take_snapshot().rows))?
-        .cluster_version)
-}
-
 pub(super) fn register_calls(node: &Arc<Node>) {
     node.member.calls.register(node, |node, GetVersions| async move { report_versions(&node) });
 }
@@ -57,7 +52,7 @@ fn report_versions(node: &Node) -> Result<VersionReport> {
     let active = node.member.get_map().extension.cluster_version;
     let mut applied = active;
     for shard in node.replicas.list_data_shards() {
-        applied = applied.min(get_shard_version(node, &shard)?);
+        applied = applied.min(node.member.check_index(shard.get_cluster_version())?);
     }
     Ok(VersionReport { supported: get_supported_versions(), active, applied })
 }
@@ -77,7 +72,8 @@ pub(super) async fn run_activations(node: Arc<Node>) {
         let active = node.member.get_map().extension.cluster_version;
         for shard in node.replicas.list_shards() {
             if shard.is_leading()
-                && get_shard_version(&node, &shard).is_ok_and(|version| version < active)
+                && (node.member.check_index(shard.get_cluster_version()))
+                    .is_ok_and(|version| version < active)
                 && let Err(error) = shard.propose(&Command::ActivateVersion(active)).await
             {
                 tracing::debug!(shard = %shard.id, %error, "cannot activate the cluster version");
@@ -112,7 +108,7 @@ fn check_accepted_losses(map: &ClusterMap, reports: &ReplicaReports) -> Result<(
     let unreplaced = map.nodes.iter().find(|(id, node)| {
         node.state == NodeState::Lost { accept_data_loss: true } && !is_unused(map, reports, **id)
     });
-    match unreplaced.filter(|_| map.extension.cluster_version < ClusterVersion::V5) {
+    match unreplaced.filter(|_| !map.extension.cluster_version.supports(Feature::COMMIT_FLOORS)) {
         None => Ok(()),
         Some((_, node)) => Err(Error::invalid_argument(format!(
             "cannot activate a cluster version until the lost node {:?} is replaced; join other \
@@ -168,7 +164,7 @@ impl NodeService {
         let needs_reports = |state| {
             state == NodeState::Draining
                 || state == NodeState::Lost { accept_data_loss: true }
-                    && map.extension.cluster_version < ClusterVersion::V5
+                    && !map.extension.cluster_version.supports(Feature::COMMIT_FLOORS)
         };
         let replicas = async {
             match map.nodes.values().any(|record| needs_reports(record.state)) {
@@ -203,7 +199,7 @@ impl NodeService {
     /// erasure that started earlier would not wait for them.
     pub(crate) async fn list_activations_before_erasure(&self) -> Result<Vec<String>> {
         let (node, map) = (self.get_node()?, self.get_map()?);
-        if map.extension.cluster_version < ClusterVersion::V5 {
+        if !map.extension.cluster_version.supports(Feature::FOREIGN_WRITE_ERASURE) {
             return Err(Error::invalid_argument(
                 "cluster version 4 cannot confirm the erasure of writes that an accepted loss or a \
                  copy of the cluster has left in the archive; run `tiermem upgrade finalize` first",
@@ -212,7 +208,7 @@ impl NodeService {
         let lost = node.member.cluster.get_lost_nodes();
         let peers = Vec::from_iter(map.nodes.keys().filter(|id| !lost.contains_key(id)));
         let mut reports = call_peers(node, peers, &GetVersions).await;
-        reports.retain(|(_, report)| report.applied < ClusterVersion::V5);
+        reports.retain(|(_, report)| !report.applied.supports(Feature::FOREIGN_WRITE_ERASURE));
         let describe_node = |(id, _): &(NodeId, _)| {
             format!(
                 "node {} has a shard that is still at cluster version 4",

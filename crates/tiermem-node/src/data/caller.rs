@@ -2,9 +2,9 @@
 //! A write is proposed only while the token of its caller is valid.
 
 use tiermem_proto::digest::ContentDigest;
-use tiermem_proto::{Error, Result, api, codec};
+use tiermem_proto::{Error, Result, api};
 use tiermem_replica::Shard;
-use tiermem_shard::{Command, Outcome, RequestKey, WriteGuard};
+use tiermem_shard::{Outcome, RequestKey, WriteGuard};
 
 use crate::node::Node;
 
@@ -26,17 +26,16 @@ impl<'a> From<&'a str> for Caller<'a> {
 }
 
 impl Node {
-    /// Proposes `command` in `shard`, unless `token_id` has been revoked. The entry is queued before
-    /// this node can adopt a revocation, so it precedes every write that starts after that.
+    /// Proposes the encoded `entry` in `shard`, unless `token_id` has been revoked. It is queued
+    /// before this node can adopt a revocation, so it precedes every write that starts after that.
     pub(crate) async fn propose_with_token(
         &self,
         shard: &Shard,
-        command: &Command,
+        entry: Vec<u8>,
         token_id: Option<u64>,
     ) -> Result<Outcome> {
-        let data = codec::encode(command);
         let proposal = self.member.cluster.run_with_map(|map| {
-            map.access.check_token(token_id).map(|()| shard.propose_encoded(data))
+            map.access.check_token(token_id).map(|()| shard.propose_encoded(entry))
         });
         proposal?.await
     }

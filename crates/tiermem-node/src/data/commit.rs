@@ -1,21 +1,17 @@
 //! Proposes writes whose payloads are durable or inline, and answers from the applied outcome.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count};
 use tiermem_proto::api::commit_request::Imported;
 use tiermem_proto::api::condition::Expected;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{
-    AgingTime, Error, ErrorKind, GroupKey, PayloadId, Result, SegmentId, api, limits,
-};
+use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, SegmentId, api, limits};
 use tiermem_replica::Shard;
 use tiermem_shard::{
     Command, Commit, Condition, NewPayload, ObjectKind, Operation, Outcome, PayloadRecord, Receipt,
@@ -118,13 +114,14 @@ async fn check_request_age(node: &Node, request: api::RequestId) -> Result<()> {
 pub(super) async fn propose_write(
     node: &Arc<Node>,
     shard: &Shard,
+    shard_version: ClusterVersion,
     scope: TenantScope,
     request: api::RequestId,
     command: &Command,
 ) -> Result<WriteOutcome> {
     check_request_age(node, request).await?;
     match node
-        .propose_following_split(shard, command, scope.token_id)
+        .propose_following_split(shard, shard_version, command, scope.token_id)
         .await
         .map_err(|error| error.with_request_id(request))?
     {
@@ -144,6 +141,7 @@ pub(super) async fn propose_write(
 async fn propose_long_scan(
     node: &Arc<Node>,
     shard: &Shard,
+    shard_version: ClusterVersion,
     group: &GroupKey,
     scope: TenantScope,
     request: api::RequestId,
@@ -151,9 +149,8 @@ async fn propose_long_scan(
 ) -> Result<WriteOutcome> {
     let flow = FlowId::of_tenant(&group.decode_names()[0]);
     let permit = node.store.admission.admit(Resource::DeletionScans, flow, 1).await?;
-    permit
-        .run_work_with_limit(MAX_SCAN_DURATION, propose_write(node, shard, scope, request, command))
-        .await
+    let proposal = propose_write(node, shard, shard_version, scope, request, command);
+    permit.run_work_with_limit(MAX_SCAN_DURATION, proposal).await
 }
 
 /// A commit whose payloads have their copies, or are inline.
@@ -166,15 +163,12 @@ pub(super) struct PreparedCommit {
     pub values: Vec<Value>,
     /// The payloads to write through to DRAM.
     pub cached: Vec<Payload>,
-    /// The bytes of the payloads without locations.
-    pub inline_data: BTreeMap<PayloadId, Bytes>,
 }
 
 impl PreparedCommit {
     pub async fn run(self, node: &Arc<Node>, shard: &Shard) -> Result<api::CommitResponse> {
-        let Self { group, request, scope, digest, header, values, cached, mut inline_data } = self;
-        let extension = query::get_shard_extension(&shard.take_snapshot().rows);
-        let version = node.member.check_index(extension)?.cluster_version;
+        let Self { group, request, scope, digest, header, values, cached } = self;
+        let version = node.member.check_index(shard.get_cluster_version())?;
         // A write time in the future is repaired later, but one in the past would demote the group.
         let now_us = node.member.clock.estimate_bounds()?.latest_us;
         let map = node.member.get_map();
@@ -190,23 +184,20 @@ impl PreparedCommit {
         let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
         let conditions = convert_conditions(&header);
         let has_tags = header.puts.iter().any(|put| put.name.starts_with(TAG_PREFIX));
-        let payloads = values.iter().flat_map(|value| &value.payloads);
-        let inline_data = payloads.filter_map(|payload| inline_data.remove(&payload.id)).collect();
-        let mut operations = convert_operations(header, values);
-        operations.push(Operation::SetTtlStart { time: map.convert_to_ttl_time(now_us) });
-        let mut commit = Commit {
+        let WriteGuard { digest, map_version, .. } = scope.create_guard(digest);
+        let commit = Commit {
             request: scope.convert_request_id(request, group.as_bytes()),
             group: group.clone(),
             conditions,
-            operations,
+            operations: convert_operations(header, values),
             time,
             due_time: node.migrator.compute_commit_due_time(time),
-            extension: Default::default(),
+            ttl_start_time: map.convert_to_ttl_time(now_us),
+            digest,
+            map_version,
+            has_tags,
+            is_import: import_time.is_some() && version.supports(Feature::IMPORT_COMMITS),
         };
-        commit.extension.has_tags = has_tags;
-        commit.extension.inline_data = inline_data;
-        commit.extension.guard = scope.create_guard(digest);
-        commit.extension.is_import = import_time.is_some() && version >= ClusterVersion::V5;
         let needs_long_scan = has_ranges
             && node
                 .member
@@ -221,10 +212,12 @@ impl PreparedCommit {
             let proposal = async {
                 let outcome = match needs_long_scan {
                     true => {
-                        Box::pin(propose_long_scan(node, shard, &group, scope, request, &command))
-                            .await
+                        let scan = propose_long_scan(
+                            node, shard, version, &group, scope, request, &command,
+                        );
+                        Box::pin(scan).await
                     }
-                    false => propose_write(node, shard, scope, request, &command).await,
+                    false => propose_write(node, shard, version, scope, request, &command).await,
                 }?;
                 dram_update.apply_outcome(node, shard, &group, &outcome).await;
                 Ok(outcome)
@@ -323,9 +316,13 @@ fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Ope
         operations.push(Operation::Put { name, kind, metadata, if_absent, payloads });
     }
     for (append, Value { record_sizes, payloads, .. }) in header.appends.into_iter().zip(values) {
-        let initial_offset = header.initial_offsets.get(&append.name);
-        operations.extend(initial_offset.map(|&offset| Operation::SetInitialOffset { offset }));
-        operations.push(Operation::Append { name: append.name, record_sizes, payloads });
+        let initial_offset = header.initial_offsets.get(&append.name).copied();
+        operations.push(Operation::Append {
+            name: append.name,
+            record_sizes,
+            payloads,
+            initial_offset,
+        });
     }
     operations.extend(header.trims.into_iter().filter_map(|api::Trim { name, bound }| {
         let bound = match bound? {
@@ -339,11 +336,7 @@ fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Ope
 
 fn list_payloads(command: &mut Command) -> Vec<&mut NewPayload> {
     let Command::Commit(commit) = command else { return Vec::new() };
-    let payloads = commit.operations.iter_mut().filter_map(|operation| match operation {
-        Operation::Put { payloads, .. } | Operation::Append { payloads, .. } => Some(payloads),
-        _ => None,
-    });
-    payloads.flatten().collect()
+    commit.operations.iter_mut().flat_map(Operation::get_payloads_mut).collect()
 }
 
 /// Copies `payload` again if a holder has restarted, left or fenced its segment since the write.
@@ -402,7 +395,9 @@ pub(crate) async fn delete_namespace(
         namespace: request.namespace.clone(),
         guard: scope.create_guard(ContentDigest::of_namespace_deletion(&request.namespace)).into(),
     };
-    if let WriteOutcome::Applied { .. } = propose_write(node, &shard, scope, id, &command).await? {
+    let version = node.member.check_index(shard.get_cluster_version())?;
+    let outcome = propose_write(node, &shard, version, scope, id, &command).await?;
+    if let WriteOutcome::Applied { .. } = outcome {
         node.store.evict_namespace(&prefix);
     }
     let result = node.write_to_later_shards(&shard, &prefix, &command, scope.token_id).await;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{GroupKey, Result, api, limits, round_up_to_microseconds};
@@ -54,8 +54,8 @@ pub(crate) async fn set_overrides(
     let target = request.target.map(Target::from_message);
     let key = scope.convert_request_id(id, &prefix);
     let mut guard = scope.create_guard(ContentDigest::of_override_change(request));
-    let extension = query::get_shard_extension(&shard.take_snapshot().rows);
-    let checks_in_apply = node.member.check_index(extension)?.cluster_version >= ClusterVersion::V5;
+    let shard_version = node.member.check_index(shard.get_cluster_version())?;
+    let checks_in_apply = shard_version.supports(Feature::OVERRIDE_GUARDS);
     guard.group_version = request.if_version.filter(|_| checks_in_apply);
     if checks_in_apply && request.group.is_none() && request.ttl_us.is_some() {
         guard.restore_id = node.member.get_map().get_restore_id();
@@ -85,7 +85,7 @@ pub(crate) async fn set_overrides(
             quota.check_space(node, accounting::measure_namespace(tenant, &request.namespace))?;
         }
         reach_failpoint(node.member.id, "Overrides.before_proposal").await;
-        propose_write(node, &shard, scope, id, &command).await.map(drop)
+        propose_write(node, &shard, shard_version, scope, id, &command).await.map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;
     let (pin, mut leaders) = (node.migrator.begin_pending_pin(), BTreeSet::new());

@@ -100,11 +100,7 @@ impl<'a> TtlStart<'a> {
             node.member.clock.estimate_bounds()?
         };
         let time = node.member.get_map().convert_to_ttl_time(bounds.latest_us);
-        for operation in &mut commit.operations {
-            if let Operation::SetTtlStart { .. } = operation {
-                *operation = Operation::SetTtlStart { time };
-            }
-        }
+        commit.ttl_start_time = time;
         let (group, read_time) = (commit.group.clone(), Instant::now());
         Ok(Some(Self { node, shard, group, request, time, read_time, has_ttl, needs_check: false }))
     }
@@ -174,12 +170,12 @@ impl<'a> TtlStart<'a> {
     }
 
     async fn propose_start(&self, time: TtlTime) -> Result<()> {
-        let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
-        if self.node.member.check_index(extension)?.cluster_version < ClusterVersion::V5 {
+        let version = self.node.member.check_index(self.shard.get_cluster_version())?;
+        if !version.supports(Feature::TTL_START_CORRECTIONS) {
             return Ok(());
         }
         let command = Command::RaiseTtlStart { group: self.group.clone(), time };
-        match self.node.propose_following_split(self.shard, &command, None).await? {
+        match self.node.propose_following_split(self.shard, version, &command, None).await? {
             Outcome::Write(WriteOutcome::Refused(error)) => Err(error),
             _ => Ok(()),
         }

@@ -1,6 +1,6 @@
 //! Cuts the data of a commit into payloads and writes their copies, in bounded memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
-use tiermem_proto::{Error, ErrorKind, GroupKey, Location, PayloadId, Result, api, codec};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Location, Result, api, codec};
 use tiermem_replica::Shard;
 use tiermem_shard::{NewPayload, ObjectKind, WriteOutcome, accounting, query};
 use tiermem_storage::Payload;
@@ -79,8 +79,6 @@ pub struct CommitUpload {
     in_flight: VecDeque<(Subtask<WrittenBatch>, Option<Permit>)>,
     cached: Vec<Payload>,
     cached_bytes: usize,
-    /// The bytes of all payloads, if they travel in the entry.
-    inline_data: BTreeMap<PayloadId, Bytes>,
     inline_reservation: Option<InlineReservation>,
     pin: Option<Arc<Pin>>,
     quota: Option<CommitQuota>,
@@ -120,7 +118,6 @@ impl CommitUpload {
             in_flight: VecDeque::new(),
             cached: Vec::new(),
             cached_bytes: 0,
-            inline_data: BTreeMap::new(),
             inline_reservation: None,
             pin: None,
             deferred_error: None,
@@ -269,16 +266,7 @@ impl CommitUpload {
         };
         let Self { node, shard, group, header, values, cached, pin: _pin, permit, .. } = self;
         reach_failpoint(node.member.id, "Commit.after_copies").await;
-        let commit = PreparedCommit {
-            group,
-            request,
-            scope,
-            digest,
-            header,
-            values,
-            cached,
-            inline_data: self.inline_data,
-        };
+        let commit = PreparedCommit { group, request, scope, digest, header, values, cached };
         let result = match counting {
             None => commit.run(&node, &shard).await,
             Some((quota, group, bytes)) => {
@@ -356,8 +344,6 @@ impl CommitUpload {
                 self.node.store.reserve_inline_bytes(&self.shard, last.size as u64)?;
         }
         if self.inline_reservation.is_some() {
-            self.inline_data
-                .extend(last.writes.iter().map(|w| (w.payload.id, w.payload.data.clone())));
             let locations = vec![Vec::new(); last.writes.len()];
             return self.record_batch((last, Ok(locations)));
         }
@@ -449,7 +435,8 @@ impl CommitUpload {
         {
             let (value, payload) = (&mut self.values[owner], write.payload);
             let (id, checksum, size) = (payload.id, payload.checksum, payload.data.len() as u32);
-            value.payloads.push(NewPayload { id, size, checksum, locations });
+            let inline_data = locations.is_empty().then(|| payload.data.clone());
+            value.payloads.push(NewPayload { id, size, checksum, locations, inline_data });
             if self.cached_bytes < MAX_CACHED_BYTES && is_cacheable(value.kind, size) {
                 self.cached_bytes += payload.data.len();
                 self.cached.push(payload);

@@ -9,12 +9,14 @@ use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
-use tiermem_shard::{Command, Outcome, OverrideAddress, Receipt, WriteOutcome};
+use tiermem_shard::{
+    Command, Outcome, OverrideAddress, Receipt, WriteOutcome, decode_entry, encode_entry,
+};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
 use crate::node::Node;
 
-/// Applies a command with a request ID.
+/// Applies a command with a request ID. Only cluster versions below 6 send it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Write(Box<Command>);
 
@@ -26,8 +28,9 @@ impl PeerCall for Write {
 /// As [`Write`], unless the token `token_id` has been revoked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct WriteWithToken {
-    token_id: u64,
-    command: Box<Command>,
+    token_id: Option<u64>,
+    /// The result of [`encode_entry`] at the version of the map.
+    entry: Bytes,
 }
 
 impl PeerCall for WriteWithToken {
@@ -74,7 +77,7 @@ pub(super) fn register_calls(node: &Arc<Node>) {
         node.serve_write(&shard, &command, None).await
     });
     replicas.register_owner_call(node, |node, shard, call: WriteWithToken| async move {
-        node.serve_write(&shard, &call.command, Some(call.token_id)).await
+        node.serve_write(&shard, &decode_entry(&call.entry)?, call.token_id).await
     });
     replicas.register_owner_call(node, |node, shard, Prefetch { prefix, max_bytes }| async move {
         let response =
@@ -131,7 +134,7 @@ impl Node {
         let leadership = self.migrator.get_leadership(shard)?;
         leadership.wait_for_override_refreshes().await;
         // The leader of the first shard may run a build that cannot serve a refresh.
-        if self.member.get_map().extension.cluster_version < ClusterVersion::V5 {
+        if !self.member.get_map().extension.cluster_version.supports(Feature::OVERRIDE_REFRESHES) {
             return self.propose_write(shard, command, token_id).await;
         }
         // Concurrent writes arrive in any order, so the overrides come from the first shard.
@@ -151,9 +154,10 @@ impl Node {
         command: &Command,
         token_id: Option<u64>,
     ) -> Result<WriteOutcome> {
+        let entry = encode_entry(command, self.member.check_index(shard.get_cluster_version())?);
         let mut outcome = Outcome::Done;
         let propose = async {
-            outcome = self.propose_with_token(shard, command, token_id).await?;
+            outcome = self.propose_with_token(shard, entry, token_id).await?;
             Ok(())
         };
         match command {
@@ -190,15 +194,15 @@ impl Node {
     ) -> Result<(WriteOutcome, Bytes)> {
         let is_scan = matches!(command, Command::SetOverridesAt { .. });
         let timeout = if is_scan { SCAN_TIMEOUT } else { CALL_TIMEOUT };
-        let (map, command) = (self.member.get_map(), Box::new(command.clone()));
-        let has_token_call =
-            map.extension.cluster_version.supports(Feature::FORWARDED_WRITE_TOKENS);
-        let reply = match (map.access.check_token(token_id), token_id.filter(|_| has_token_call)) {
-            (Err(denial), _) => Err(denial),
-            (_, Some(token_id)) => {
-                self.replicas.call_owner(key, WriteWithToken { token_id, command }, timeout).await
+        let map = self.member.get_map();
+        let version = map.extension.cluster_version;
+        let reply = match map.access.check_token(token_id) {
+            Err(denial) => Err(denial),
+            Ok(()) if version.supports(Feature::FORWARDED_WRITE_TOKENS) => {
+                let entry = encode_entry(command, version).into();
+                self.replicas.call_owner(key, WriteWithToken { token_id, entry }, timeout).await
             }
-            (_, None) => self.replicas.call_owner(key, Write(command), timeout).await,
+            Ok(()) => self.replicas.call_owner(key, Write(command.clone().into()), timeout).await,
         };
         let reply = reply.map_err(|error| Error::new(ErrorKind::OutcomeUnknown, error.message))?;
         Ok((reply.result, reply.end))
@@ -209,10 +213,12 @@ impl Node {
     pub(crate) async fn propose_following_split(
         &self,
         shard: &Shard,
+        shard_version: ClusterVersion,
         command: &Command,
         token_id: Option<u64>,
     ) -> Result<Outcome> {
-        let outcome = self.propose_with_token(shard, command, token_id).await?;
+        let entry = encode_entry(command, shard_version);
+        let outcome = self.propose_with_token(shard, entry, token_id).await?;
         let group = match command {
             Command::Commit(commit) => &commit.group,
             Command::RaiseTtlStart { group, .. } => group,

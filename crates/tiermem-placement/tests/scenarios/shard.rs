@@ -121,20 +121,18 @@ impl TestShard {
                 kind: self.object_kind,
                 metadata: BTreeMap::new(),
                 if_absent: false,
-                payloads: vec![NewPayload { id, size, checksum: 0, locations }],
+                payloads: vec![NewPayload { id, size, checksum: 0, locations, inline_data: None }],
             }
         };
         let operations = (0..count).map(&mut build_put).collect();
-        let mut commit = Commit {
-            request: RequestKey { issue_time_us: self.sequence, nonce: [0; 16] },
-            group: group.clone(),
-            conditions: Vec::new(),
-            operations,
+        let request = RequestKey { issue_time_us: self.sequence, nonce: [0; 16] };
+        let commit = Commit {
             time: self.now,
             due_time: self.policy.compute_due_time_after_write(self.now),
-            extension: Default::default(),
+            ttl_start_time: tiermem_proto::TtlTime(self.now.0),
+            is_import: self.is_importing,
+            ..Commit::new(request, group.clone(), operations)
         };
-        commit.extension.is_import = self.is_importing;
         let outcome = self.apply_command(Command::Commit(commit));
         assert!(matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. })), "{outcome:?}");
         names

@@ -1,7 +1,7 @@
 //! The features that need a cluster version, because an older build cannot read what they write.
 //!
-//! A feature of a shard is checked against the version in its `Shard` row. A feature of the control
-//! group or of a node is checked against the version of the cluster map.
+//! The comment of each feature starts with the version that it is checked against. "Shard" is the
+//! version in the `Shard` row, and "Map" is that of the cluster map, which rises first.
 
 use super::version::ClusterVersion;
 
@@ -14,23 +14,142 @@ impl Feature {
     pub const fn get_first_version(self) -> ClusterVersion {
         self.0
     }
+}
 
-    /// Map: a write that continues in another shard carries the token ID of its caller.
+/// The features of cluster version 5.
+impl Feature {
+    /// Map: it has the commit floors, after which the shards resume in an accepted loss.
+    pub const COMMIT_FLOORS: Self = Self(ClusterVersion::V5);
+
+    /// Map: the survivors prepare a declaration of lost nodes before it takes effect.
+    pub const PREPARED_LOSSES: Self = Self(ClusterVersion::V5);
+
+    /// Map: every responsive node reports its replicas for a declaration of lost nodes.
+    pub const LOSS_REPORTS: Self = Self(ClusterVersion::V5);
+
+    /// Map: it records the hold of pack deletions after an accepted loss or a restore.
+    pub const LOSS_HOLDS: Self = Self(ClusterVersion::V5);
+
+    /// Map: the control group deduplicates its commands by request ID.
+    pub const CONTROL_REQUEST_LOG: Self = Self(ClusterVersion::V5);
+
+    /// Map: a tenant is sealed while a deletion checks that it is empty.
+    pub const TENANT_SEALS: Self = Self(ClusterVersion::V5);
+
+    /// Map: it has the first shard ID of a tenant that reuses the name of a deleted one.
+    pub const TENANT_FIRST_SHARD_IDS: Self = Self(ClusterVersion::V5);
+
+    /// Map: a claim has the identity, the resume term and the node names of its cluster.
+    pub const CLAIM_EXTENSIONS: Self = Self(ClusterVersion::V5);
+
+    /// Map: it records the check for missing packs when the cluster adopts an archive.
+    pub const ARCHIVE_ADOPTION: Self = Self(ClusterVersion::V5);
+
+    /// Map: it records the archive services, so that a restore detects a missing one.
+    pub const ARCHIVE_SERVICE_RECORDS: Self = Self(ClusterVersion::V5);
+
+    /// Map: it records the markers that reveal an outdated copy of the archive.
+    pub const SEQUENCE_MARKERS: Self = Self(ClusterVersion::V5);
+
+    /// Map: a member other than the leader may request the check of the packs of a copied shard.
+    pub const FOLLOWER_COPY_CHECKS: Self = Self(ClusterVersion::V5);
+
+    /// Map: the control leader serves the peer call that polls for a backup of the map.
+    pub const POLLED_MAP_BACKUPS: Self = Self(ClusterVersion::V5);
+
+    /// Map: shard leaders serve the peer call that replaces the backup of an ancestor.
+    pub const ANCESTOR_BACKUP_REPLACEMENT: Self = Self(ClusterVersion::V5);
+
+    /// Map: the messages of every member of a restored cluster carry the ID of the restore.
+    pub const SENDER_RESTORE_IDS: Self = Self(ClusterVersion::V5);
+
+    /// Map: a node stores the first generations of the cluster that it has served.
+    pub const STORED_GENERATIONS: Self = Self(ClusterVersion::V5);
+
+    /// Map: a founder stores the first map and the founding boots.
+    pub const STORED_GENESIS: Self = Self(ClusterVersion::V5);
+
+    /// Map: the digest of a commit covers its operations in the order of their names.
+    pub const SORTED_DIGESTS: Self = Self(ClusterVersion::V5);
+
+    /// Map: the routing has the deduplication window, so that a client may replace a request ID.
+    pub const REQUEST_ID_REPLACEMENT: Self = Self(ClusterVersion::V5);
+
+    /// Map: the later shards of a namespace fetch its overrides from its first shard.
+    pub const OVERRIDE_REFRESHES: Self = Self(ClusterVersion::V5);
+
+    /// Map: every shard of a namespace checks its space before the namespace is pinned.
+    pub const NAMESPACE_PIN_ADMISSION: Self = Self(ClusterVersion::V5);
+
+    /// Map: shard leaders serve the peer call that lists the candidates of a prefetch.
+    pub const PREFETCH_CANDIDATES: Self = Self(ClusterVersion::V5);
+
+    /// Newest version of a peer, as the caller is no running member: it lists its stored shards.
+    pub const STORED_SHARD_LISTS: Self = Self(ClusterVersion::V5);
+
+    /// Shard: after an accepted loss, an entry skips the versions that lost entries may have used.
+    pub const RESUME_ENTRIES: Self = Self(ClusterVersion::V5);
+
+    /// Shard: an entry refuses the writes of a sealed tenant, and deletes nothing.
+    pub const TENANT_FENCES: Self = Self(ClusterVersion::V5);
+
+    /// Shard: a commit can state that it is an import.
+    pub const IMPORT_COMMITS: Self = Self(ClusterVersion::V5);
+
+    /// Shard: the initial offset of a trace may exceed 2^62.
+    pub const LARGE_INITIAL_OFFSETS: Self = Self(ClusterVersion::V5);
+
+    /// Shard: a commit with many range deletions may delete more rows at once.
+    pub const RANGE_DELETION_RESERVE: Self = Self(ClusterVersion::V5);
+
+    /// Shard: the guard of a change of overrides has a group version and a restore ID.
+    pub const OVERRIDE_GUARDS: Self = Self(ClusterVersion::V5);
+
+    /// Shard: an entry raises the start of a TTL whose commit was delayed.
+    pub const TTL_START_CORRECTIONS: Self = Self(ClusterVersion::V5);
+
+    /// Shard: a later shard of a restored namespace extends the TTL in its first shard.
+    pub const RESTORED_TTL_EXTENSIONS: Self = Self(ClusterVersion::V5);
+
+    /// Shard: the leader proposes `EnablePromptScheduling`.
+    pub const PROMPT_SCHEDULING: Self = Self(ClusterVersion::V5);
+
+    /// Shard: a payload that needs no further evaluation has an infinite due time.
+    pub const INFINITE_DUE_TIMES: Self = Self(ClusterVersion::V5);
+
+    /// Shard: payloads that begin with trimmed records are replaced. Erasure waits for that as soon
+    /// as the map has the version.
+    pub const TRIMMED_PAYLOAD_REPLACEMENT: Self = Self(ClusterVersion::V5);
+
+    /// Shard: the writes of discarded histories are recorded as deleted. An erasure requires this
+    /// version of the map and of every shard.
+    pub const FOREIGN_WRITE_ERASURE: Self = Self(ClusterVersion::V5);
+
+    /// Shard: a repair uses the complete rules, even if the map does not select them.
+    pub const DEFAULT_COMPLETE_REPAIRS: Self = Self(ClusterVersion::V5);
+}
+
+/// The features of cluster version 6.
+impl Feature {
+    /// Shard: the entry of a commit has tagged fields. A forwarded commit uses the version of the map.
+    pub const TAGGED_COMMITS: Self = Self(ClusterVersion::V6);
+
+    /// Map: a write that continues in another shard carries its entry and the token ID of its caller.
     pub const FORWARDED_WRITE_TOKENS: Self = Self(ClusterVersion::V6);
 
-    /// Node: a seed writes a join marker to the archive before it registers a new node.
+    /// Map: a seed writes a join marker to the archive before it registers a new node.
     pub const JOIN_MARKERS: Self = Self(ClusterVersion::V6);
 
-    /// Control group: the authorization of a shard repair selects the complete repair rules.
+    /// Map: the authorization of a shard repair selects the complete repair rules.
     pub const COMPLETE_ROW_REPAIRS: Self = Self(ClusterVersion::V6);
 
     /// Shard: the activation deletes the data that cluster version 4 has left without a reference.
     pub const VERSION_4_CLEANUP: Self = Self(ClusterVersion::V6);
 
-    /// Control group: the leader serves the peer call of `archive hold`.
+    /// Map: the leader serves the peer call of `archive hold`.
     pub const ARCHIVE_HOLDS: Self = Self(ClusterVersion::V6);
 
-    /// Control group: the map keeps the IDs of all claims of its history.
+    /// Map: it keeps the IDs of all claims of its history.
     pub const RETIRED_CLAIMS: Self = Self(ClusterVersion::V6);
 
     /// Shard: the bounds and the progress of an erasure pass in the archive are recorded.

@@ -21,7 +21,7 @@ const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 6);
 pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
-    /// Version 5. Its rows and commands may be stored or proposed only where it is active.
+    /// Version 5. Product code names a [`Feature`] instead of comparing with it.
     pub const V5: Self = Self(5);
     /// Version 6.
     pub const V6: Self = Self(6);

@@ -81,7 +81,12 @@ fn malformed_commit_is_refused_without_a_record() {
         build_put("a", vec![NewPayload { locations: locations.to_vec(), ..create_payload(1, 5) }])
     };
     let (first, second) = (locate_on_node(1), locate_on_node(2));
-    let append = Operation::Append { name: "a".into(), record_sizes: vec![3], payloads: vec![] };
+    let append = Operation::Append {
+        name: "a".into(),
+        record_sizes: vec![3],
+        payloads: vec![],
+        initial_offset: None,
+    };
     let cases = [
         ("two copies", put_at(&[first, second])),
         ("two copies on one node", put_at(&[first, second, locate_in_segment(2, 1, 1)])),

@@ -65,7 +65,12 @@ impl Shard {
     }
 
     pub fn apply_unverified(&mut self, command: Command) -> Outcome {
-        let command: Command = codec::decode(&codec::encode(&command)).unwrap();
+        let version = query::get_shard_extension(&*self.snapshot()).unwrap().cluster_version;
+        self.apply_entry(&encode_entry(&command, version).into())
+    }
+
+    pub fn apply_entry(&mut self, entry: &Bytes) -> Outcome {
+        let command = decode_entry(entry).unwrap();
         let snapshot = self.snapshot();
         let mut transaction = Transaction::new(&*snapshot);
         let outcome = apply(&mut transaction, &self.membership, command.clone()).unwrap();
@@ -122,13 +127,10 @@ impl Shard {
     /// Builds a commit at time 100 that is due at time 200.
     pub fn build_commit(&mut self, group: &GroupKey, operations: Vec<Operation>) -> Commit {
         Commit {
-            request: self.create_request(),
-            group: group.clone(),
-            conditions: Vec::new(),
-            operations,
             time: AgingTime(100),
             due_time: AgingTime(200),
-            extension: Default::default(),
+            ttl_start_time: TtlTime(100),
+            ..Commit::new(self.create_request(), group.clone(), operations)
         }
     }
 
@@ -141,7 +143,18 @@ impl Shard {
 
     /// Applies a commit that must succeed.
     pub fn commit(&mut self, group: &GroupKey, operations: Vec<Operation>) -> Receipt {
-        let commit = self.build_commit(group, operations);
+        self.commit_with_ttl_start(group, operations, 100)
+    }
+
+    /// As [`Self::commit`], with a TTL that counts from `time`.
+    pub fn commit_with_ttl_start(
+        &mut self,
+        group: &GroupKey,
+        operations: Vec<Operation>,
+        time: u64,
+    ) -> Receipt {
+        let commit =
+            Commit { ttl_start_time: TtlTime(time), ..self.build_commit(group, operations) };
         match self.write(&commit) {
             WriteOutcome::Applied { receipt, .. } => receipt,
             other => panic!("{commit:?} yielded {other:?}"),
@@ -258,7 +271,13 @@ pub fn locate_in_pack(epoch: Epoch) -> Location {
 /// A payload on the nodes 1, 2 and 3.
 pub fn create_payload(sequence: u64, size: u32) -> NewPayload {
     let id = PayloadId { boot: BootId([1; 16]), sequence };
-    NewPayload { id, size, checksum: 0, locations: [1, 2, 3].map(locate_on_node).to_vec() }
+    NewPayload {
+        id,
+        size,
+        checksum: 0,
+        locations: [1, 2, 3].map(locate_on_node).to_vec(),
+        inline_data: None,
+    }
 }
 
 pub fn build_put(name: &str, payloads: Vec<NewPayload>) -> Operation {
@@ -269,7 +288,7 @@ pub fn build_put(name: &str, payloads: Vec<NewPayload>) -> Operation {
 /// An append with one record for each payload.
 pub fn build_append(name: &str, payloads: Vec<NewPayload>) -> Operation {
     let record_sizes = payloads.iter().map(|payload| payload.size).collect();
-    Operation::Append { name: name.into(), record_sizes, payloads }
+    Operation::Append { name: name.into(), record_sizes, payloads, initial_offset: None }
 }
 
 pub fn build_release(

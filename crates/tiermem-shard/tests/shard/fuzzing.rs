@@ -29,7 +29,12 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
         let (record_sizes, payloads) = (vec![1; 20], vec![create_payload(sequence, 20)]);
         shard.commit(
             &group,
-            vec![Operation::Append { name: "trace".into(), record_sizes, payloads }],
+            vec![Operation::Append {
+                name: "trace".into(),
+                record_sizes,
+                payloads,
+                initial_offset: None,
+            }],
         );
     }
     let deletion = shard.build_namespace_deletion("deleted");
@@ -135,6 +140,21 @@ fn fuzz_shard_commands() {
         let mut transaction = Transaction::new(&*snapshot);
         let commands = commands.into_iter().map(|command| Ok((&shard.membership, command)));
         apply_batch(&mut transaction, commands).is_ok() && run_queries(&transaction)
+    });
+}
+
+#[test]
+fn fuzz_tagged_commit() {
+    let (shard, mut commands) = create_shard_and_commands();
+    commands.retain(|command| matches!(command, Command::Commit(_)));
+    commands.push(crate::entries::create_commit_with_all_fields());
+    let version = codec::version::get_supported_versions().max;
+    let seeds: Vec<_> = commands.iter().map(|command| encode_entry(command, version)).collect();
+    fuzz_bytes(&seeds, move |input| {
+        let Ok(command) = decode_entry(&Bytes::copy_from_slice(input)) else { return false };
+        let snapshot = shard.snapshot();
+        let mut transaction = Transaction::new(&*snapshot);
+        apply(&mut transaction, &shard.membership, command).is_ok() && run_queries(&transaction)
     });
 }
 

@@ -4,9 +4,15 @@ use bytes::Bytes;
 
 use crate::fixture::*;
 
-fn create_inline_payload(sequence: u64, data: &str) -> NewPayload {
+pub fn create_inline_payload(sequence: u64, data: &str) -> NewPayload {
     let checksum = codec::compute_checksum(data.as_bytes());
-    NewPayload { checksum, locations: Vec::new(), ..create_payload(sequence, data.len() as u32) }
+    let inline_data = Some(Bytes::copy_from_slice(data.as_bytes()));
+    NewPayload {
+        checksum,
+        locations: Vec::new(),
+        inline_data,
+        ..create_payload(sequence, data.len() as u32)
+    }
 }
 
 /// Builds a commit with one inline put for each name and value.
@@ -18,9 +24,7 @@ fn build_inline_commit(
     let operations = (10 * shard.request_count..).zip(puts).map(|(sequence, (name, data))| {
         build_put(name, vec![create_inline_payload(sequence, data)])
     });
-    let mut commit = shard.build_commit(group, operations.collect());
-    commit.extension.inline_data = puts.iter().map(|(_, data)| Bytes::from(*data)).collect();
-    commit
+    shard.build_commit(group, operations.collect())
 }
 
 pub fn commit_inline(shard: &mut Shard, group: &GroupKey, puts: &[(&str, &'static str)]) {
@@ -110,7 +114,7 @@ fn commit_with_missing_or_damaged_bytes_is_refused() {
     let (mut shard, group) = (Shard::new(), create_key("n", "g"));
     let mut commit = build_inline_commit(&mut shard, &group, &[("a", "data")]);
     for data in [None, Some("dat"), Some("date")] {
-        commit.extension.inline_data = Vec::from_iter(data.map(Bytes::from));
+        commit.operations[0].get_payloads_mut()[0].inline_data = data.map(Bytes::from);
         assert_eq!(expect_refusal(shard.write(&commit)).kind(), ErrorKind::Internal);
     }
     assert_eq!(shard.get_group(&group), None);

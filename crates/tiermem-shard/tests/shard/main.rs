@@ -2,6 +2,7 @@
 
 mod backups;
 mod commits;
+mod entries;
 mod files;
 mod fixture;
 mod fuzzing;

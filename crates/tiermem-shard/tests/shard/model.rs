@@ -55,7 +55,7 @@ pub fn compute_commit(
             .flat_map(|payload| list_bytes(payload.id.sequence, 0..payload.size))
             .collect()
     };
-    let (mut receipt, mut put_count, mut initial_offset) = (Receipt::default(), 0, 0);
+    let (mut receipt, mut put_count) = (Receipt::default(), 0);
     if commit.operations.is_empty() {
         group.get_or_insert_default();
     }
@@ -67,8 +67,6 @@ pub fn compute_commit(
             }
             (Operation::Delete { name }, Some(group)) => drop(group.objects.remove(name)),
             (Operation::DeleteRange { .. } | Operation::Delete { .. }, None) => {}
-            (Operation::RestartTtl { .. } | Operation::SetTtlStart { .. }, _) => {}
-            (Operation::SetInitialOffset { offset }, _) => initial_offset = *offset,
             (Operation::Trim { name, bound }, group) => {
                 let Some(trace) = group.as_mut().and_then(|g| g.objects.get_mut(name)) else {
                     continue;
@@ -100,8 +98,8 @@ pub fn compute_commit(
                 }
                 put_count += 1;
             }
-            (Operation::Append { name, record_sizes, payloads }, group) => {
-                let start_offset = std::mem::take(&mut initial_offset);
+            (Operation::Append { name, record_sizes, payloads, initial_offset }, group) => {
+                let start_offset = initial_offset.unwrap_or(0);
                 let hidden_sizes = Some(vec![0; start_offset as usize]);
                 let empty = Object {
                     version,

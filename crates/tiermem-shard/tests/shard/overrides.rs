@@ -195,7 +195,7 @@ fn ttl_counts_from_later_of_commit_and_change() {
 fn ttl_of_an_imported_group_counts_from_the_import() {
     let (mut shard, group) = (Shard::new(), create_key("n", "g"));
     set_ttl(&mut shard, &create_namespace_address(), Some(1000), 0);
-    shard.commit(&group, vec![Operation::RestartTtl { time: TtlTime(5000) }]);
+    shard.commit_with_ttl_start(&group, Vec::new(), 5000);
     assert_eq!(shard.get_group(&group).unwrap().placement.last_access_time, AgingTime(100));
     assert!(!expire_group(&mut shard, &group, 5999));
     assert!(expire_group(&mut shard, &group, 6001));
@@ -220,7 +220,7 @@ fn clamp_lowers_future_ttl_starts_except_those_of_later_commits() {
     let get_expiry_time =
         |shard: &Shard, index: usize| shard.get_group(&groups[index]).unwrap().get_expiry_time().0;
     assert_eq!(get_expiry_time(&shard, 139), 91_000, "the pass must still be queued");
-    shard.commit(&groups[139], vec![Operation::SetTtlStart { time: TtlTime(700) }]);
+    shard.commit_with_ttl_start(&groups[139], Vec::new(), 700);
     shard.apply(Command::CollectGarbage { request_floor_us: 0 });
     assert_eq!([0, 138, 139].map(|index| get_expiry_time(&shard, index)), [1200, 1200, 1700]);
     assert_eq!(shard.get_group(&groups[0]).unwrap().placement.last_access_time, AgingTime(50));
@@ -271,6 +271,7 @@ fn random_changes_keep_counts_and_indexes_consistent() {
                 };
                 Command::Commit(Commit {
                     time: AgingTime(time),
+                    ttl_start_time: TtlTime(time),
                     ..shard.build_commit(&group, vec![operation])
                 })
             }

@@ -30,7 +30,7 @@ fn target_reaches_every_payload_of_a_long_trace_in_bounded_steps() {
     let append_records = |shard: &mut Shard, start: u64, count: u64| {
         let payloads = (start..start + count).map(|offset| create_payload(offset, 1)).collect();
         let mut commit = shard.build_commit(&group, vec![build_append("trace", payloads)]);
-        commit.extension.guard.digest = Some(ContentDigest(0));
+        commit.digest = Some(ContentDigest(0));
         shard.apply_unverified(Command::Commit(commit));
     };
     (0..100).for_each(|index| append_records(&mut shard, 20 * index, 20));

@@ -79,7 +79,6 @@ impl Simulation {
             22 | 23 => {
                 Operation::Trim { name, bound: TrimBound::KeepLast(self.random.random_range(0..6)) }
             }
-            24 => Operation::SetInitialOffset { offset: self.random.random_range(0..50) },
             0 => {
                 let [prefix, start, end] = [(); 3].map(|()| self.choose_name(&BOUNDS));
                 Operation::DeleteRange { prefix, start, end }
@@ -92,14 +91,15 @@ impl Simulation {
                 if_absent: self.random.random_bool(0.3),
                 payloads,
             },
-            _ => {
+            choice => {
                 let mut remaining: u32 = payloads.iter().map(|payload| payload.size).sum();
                 let mut record_sizes = Vec::new();
                 while remaining > 0 || self.random.random_bool(0.3) {
                     record_sizes.push(self.random.random_range(0..=remaining.min(6)));
                     remaining -= record_sizes.last().unwrap();
                 }
-                Operation::Append { name, record_sizes, payloads }
+                let initial_offset = (choice >= 19).then(|| self.random.random_range(0..50));
+                Operation::Append { name, record_sizes, payloads, initial_offset }
             }
         }
     }

@@ -76,7 +76,7 @@ fn repair_restores_the_tag_index() {
     let names = ["", "color"].map(|tag| format!("{}{tag}", tiermem_proto::tags::TAG_PREFIX));
     let puts = names.iter().map(|name| build_put(name, Vec::new())).collect();
     let mut commit = shard.build_commit(&create_key("live", "a"), puts);
-    commit.extension.has_tags = true;
+    commit.has_tags = true;
     shard.apply(Command::Commit(commit));
     for table in [tags, marker_counts] {
         let snapshot = shard.snapshot();

@@ -19,7 +19,7 @@ fn put_tag(tag: &str) -> Operation {
 
 fn commit_tags(shard: &mut Shard, group: &str, operations: Vec<Operation>) {
     let mut commit = shard.build_commit(&create_key("n", group), operations);
-    commit.extension.has_tags = true;
+    commit.has_tags = true;
     shard.write(&commit);
 }
 

@@ -5,10 +5,8 @@ use tiermem_shard::erasure::{ErasureStep, list_unredacted_results};
 
 use crate::fixture::*;
 
-fn add_guard(mut commit: Commit, digest: u64, map_version: u64) -> Commit {
-    commit.extension.guard =
-        WriteGuard { digest: Some(ContentDigest(digest)), map_version, ..Default::default() };
-    commit
+fn add_guard(commit: Commit, digest: u64, map_version: u64) -> Commit {
+    Commit { digest: Some(ContentDigest(digest)), map_version, ..commit }
 }
 
 /// Applies one step of the deletion of the tenant `t`, and counts the namespaces that it deleted.
@@ -94,7 +92,7 @@ fn group_of_format_3_is_counted_while_it_changes() {
             [
                 Operation::Delete { name: format!("{prefix}{round}") },
                 build_put(&format!("{prefix}9"), vec![]),
-                Operation::Append { name, record_sizes, payloads: vec![] },
+                Operation::Append { name, record_sizes, payloads: vec![], initial_offset: None },
             ]
         });
         commit_to_both(&mut shard, operations.collect());

@@ -66,7 +66,12 @@ fn replacement_gets_an_unused_slot_and_never_drops_a_remaining_record() {
         let (mut shard, group) = (Shard::new(), create_key("n", "g"));
         let (record_sizes, payloads) =
             (vec![1; record_count], vec![create_payload(0, record_count as u32)]);
-        let append = Operation::Append { name: "trace".into(), record_sizes, payloads };
+        let append = Operation::Append {
+            name: "trace".into(),
+            record_sizes,
+            payloads,
+            initial_offset: None,
+        };
         let version = shard.commit(&group, vec![append, build_trim(3)]).version;
         let mut slots = std::collections::BTreeSet::new();
         // The old and the new payload, the offset of its first record, and the resulting payload.
@@ -91,8 +96,13 @@ fn replacement_gets_an_unused_slot_and_never_drops_a_remaining_record() {
 #[test]
 fn initial_offset_above_the_limit_of_format_4_needs_cluster_version_5() {
     let (mut shard, group) = (Shard::new(), create_key("n", "g"));
-    let offset = Operation::SetInitialOffset { offset: (1 << 62) + 1 };
-    let commit = shard.build_commit(&group, vec![offset, build_append("trace", Vec::new())]);
+    let append = Operation::Append {
+        name: "trace".into(),
+        record_sizes: Vec::new(),
+        payloads: Vec::new(),
+        initial_offset: Some((1 << 62) + 1),
+    };
+    let commit = shard.build_commit(&group, vec![append]);
     let error = expect_refusal(shard.write(&commit));
     assert_eq!((error.kind(), error.detail.recorded), (ErrorKind::LimitExceeded, false));
     shard.apply(Command::ActivateVersion(codec::version::ClusterVersion::V5));

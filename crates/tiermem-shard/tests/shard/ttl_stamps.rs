@@ -33,8 +33,7 @@ fn stamp_groups(shard: &mut Shard, time: u64) {
 }
 
 fn commit_at(shard: &mut Shard, group: &GroupKey, time: u64) {
-    let start = Operation::SetTtlStart { time: TtlTime(time) };
-    shard.commit(group, vec![build_put("a", Vec::new()), start]);
+    shard.commit_with_ttl_start(group, vec![build_put("a", Vec::new())], time);
 }
 
 fn get_expiry_time(shard: &Shard, group: &GroupKey) -> Option<u64> {

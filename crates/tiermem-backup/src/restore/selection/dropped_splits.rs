@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tiermem_control::{ClusterMap, RESUME_STEP};
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{PackId, Result, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackStore;
@@ -53,8 +53,8 @@ impl DroppedSplits {
             let shard_count = merged.shards.len();
             merged.merge_shards(&earlier);
             if merged.shards.len() > shard_count {
-                are_counters_ordered &=
-                    precedes_loss && earlier.extension.cluster_version >= ClusterVersion::V5;
+                are_counters_ordered &= precedes_loss
+                    && earlier.extension.cluster_version.supports(Feature::COMMIT_FLOORS);
             }
         }
         let has_splits = merged.shards.len() > state.shards.len();

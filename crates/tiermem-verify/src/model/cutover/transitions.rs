@@ -275,7 +275,13 @@ fn commit_write(state: &mut State, write: usize) {
         kind: ObjectKind::State,
         metadata: Default::default(),
         if_absent: false,
-        payloads: vec![NewPayload { id, size: PAYLOAD_BYTES, checksum: 0, locations }],
+        payloads: vec![NewPayload {
+            id,
+            size: PAYLOAD_BYTES,
+            checksum: 0,
+            locations,
+            inline_data: None,
+        }],
     };
     if apply_commit(state, write as u8, operation) {
         state.expected_payload = Some(id);
@@ -284,14 +290,10 @@ fn commit_write(state: &mut State, write: usize) {
 
 /// Returns whether this command applied the commit.
 fn apply_commit(state: &mut State, request_number: u8, operation: Operation) -> bool {
+    let request = RequestKey { issue_time_us: 1, nonce: [request_number; 16] };
     let outcome = state.apply_command(Command::Commit(Commit {
-        request: RequestKey { issue_time_us: 1, nonce: [request_number; 16] },
-        group: create_group_key(),
-        conditions: Vec::new(),
-        operations: vec![operation],
-        time: AgingTime(0),
         due_time: AgingTime::NEVER,
-        extension: Default::default(),
+        ..Commit::new(request, create_group_key(), vec![operation])
     }));
     matches!(outcome, Outcome::Write(WriteOutcome::Applied { .. }))
 }

@@ -1,0 +1,203 @@
+//! The positional commit entry of format 3 and of the cluster versions 4 and 5.
+//!
+//! It is the `serde` form of [`Commit`], so no other module sees it. The types here are frozen. A
+//! field that [`Commit`] gains must keep its default until the shard has activated its feature.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::{Extension, is_default};
+use tiermem_proto::{AgingTime, GroupKey, TtlTime};
+
+use crate::{
+    Commit, Condition, NewPayload, ObjectKind, Operation, RequestKey, TrimBound, WriteGuard,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PositionalCommit {
+    request: RequestKey,
+    group: GroupKey,
+    conditions: Vec<Condition>,
+    operations: Vec<PositionalOperation>,
+    time: AgingTime,
+    due_time: AgingTime,
+    /// Format 3 has none.
+    extension: Extension<CommitExtension>,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct CommitExtension {
+    #[serde(rename = "T", skip_serializing_if = "is_default")]
+    has_tags: bool,
+    #[serde(rename = "g", skip_serializing_if = "is_default")]
+    guard: WriteGuard,
+    /// The bytes of each payload without locations, in the order of the operations.
+    #[serde(rename = "i", skip_serializing_if = "is_default")]
+    inline_data: Vec<Bytes>,
+    #[serde(rename = "m", skip_serializing_if = "is_default")]
+    is_import: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum PositionalOperation {
+    DeleteGroup,
+    DeleteRange {
+        prefix: String,
+        start: String,
+        end: String,
+    },
+    Delete {
+        name: String,
+    },
+    Put {
+        name: String,
+        kind: ObjectKind,
+        metadata: BTreeMap<String, String>,
+        if_absent: bool,
+        payloads: Vec<NewPayload>,
+    },
+    Append {
+        name: String,
+        record_sizes: Vec<u32>,
+        payloads: Vec<NewPayload>,
+    },
+    /// The last operation of an import of format 3: a lower bound of [`Commit::ttl_start_time`].
+    RestartTtl(TtlTime),
+    /// The last operation of each commit after format 3: [`Commit::ttl_start_time`].
+    SetTtlStart(TtlTime),
+    Trim {
+        name: String,
+        bound: TrimBound,
+    },
+    /// The `initial_offset` of the append that directly follows it.
+    SetInitialOffset(u64),
+}
+
+fn list_inline_payloads(operations: &mut [Operation]) -> impl Iterator<Item = &mut NewPayload> {
+    let payloads = operations.iter_mut().flat_map(Operation::get_payloads_mut);
+    payloads.filter(|payload| payload.locations.is_empty())
+}
+
+impl From<Commit> for PositionalCommit {
+    fn from(commit: Commit) -> Self {
+        let Commit {
+            request,
+            group,
+            conditions,
+            mut operations,
+            time,
+            due_time,
+            ttl_start_time,
+            digest,
+            map_version,
+            has_tags,
+            is_import,
+        } = commit;
+        let inline_data = list_inline_payloads(&mut operations)
+            .map_while(|payload| payload.inline_data.take())
+            .collect();
+        let guard = WriteGuard { digest, map_version, ..WriteGuard::default() };
+        let extension = CommitExtension { has_tags, guard, inline_data, is_import }.into();
+        let mut operations = downgrade_operations(operations);
+        operations.push(PositionalOperation::SetTtlStart(ttl_start_time));
+        Self { request, group, conditions, operations, time, due_time, extension }
+    }
+}
+
+impl TryFrom<PositionalCommit> for Commit {
+    type Error = &'static str;
+
+    fn try_from(commit: PositionalCommit) -> Result<Self, Self::Error> {
+        let PositionalCommit { request, group, conditions, mut operations, time, due_time, .. } =
+            commit;
+        let CommitExtension { has_tags, guard, inline_data, is_import } = commit.extension.0;
+        let write_time = TtlTime::from_format_3(time);
+        let ttl_start_time = match operations.last() {
+            Some(PositionalOperation::SetTtlStart(time)) => Some(*time),
+            Some(PositionalOperation::RestartTtl(time)) => Some(write_time.max(*time)),
+            _ => None,
+        };
+        if ttl_start_time.is_some() {
+            operations.pop();
+        }
+        let mut operations = upgrade_operations(operations)?;
+        for (payload, data) in list_inline_payloads(&mut operations).zip(inline_data) {
+            payload.inline_data = Some(data);
+        }
+        Ok(Self {
+            request,
+            group,
+            conditions,
+            operations,
+            time,
+            due_time,
+            ttl_start_time: ttl_start_time.unwrap_or(write_time),
+            digest: guard.digest,
+            map_version: guard.map_version,
+            has_tags,
+            is_import,
+        })
+    }
+}
+
+fn downgrade_operations(operations: Vec<Operation>) -> Vec<PositionalOperation> {
+    let mut converted = Vec::with_capacity(operations.len() + 1);
+    for operation in operations {
+        let operation = match operation {
+            Operation::DeleteGroup => PositionalOperation::DeleteGroup,
+            Operation::DeleteRange { prefix, start, end } => {
+                PositionalOperation::DeleteRange { prefix, start, end }
+            }
+            Operation::Delete { name } => PositionalOperation::Delete { name },
+            Operation::Put { name, kind, metadata, if_absent, payloads } => {
+                PositionalOperation::Put { name, kind, metadata, if_absent, payloads }
+            }
+            Operation::Append { name, record_sizes, payloads, initial_offset } => {
+                converted.extend(initial_offset.map(PositionalOperation::SetInitialOffset));
+                PositionalOperation::Append { name, record_sizes, payloads }
+            }
+            Operation::Trim { name, bound } => PositionalOperation::Trim { name, bound },
+        };
+        converted.push(operation);
+    }
+    converted
+}
+
+/// Fails for an order of `operations` that no release has written.
+fn upgrade_operations(
+    operations: Vec<PositionalOperation>,
+) -> Result<Vec<Operation>, &'static str> {
+    let mut converted = Vec::with_capacity(operations.len());
+    let mut operations = operations.into_iter().peekable();
+    let mut next_initial_offset = None;
+    while let Some(operation) = operations.next() {
+        converted.push(match operation {
+            PositionalOperation::DeleteGroup => Operation::DeleteGroup,
+            PositionalOperation::DeleteRange { prefix, start, end } => {
+                Operation::DeleteRange { prefix, start, end }
+            }
+            PositionalOperation::Delete { name } => Operation::Delete { name },
+            PositionalOperation::Put { name, kind, metadata, if_absent, payloads } => {
+                Operation::Put { name, kind, metadata, if_absent, payloads }
+            }
+            PositionalOperation::Append { name, record_sizes, payloads } => {
+                let initial_offset = next_initial_offset.take();
+                Operation::Append { name, record_sizes, payloads, initial_offset }
+            }
+            PositionalOperation::Trim { name, bound } => Operation::Trim { name, bound },
+            PositionalOperation::SetInitialOffset(offset) => {
+                if !matches!(operations.peek(), Some(PositionalOperation::Append { .. })) {
+                    return Err("no append follows an initial offset");
+                }
+                next_initial_offset = Some(offset);
+                continue;
+            }
+            PositionalOperation::RestartTtl(_) | PositionalOperation::SetTtlStart(_) => {
+                return Err("the start of the TTL is not the last operation");
+            }
+        });
+    }
+    Ok(converted)
+}
