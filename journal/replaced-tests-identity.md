@@ -12,3 +12,15 @@
 | The three tests `*_whose_packs_were_deleted_reports_a_problem_from_its_start` | The only problem names the pack. | C3 | They also require `copy_incomplete`, which names `tiermem restore`. |
 | `utilizations_of_unequal_nodes_differ_by_at_most_ten_points` (expected failure) | One of 12 seeds exceeds 10 points. | None. In two builds with C2, none of the 12 did; in a later one, the third did. The result presumably depends on the timing of the start. | It tries 36 seeds. PLACEMENT-12 is not fixed. |
 | `former_voters_with_two_…` and `former_voters_with_three_rolled_back_disks_form_no_quorum` (expected failure) | Former voters of a data shard among 12 nodes form a quorum with three old disks, and none with two. | C2 stops both, unless they are the former control group too. | The five start as the whole cluster. The audit finds the second quorum in shard 0. |
+
+## Verdict of the independent tester
+
+The rules contradict the first eight rows, and their replacements are as strict. The list omits only that the expected failure of COPY-21 became a plain test,
+and that the unit test `detect_copy_returns_expected_decision` lost that name when its module moved; its successor was not compared.
+
+| Test | Defect | Now |
+|---|---|---|
+| QUORUM-37 | C2 does not stop former voters of a data shard if two of them keep running. The change thus hid a case that still fails, and dropped the check of two disks among 12 nodes. | Both layouts run with two and with three disks. Two further tests cover `declare-lost`. |
+| PLACEMENT-12 | With tiers of 32 MiB, nine seeds had spreads of 5 to 12 points, around the bound of 10. | One seed, with tiers of 16 MiB and 500 files. Eight seeds had 28 to 39 points. The bound and the passing test at 32 MiB are unchanged. No other helper has reviewed this change. |
+
+f6f89e33 is justified, because the quota is approximate. It did let any error about `thread-deleted` count, also one of the quota, so the script now requires "the source lacks it". It passed once with that.

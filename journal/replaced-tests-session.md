@@ -84,3 +84,6 @@ The tester changed two tests. No other helper has reviewed these changes.
 |---|---|---|
 | `test_delegating_class_works_until_a_compaction_is_due` | Turns run through a delegating class inside a compaction session. | [The first read is refused](session-undetectable-compaction.md). `test_delegating_class_works_outside_a_compaction_session` and `test_subclass_works_until_a_compaction_is_due` replace it. |
 | `Scenario.assert_history_is_intact` | The turn is stored after each refused automatic compaction. | The refusal can precede the turn. The turn must be stored if and only if the agent's model was called. |
+
+A second tester has since reviewed both changes, and accepts them. The first follows a refusal that the changelog lists, and that also breaks programs that never reach a compaction.
+The second is as strict, since a turn whose model was called must still be stored.

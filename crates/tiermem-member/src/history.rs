@@ -111,8 +111,9 @@ impl DirectoryHistory {
         } else if self.hold_start_time.get_or_init(Instant::now).elapsed() >= HOLD_REPORT_DELAY {
             let cause = "the data shards wait until every member of the control group has stored \
                          the start of the cluster";
-            let remedy =
-                "resolve the problems of shard 0 (control) and of the disks of these nodes";
+            let remedy = "resolve the problems of shard 0 (control) and of the disks of its \
+                          members; for a member that you cannot repair, stop it and run \
+                          `tiermem node declare-lost NAME`";
             warnings.set(Warning::new(START_HOLD_CODE, cause, remedy).mark_unhealthy());
         }
     }

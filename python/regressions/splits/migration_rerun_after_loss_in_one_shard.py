@@ -103,7 +103,7 @@ def check_reruns(is_control: bool) -> bool:
             source.delete_thread("thread-lost")
             # The quota is approximate, so either rerun can be the first that is able to write.
             errors += run_migration().stderr
-            is_deletion_reported = "error: thread 'thread-deleted'" in errors
+            is_deletion_reported = "error: thread 'thread-deleted': the source lacks it" in errors
         return not (is_loss_reported and (is_control or is_deletion_reported))
 
 

@@ -13,30 +13,36 @@ use crate::placement::{build_put, create_options};
 /// With some seeds, the leaderships alone balance the nodes.
 #[test]
 fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
-    (0..3).try_for_each(|seed| check_utilizations(seed, 14))
+    (0..3).try_for_each(|seed| check_utilizations(seed, 32, 400, 14))
 }
 
-/// The reserve and the copies that await their upload take a larger share of a small node.
+/// The reserve and the copies that await their upload take a larger share of a small node. With
+/// 32 MiB, the spread is near 10 points and depends on the seed; with 16 MiB, it is about 30 points.
 #[test]
 #[should_panic(expected = "the spread exceeds 10 points")]
 fn utilizations_of_unequal_nodes_differ_by_at_most_ten_points() {
-    (0..36).try_for_each(|seed| check_utilizations(seed, 10)).unwrap();
+    check_utilizations(0, 16, 500, 10).unwrap();
 }
 
 /// The files are too large for inline commits.
-fn check_utilizations(seed: u64, max_spread_points: u64) -> Result<()> {
+fn check_utilizations(
+    seed: u64,
+    small_capacity_mib: u64,
+    file_count: usize,
+    max_spread_points: u64,
+) -> Result<()> {
     let mut options = create_options(3600);
     options.seed = seed;
     options.shard_count = 10;
     options.config.policy.upload_delay = Duration::from_secs(1);
     options.config.nvme.scrub_interval = Duration::from_secs(3600);
-    options.config.nvme.capacity = ByteSize::mib(32);
+    options.config.nvme.capacity = ByteSize::mib(small_capacity_mib);
     options.initial_configs = vec![options.config.clone(); 2];
     options.config.nvme.capacity = ByteSize::mib(128);
     run_script_once(options, async |scenario| {
         scenario.cluster.skip_deletion_audits();
-        // The files take 45% of the total capacity.
-        for index in 0..400 {
+        // With small_capacity_mib=32, 400 files take 45% of the total capacity.
+        for index in 0..file_count {
             let namespace = format!("user-{index}");
             let request = api::CommitRequest { namespace, ..build_put("files", "file", 512 << 10) };
             scenario.client.commit(request).await?;
@@ -46,7 +52,8 @@ fn check_utilizations(seed: u64, max_spread_points: u64) -> Result<()> {
         let statuses = scenario.cluster.collect_statuses();
         let cold_bytes: u64 = statuses.iter().flat_map(|s| &s.replicas).map(|r| r.cold_bytes).sum();
         // The reserves are 4 MiB and 8 MiB.
-        let usable_bytes = [28, 28, 120, 120, 120].map(|size| ByteSize::mib(size).as_u64() as f64);
+        let usable_bytes = [small_capacity_mib - 4, small_capacity_mib - 4, 120, 120, 120]
+            .map(|size| ByteSize::mib(size).as_u64() as f64);
         let used_bytes = statuses.iter().map(|status| status.nvme_bytes as f64);
         let total_utilization = used_bytes.clone().sum::<f64>() / usable_bytes.iter().sum::<f64>();
         let utilizations =

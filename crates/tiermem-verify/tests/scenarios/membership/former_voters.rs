@@ -8,38 +8,82 @@ use tiermem_verify::simulation::{ClusterOptions, CopyKind, SimulatedClient};
 use tiermem_verify::workload::Workload;
 
 use super::declarations::{list_voters, run_with_spares};
-use super::{ensure_unavailable, wait_for_replacement};
+use super::{declare_lost, ensure_unavailable, wait_for_replacement};
 use crate::fixture::{DATA_SHARD, run_script_with_options, sleep_seconds};
+
+/// Why the start hold does not keep the former voters of the data shard from resuming it.
+#[derive(Clone, Copy, Debug)]
+enum Layout {
+    /// The five are also the former control group, and all of them restart.
+    ControlGroup,
+    /// The five are no control quorum, but the first two keep running behind the partition.
+    TwoActiveVoters,
+}
 
 #[test]
 fn former_voters_with_two_rolled_back_disks_form_no_quorum() -> Result<()> {
-    [[2, 3], [2, 4], [3, 4]].iter().try_for_each(|indexes| {
-        check_isolated_former_voters(indexes).with_context(|| format!("indexes={indexes:?}"))
-    })
+    for layout in [Layout::ControlGroup, Layout::TwoActiveVoters] {
+        for indexes in [[2, 3], [2, 4], [3, 4]] {
+            check_isolated_former_voters(layout, &indexes, 0)
+                .with_context(|| format!("layout={layout:?}, indexes={indexes:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn former_voters_with_one_rolled_back_disk_and_one_lost_node_form_no_quorum() -> Result<()> {
+    check_isolated_former_voters(Layout::ControlGroup, &[2], 1)
 }
 
 /// Three such disks exceed the fault model of docs/guarantees.md.
 #[test]
 #[should_panic(expected = "audit: shard 0 applied index")]
 fn former_voters_with_three_rolled_back_disks_form_no_quorum() {
-    check_isolated_former_voters(&[2, 3, 4]).unwrap();
+    check_isolated_former_voters(Layout::ControlGroup, &[2, 3, 4], 0).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "audit: shard 1 applied index")]
+fn former_voters_of_a_data_shard_with_three_rolled_back_disks_form_no_quorum() {
+    check_isolated_former_voters(Layout::TwoActiveVoters, &[2, 3, 4], 0).unwrap();
+}
+
+/// Each node that is declared lost to the former voters counts as one of the three failures.
+#[test]
+#[should_panic(expected = "audit: shard 0 applied index")]
+fn former_voters_with_one_rolled_back_disk_and_two_lost_nodes_form_no_quorum() {
+    check_isolated_former_voters(Layout::ControlGroup, &[2], 2).unwrap();
 }
 
 /// Replaces all voters, and rolls back those at `rolled_back_indexes`. Only the voters at the indexes 2
-/// to 4 have stored the end of their configuration. The five are also the former control group, without
-/// which the start hold would keep the shard from resuming.
-fn check_isolated_former_voters(rolled_back_indexes: &[usize]) -> Result<()> {
-    run_with_spares(5, async |scenario, voters| {
+/// to 4 have stored the end of their configuration. The last `lost_count` voters are destroyed, and
+/// declared lost to the others.
+fn check_isolated_former_voters(
+    layout: Layout,
+    rolled_back_indexes: &[usize],
+    lost_count: usize,
+) -> Result<()> {
+    let node_count = match layout {
+        Layout::ControlGroup => 5,
+        Layout::TwoActiveVoters => 12,
+    };
+    run_with_spares(node_count, async |scenario, voters| {
         let cluster = &scenario.cluster;
         scenario.write_turn(0).await?;
         sleep_seconds(6).await;
         let images = Vec::from_iter(voters.iter().map(|machine| cluster.capture_image(*machine)));
-        for _ in &voters {
+        for _ in node_count..2 * voters.len() {
             cluster.add_machine();
         }
-        cluster.power_off(voters[1]);
+        match layout {
+            Layout::ControlGroup => voters[..2].iter().for_each(|voter| cluster.power_off(*voter)),
+            Layout::TwoActiveVoters => cluster.partition(&voters[..2]),
+        }
         for (index, machine) in voters.iter().enumerate() {
-            cluster.power_off(*machine);
+            if index >= 2 {
+                cluster.power_off(*machine);
+            }
             if rolled_back_indexes.contains(&index) {
                 cluster.restore_image(*machine, &images[index]);
                 cluster.get_machine(*machine).reset_directory_identity();
@@ -49,8 +93,14 @@ fn check_isolated_former_voters(rolled_back_indexes: &[usize]) -> Result<()> {
         scenario.write_turn(0).await?;
         ensure!(list_voters(scenario, DATA_SHARD)?.iter().all(|voter| !voters.contains(voter)));
         cluster.partition(&voters);
-        voters.iter().for_each(|machine| cluster.power_on(*machine));
-        ensure_unavailable(scenario, &voters, 20).await
+        let (running, lost) = voters.split_at(voters.len() - lost_count);
+        running.iter().for_each(|machine| cluster.power_on(*machine));
+        if !lost.is_empty() {
+            lost.iter().for_each(|machine| cluster.destroy(*machine));
+            ensure_unavailable(scenario, running, 5).await?;
+            declare_lost(scenario, running[0], lost, false).await?;
+        }
+        ensure_unavailable(scenario, running, 20).await
     })
 }
 
