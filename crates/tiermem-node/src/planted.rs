@@ -1,7 +1,10 @@
-//! The planted bug that takes more than a condition. Its call is guarded by `is_planted`, so a
+//! The planted bugs that take more than a condition. Each call is guarded by `is_planted`, so a
 //! release build contains none of this code.
 
+use std::mem::ManuallyDrop;
+
 use tiermem_proto::{BootId, PayloadId, api, codec};
+use tiermem_shard::ObjectKind;
 use tiermem_shard::query::Slice;
 
 /// `Bug::DramKeyedByName`: a read identifies the DRAM copy of a value by its name and size.
@@ -19,4 +22,19 @@ pub(crate) fn key_slices_by_name(response: &api::ReadResponse, slices: &mut [Sli
             offset += slice.range.len() as u64;
         }
     }
+}
+
+/// `Bug::IgnoredRangeOffset`
+pub(crate) fn ignore_range_offsets(slices: &mut [Slice]) {
+    for slice in slices.iter_mut().filter(|slice| slice.payload.kind != ObjectKind::Trace) {
+        slice.range = 0..slice.range.end - slice.range.start;
+    }
+}
+
+/// `Bug::LeakedCancelledCommit`: runs `future`, and drops its state only if it completes.
+pub(crate) async fn leak_if_cancelled<T>(future: impl Future<Output = T>) -> T {
+    let mut future = ManuallyDrop::new(Box::pin(future));
+    let output = future.as_mut().await;
+    drop(ManuallyDrop::into_inner(future));
+    output
 }

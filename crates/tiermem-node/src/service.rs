@@ -6,6 +6,7 @@ use tiermem_config::Config;
 use tiermem_control::ClusterMap;
 use tiermem_holder::poll_erasure;
 use tiermem_member::{Environment, NodeOptions};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, Result, ShardId, api};
 use tiermem_replica::Genesis;
 use tiermem_storage::StorageError;
@@ -96,6 +97,9 @@ impl NodeService {
     ) -> Result<api::CommitResponse> {
         let mut upload = CommitUpload::begin(self.get_node()?.clone(), caller.into(), request)?;
         upload.admit_call().await?;
+        if is_planted(Bug::LeakedCancelledCommit) {
+            return Box::pin(crate::planted::leak_if_cancelled(upload.finish())).await;
+        }
         upload.finish().await
     }
 

@@ -39,6 +39,24 @@ pub enum Bug {
     MigratedInlinePayload,
     /// A read looks inline payloads up in the current state, instead of in its snapshot.
     UnpinnedInlineRead,
+    /// The proposals of a large batch get each other's outcomes.
+    ReversedBatchReplies,
+    /// The payloads of a value are recorded in another order than they were cut.
+    ReorderedUpload,
+    /// The digest of a streamed commit depends on the sizes of its parts.
+    PartDependentDigest,
+    /// A read stream sends its payloads in the wrong order.
+    ReorderedDownload,
+    /// A byte range starts at the start of its payload.
+    IgnoredRangeOffset,
+    /// The pipeline omits the data of a read without saying so.
+    UnmarkedDeferral,
+    /// A cancelled commit keeps its permits.
+    LeakedCancelledCommit,
+    /// The activation of a cluster version resets the counter of group versions.
+    VersionResetAtUpgrade,
+    /// The files of the Raft log are not synced.
+    SkippedLogSync,
     /// The deletion of a group subtracts too much from a counter.
     MiscountedDeletion,
     /// The deletion of a group panics.
@@ -49,7 +67,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 13] = [
+    pub const ALL: [(Self, &str); 22] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -63,6 +81,15 @@ impl Bug {
         (Self::LeakedInlineRow, "leaked-inline-row"),
         (Self::MigratedInlinePayload, "migrated-inline-payload"),
         (Self::UnpinnedInlineRead, "unpinned-inline-read"),
+        (Self::ReversedBatchReplies, "reversed-batch-replies"),
+        (Self::ReorderedUpload, "reordered-upload"),
+        (Self::PartDependentDigest, "part-dependent-digest"),
+        (Self::ReorderedDownload, "reordered-download"),
+        (Self::IgnoredRangeOffset, "ignored-range-offset"),
+        (Self::UnmarkedDeferral, "unmarked-deferral"),
+        (Self::LeakedCancelledCommit, "leaked-cancelled-commit"),
+        (Self::VersionResetAtUpgrade, "version-reset-at-upgrade"),
+        (Self::SkippedLogSync, "skipped-log-sync"),
     ];
 }
 

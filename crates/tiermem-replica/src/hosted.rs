@@ -11,6 +11,7 @@ use tiermem_consensus::{
 };
 use tiermem_control::ClusterMap;
 use tiermem_proto::codec::version::check_readable;
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, NodeId, ShardId, codec};
 use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::index::{Changes, IndexRead, Transaction};
@@ -252,7 +253,10 @@ impl HostedReplica {
     /// Appends the queued proposals as one batch.
     pub fn submit_proposals(&mut self, host: &ReplicaHost) {
         self.observe_term(host);
-        let (commands, replies): (Vec<_>, Vec<_>) = self.queued_proposals.drain(..).unzip();
+        let (commands, mut replies): (Vec<_>, Vec<_>) = self.queued_proposals.drain(..).unzip();
+        if is_planted(Bug::ReversedBatchReplies) && replies.len() >= 16 {
+            replies.reverse();
+        }
         let resume_count = self.resume_commands.len() as u64;
         let first_index =
             (self.replica.propose(self.resume_commands.iter().cloned().chain(commands)))

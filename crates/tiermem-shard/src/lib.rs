@@ -69,6 +69,7 @@ pub use record::*;
 pub use requirement::*;
 pub use shard_extension::ShardExtension;
 pub use split::{Half, Lineage, can_split, is_trimming};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
 pub use trace_trimming::TrimBound;
@@ -210,6 +211,10 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             tiermem_proto::codec::version::check_readable(version)
                 .map_err(tiermem_storage::StorageError::Fatal)?;
             writer.clean_up_version_4(version)?;
+            if is_planted(Bug::VersionResetAtUpgrade) && writer.extension.cluster_version < version
+            {
+                writer.shard.counter = 0;
+            }
             writer.extension.cluster_version = writer.extension.cluster_version.max(version);
         }
         Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,

@@ -1,5 +1,7 @@
 //! Concurrent commits, reads and moves on shared groups, recorded in a history.
 
+mod byte_ranges;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -10,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api};
 
+pub(crate) use self::byte_ranges::clamp_range;
 use crate::history::{CORRUPT, Call, Commit, CommitOutcome, Recorder, Snapshot, WriteId};
 
 const OBJECT_COUNT: u8 = 4;
@@ -77,9 +80,14 @@ pub struct Workload {
     is_stopped: AtomicBool,
 }
 
+/// The size of the bytes of the write `id`.
+pub(crate) fn get_write_size(id: WriteId) -> usize {
+    (id % (1 << SIZE_BITS)) as usize
+}
+
 /// Derives incompressible bytes that start with `id`.
 fn derive_bytes(id: WriteId) -> Bytes {
-    let mut bytes = vec![0; (id % (1 << SIZE_BITS)) as usize];
+    let mut bytes = vec![0; get_write_size(id)];
     SmallRng::seed_from_u64(id).fill_bytes(&mut bytes[MIN_SIZE..]);
     bytes[..MIN_SIZE].copy_from_slice(&id.to_le_bytes());
     bytes.into()
@@ -88,7 +96,7 @@ fn derive_bytes(id: WriteId) -> Bytes {
 /// Returns the write that produced exactly `bytes`, or [`CORRUPT`].
 fn identify_bytes(bytes: &[u8]) -> WriteId {
     let id = bytes.first_chunk().map(|id| WriteId::from_le_bytes(*id));
-    id.filter(|id| id % (1 << SIZE_BITS) == bytes.len() as u64 && derive_bytes(*id) == bytes)
+    id.filter(|id| get_write_size(*id) == bytes.len() && derive_bytes(*id) == bytes)
         .unwrap_or(CORRUPT)
 }
 
@@ -129,7 +137,7 @@ impl Workload {
         increment(&self.write_count) << SIZE_BITS | size as u64
     }
 
-    fn choose_group(&self, random: &mut SmallRng) -> usize {
+    pub(crate) fn choose_group(&self, random: &mut SmallRng) -> usize {
         (random.random::<f64>().powi(3) * self.options.group_count as f64) as usize
     }
 
@@ -142,21 +150,31 @@ impl Workload {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut known_versions = BTreeMap::new();
         while !self.is_stopped() {
-            let group = self.choose_group(&mut random);
-            let version = if random.random_bool(0.6) {
-                let commit = self.generate_commit(&mut random, known_versions.get(&group).copied());
-                match self.commit(store, group, commit).await {
-                    CommitOutcome::Applied { version, .. } => Some(version),
-                    _ => None,
-                }
-            } else {
-                let tail = random.random_bool(0.95).then(|| random.random_range(1..10));
-                let snapshot = self.read(store, group, tail, random.random_bool(0.7)).await;
-                snapshot.ok().map(|snapshot| snapshot.version)
-            };
-            known_versions.extend(version.map(|version| (group, version)));
+            self.run_call(store, &mut random, &mut known_versions).await;
             self.pause(&mut random).await;
         }
+    }
+
+    /// Sends one random commit or read. `known_versions` has the latest answer for each group.
+    pub(crate) async fn run_call(
+        &self,
+        store: &dyn Store,
+        random: &mut SmallRng,
+        known_versions: &mut BTreeMap<usize, u64>,
+    ) {
+        let group = self.choose_group(random);
+        let version = if random.random_bool(0.6) {
+            let commit = self.generate_commit(random, known_versions.get(&group).copied());
+            match self.commit(store, group, commit).await {
+                CommitOutcome::Applied { version, .. } => Some(version),
+                _ => None,
+            }
+        } else {
+            let tail = random.random_bool(0.95).then(|| random.random_range(1..10));
+            let snapshot = self.read(store, group, tail, random.random_bool(0.7)).await;
+            snapshot.ok().map(|snapshot| snapshot.version)
+        };
+        known_versions.extend(version.map(|version| (group, version)));
     }
 
     /// Runs one client that only reads the hottest group, until [`Workload::stop`].
@@ -180,7 +198,11 @@ impl Workload {
         }
     }
 
-    fn generate_commit(&self, random: &mut SmallRng, known_version: Option<u64>) -> Commit {
+    pub(crate) fn generate_commit(
+        &self,
+        random: &mut SmallRng,
+        known_version: Option<u64>,
+    ) -> Commit {
         let mut commit = Commit {
             if_version: known_version.filter(|_| random.random_bool(0.2)),
             deletes_group: random.random_bool(0.02),
@@ -273,28 +295,38 @@ impl Workload {
         tail: Option<u64>,
         is_touch: bool,
     ) -> Result<Snapshot> {
-        let (namespace, group) = self.name_group(group);
         let range = api::NameRange { end: TRACE_NAME.into(), ..api::NameRange::default() };
-        let start = tail.map(api::trace_read::Start::Last);
-        let request = api::ReadRequest {
-            namespace,
-            group: group.clone(),
-            ranges: vec![api::RangeRead { range: Some(range), ..api::RangeRead::default() }],
-            traces: vec![api::TraceRead { name: TRACE_NAME.into(), start, limit: None }],
-            no_touch: !is_touch,
-            ..api::ReadRequest::default()
+        let ranges = vec![api::RangeRead { range: Some(range), ..api::RangeRead::default() }];
+        let request = api::ReadRequest { ranges, no_touch: !is_touch, ..Default::default() };
+        let identify_objects = |response: &api::ReadResponse| {
+            let objects = response.ranges.iter().flat_map(|range| &range.objects);
+            objects.map(|o| (o.name.parse().unwrap_or(u8::MAX), identify_bytes(&o.data))).collect()
         };
+        self.send_read(store, group, tail, request, identify_objects).await
+    }
+
+    /// Adds the group and the trace to `request`, which selects the objects, and records the answer.
+    async fn send_read(
+        &self,
+        store: &dyn Store,
+        group: usize,
+        tail: Option<u64>,
+        request: api::ReadRequest,
+        identify_objects: impl FnOnce(&api::ReadResponse) -> BTreeMap<u8, WriteId>,
+    ) -> Result<Snapshot> {
+        let (namespace, group) = self.name_group(group);
+        let start = tail.map(api::trace_read::Start::Last);
+        let traces = vec![api::TraceRead { name: TRACE_NAME.into(), start, limit: None }];
+        let request = api::ReadRequest { namespace, group: group.clone(), traces, ..request };
         let start = self.recorder.advance_time();
         let response = store.read(request).await.inspect_err(|_| {
             increment(&self.counts.failed_reads);
         })?;
-        let objects = response.ranges.iter().flat_map(|range| &range.objects);
+        let objects = identify_objects(&response);
         let trace = response.traces.into_iter().next().unwrap_or_default();
         let snapshot = Snapshot {
             version: response.version,
-            objects: objects
-                .map(|o| (o.name.parse().unwrap_or(u8::MAX), identify_bytes(&o.data)))
-                .collect(),
+            objects,
             first_offset: trace.first_offset,
             records: trace.records.iter().map(|record| identify_bytes(record)).collect(),
         };

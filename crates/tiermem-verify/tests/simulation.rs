@@ -1,6 +1,6 @@
 //! A seeded slice of the simulation.
 
-use tiermem_verify::simulation::run_seed;
+use tiermem_verify::simulation::{CallMix, CoveragePoint, RunShape, run_seed, run_seed_with_shape};
 
 fn run_seeds(seeds: std::ops::Range<u64>) {
     let mut summaries = Vec::new();
@@ -19,6 +19,9 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
     assert!(summaries.iter().any(|summary| summary.expiry_count > 0), "no group expired");
     let has_control_failure = summaries.iter().any(|summary| summary.control_failure_count > 0);
     assert!(has_control_failure, "no control leader lost power");
+    for (point, description) in CoveragePoint::ALL {
+        assert!(summaries.iter().any(|s| s.coverage.contains_key(point)), "no {description}");
+    }
 }
 
 #[test]
@@ -38,4 +41,18 @@ fn seed_replays_exactly() {
         let second = std::thread::spawn(move || run_seed(seed).unwrap()).join().unwrap();
         assert_eq!(first, second, "seed {seed}");
     }
+}
+
+#[test]
+fn seed_with_all_shapes_replays_exactly() {
+    let shape = RunShape {
+        call_mix: CallMix { stream_rate: 0.5, pipeline_rate: 0.5, cancellation_rate: 0.2 },
+        burst_client_count: 64,
+        has_large_values: true,
+        has_range_reads: true,
+        has_upgrade: true,
+        has_real_log: true,
+    };
+    let run = move || run_seed_with_shape(1005, shape).unwrap();
+    assert_eq!(run(), std::thread::spawn(run).join().unwrap());
 }

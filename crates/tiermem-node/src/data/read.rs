@@ -33,7 +33,7 @@ use self::inline_source::InlineSource;
 use self::permits::ReadPermits;
 use super::relay::spawn_relay;
 use crate::node::Node;
-use crate::planted::key_slices_by_name;
+use crate::planted::{ignore_range_offsets, key_slices_by_name};
 
 /// `ReadStream` puts up to this many bytes into its first message.
 const INLINE_BYTES: u64 = 4 << 20;
@@ -187,7 +187,7 @@ async fn read(
 }
 
 fn create_omitted_response() -> api::ReadResponse {
-    api::ReadResponse { streamed: true, ..Default::default() }
+    api::ReadResponse { streamed: !is_planted(Bug::UnmarkedDeferral), ..Default::default() }
 }
 
 fn create_overwritten_error() -> Error {
@@ -230,10 +230,13 @@ impl Reader {
         }
     }
 
-    /// Runs the planted bug and the failpoint that follow the planning of a read.
+    /// Runs the planted bugs and the failpoint that follow the planning of a read.
     async fn inject_faults(&self, mut plan: ReadPlan) -> ReadPlan {
         if is_planted(Bug::DramKeyedByName) {
             key_slices_by_name(&plan.response, &mut plan.slices);
+        }
+        if is_planted(Bug::IgnoredRangeOffset) {
+            ignore_range_offsets(&mut plan.slices);
         }
         reach_failpoint(self.node.member.id, "Read.after_snapshot").await;
         plan

@@ -9,7 +9,7 @@ use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource, get_deadline, run_wit
 use tiermem_holder::{InlineReservation, Pin, is_cacheable, select_lifetime};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
-use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Location, Result, api, codec};
 use tiermem_replica::Shard;
@@ -176,6 +176,9 @@ impl CommitUpload {
         let index = put_index as usize;
         let put = get_operation(&self.header.puts, "put_index", index)?;
         limits::validate_object_size(&put.name, self.values[index].size + data.len() as u64)?;
+        if is_planted(Bug::PartDependentDigest) {
+            self.hashers[index].start_record(data.len() as u32);
+        }
         self.receive(index, data);
         self.write_received_data().await
     }
@@ -425,6 +428,9 @@ impl CommitUpload {
     }
 
     async fn complete_oldest_batch(&mut self) -> Result<()> {
+        if is_planted(Bug::ReorderedUpload) {
+            self.in_flight.make_contiguous().reverse();
+        }
         let Some((write, _buffer)) = self.in_flight.pop_front() else { return Ok(()) };
         self.record_batch(write.join().await?)
     }

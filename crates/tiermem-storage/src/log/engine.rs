@@ -215,9 +215,11 @@ impl Running {
     fn start(directory: &str, file_bytes: u64, purge_interval: Duration) -> Result<Self> {
         let health = Arc::new(Health { directory: directory.to_owned(), failure: OnceLock::new() });
         let (file_lengths, reserve) = (Arc::default(), Arc::<SpaceReserve>::default());
-        let engine = Arc::new(
-            health.run_read(|| open_engine(directory, file_bytes, &file_lengths, &reserve))?,
-        );
+        let sync_file = Arc::new(std::fs::File::sync_data);
+        let engine =
+            Arc::new(health.run_read(|| {
+                open_engine(directory, file_bytes, &file_lengths, &reserve, sync_file)
+            })?);
         let mut writer = health.run_read(|| EngineWriter::open(engine.clone()))?;
         // A process crash can leave batches only in the page cache, and the node will rely on
         // them. On a full device the engine syncs them too, as it tries its next file.

@@ -18,8 +18,12 @@ use super::engine_reserve::SpaceReserve;
 /// Starts the message of a failed sync.
 pub(super) const SYNC_FAILURE: &str = "fdatasync failed";
 
+/// `File::sync_data`, or its replacement in the simulation.
+pub(super) type SyncFunction = Arc<dyn Fn(&File) -> io::Result<()> + Send + Sync>;
+
 #[derive(Clone)]
 pub(super) struct LogFile {
+    sync_file: SyncFunction,
     file: Arc<File>,
     recovery: Arc<Mutex<Option<Recovery>>>,
 }
@@ -37,9 +41,9 @@ pub(super) fn convert_sync_error(error: io::Error) -> io::Error {
 }
 
 impl LogFile {
-    pub fn new(file: File, is_recovering: bool) -> Self {
+    pub fn new(file: File, is_recovering: bool, sync_file: SyncFunction) -> Self {
         let recovery = Mutex::new(is_recovering.then(Recovery::default));
-        Self { file: Arc::new(file), recovery: Arc::new(recovery) }
+        Self { sync_file, file: Arc::new(file), recovery: Arc::new(recovery) }
     }
 
     /// Returns the first error of a read during the recovery, which the engine may have ignored.
@@ -93,7 +97,7 @@ impl Handle for LogFile {
         if self.recovery.lock().is_some() || std::thread::panicking() {
             return Ok(());
         }
-        self.file.sync_data().map_err(convert_sync_error)
+        (self.sync_file)(&self.file).map_err(convert_sync_error)
     }
 }
 

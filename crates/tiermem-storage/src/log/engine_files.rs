@@ -11,15 +11,15 @@ use raft_engine::env::{FileSystem, Permission};
 use raft_engine::internals::parse_reserved_file_name;
 
 use super::engine_descriptors::open_with_free_descriptors;
-use super::engine_file::{FileCursor, LogFile};
+use super::engine_file::{FileCursor, LogFile, SyncFunction};
 use super::engine_reserve::SpaceReserve;
 
 pub(super) type Engine = raft_engine::Engine<LogFileSystem>;
 
-#[derive(Default)]
 pub(super) struct LogFileSystem {
     recovery: Mutex<Option<Recovery>>,
     reserve: Arc<SpaceReserve>,
+    sync_file: SyncFunction,
 }
 
 struct Recovery {
@@ -30,10 +30,15 @@ struct Recovery {
 
 impl LogFileSystem {
     /// Starts the recovery of the files `paths`. They stay unchanged until [`Self::finish_recovery`].
-    pub fn start_recovery(paths: BTreeSet<PathBuf>, reserve: Arc<SpaceReserve>) -> Self {
+    pub fn start_recovery(
+        paths: BTreeSet<PathBuf>,
+        reserve: Arc<SpaceReserve>,
+        sync_file: SyncFunction,
+    ) -> Self {
         Self {
             recovery: Mutex::new(Some(Recovery { unopened_paths: paths, files: Vec::new() })),
             reserve,
+            sync_file,
         }
     }
 
@@ -61,7 +66,7 @@ impl LogFileSystem {
     fn open_file(&self, path: &Path, options: &OpenOptions) -> io::Result<LogFile> {
         let file = open_with_free_descriptors(|| self.reserve.run_write(|| options.open(path)))?;
         let mut recovery = self.recovery.lock();
-        let file = LogFile::new(file, recovery.is_some());
+        let file = LogFile::new(file, recovery.is_some(), self.sync_file.clone());
         if let Some(recovery) = &mut *recovery {
             recovery.unopened_paths.remove(path);
             recovery.files.push(file.clone());
@@ -128,7 +133,9 @@ mod tests {
             [("0000000000000009.raftlog", true), ("0000000000000001.raftlog.reserved", false)];
         for (target_name, is_created) in cases {
             let target = directory.path().join(target_name);
-            LogFileSystem::default().reuse(&source, &target).unwrap();
+            let files =
+                LogFileSystem::start_recovery([].into(), Arc::default(), Arc::new(File::sync_data));
+            files.reuse(&source, &target).unwrap();
             assert_eq!(target.exists(), is_created, "target: {target_name}");
         }
     }

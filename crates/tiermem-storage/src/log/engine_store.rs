@@ -21,9 +21,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use raft::eraftpb::{Entry, HardState};
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{ShardId, codec, durable_fs};
 
-use super::engine_file::{SYNC_FAILURE, convert_sync_error};
+use super::engine_file::{SYNC_FAILURE, SyncFunction, convert_sync_error};
 use super::engine_files::{Engine, LogFileSystem};
 use super::engine_headers::check_rewrite_headers;
 use super::engine_recovery::{
@@ -70,6 +71,7 @@ pub(super) fn open_engine(
     file_bytes: u64,
     lengths: &Arc<FileLengths>,
     reserve: &Arc<SpaceReserve>,
+    sync_file: SyncFunction,
 ) -> Result<Engine, Error> {
     let path = Path::new(directory);
     durable_fs::create_directory(path, 0o700)?;
@@ -85,7 +87,8 @@ pub(super) fn open_engine(
         ..Config::default()
     };
     let paths = list_log_files(path)?.into_iter().map(|(_, path)| path);
-    let files = Arc::new(LogFileSystem::start_recovery(paths.collect(), reserve.clone()));
+    let files =
+        Arc::new(LogFileSystem::start_recovery(paths.collect(), reserve.clone(), sync_file));
     let result =
         catch_read_panic(|| Engine::open_with(config, files.clone(), vec![lengths.clone()]));
     files.check_reads()?;
@@ -283,7 +286,7 @@ impl EngineWriter {
     fn commit(&mut self, mut batch: LogBatch, sync: bool) -> Result<(), Error> {
         let batch_number = self.batch_number + 1;
         batch.put(NODE_GROUP, BATCH_NUMBER_KEY.into(), codec::encode(&batch_number))?;
-        self.engine.write(&mut batch, sync)?;
+        self.engine.write(&mut batch, sync && !is_planted(Bug::SkippedLogSync))?;
         self.batch_number = batch_number;
         if sync
             && let Err(error) = self.sync_marker.write_all_at(&encode_sync_marker(batch_number), 0)

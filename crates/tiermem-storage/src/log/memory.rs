@@ -1,4 +1,7 @@
 //! A log in memory, for tests and the simulation.
+//!
+//! It can pass each write on to the real engine. A power loss then keeps what the real recovery finds in
+//! the torn files, and the batches in memory are the model against which that is checked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,7 +11,9 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tiermem_proto::ShardId;
+use tiermem_proto::fault::record_violation;
 
+use super::simulated_engine::{ParentDirectory, SimulatedEngine};
 use super::{LogStore, LogWrite, StoredLog};
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
@@ -30,6 +35,7 @@ struct State {
     is_damaged: bool,
     added_latency: Duration,
     random: SmallRng,
+    engine: Option<SimulatedEngine>,
 }
 
 impl Default for MemoryLog {
@@ -50,8 +56,16 @@ impl MemoryLog {
             is_damaged: false,
             added_latency: Duration::ZERO,
             random: SmallRng::seed_from_u64(seed),
+            engine: None,
         };
         Self { max_sync_latency, state: Mutex::new(state) }
+    }
+
+    /// Makes this empty log and its copies also run the real engine, on files below `parent`.
+    pub fn with_engine(mut self, parent: ParentDirectory) -> Self {
+        self.state.get_mut().engine =
+            check_engine_result(SimulatedEngine::open(parent, Vec::new()));
+        self
     }
 
     /// Returns an independent log with what a power loss would leave: all synced batches, and a
@@ -61,8 +75,17 @@ impl MemoryLog {
         let mut copy = Self::new(seed, self.max_sync_latency);
         let copied = copy.state.get_mut();
         let batch_count = copied.random.random_range(0..=state.unsynced.len());
-        copied.synced = state.replay_unsynced(batch_count);
+        (copied.engine, copied.synced) = match state.recover_engine(seed) {
+            Some((engine, logs)) => (Some(engine), logs),
+            None => (None, state.replay_unsynced(batch_count)),
+        };
         copy
+    }
+
+    /// Whether a power loss now would leave the real engine with unsynced batches.
+    pub fn has_unsynced_engine_batches(&self) -> bool {
+        let state = self.state.lock();
+        state.engine.is_some() && !state.unsynced.is_empty()
     }
 
     /// Makes all writes fail with `Full`, or succeed again.
@@ -93,6 +116,7 @@ impl MemoryLog {
         let state = &mut *self.state.lock();
         let batch_count = target_count.saturating_sub(state.synced_batch_count);
         state.synced_batch_count += batch_count;
+        state.engine.iter_mut().for_each(SimulatedEngine::acknowledge_operations);
         for batch in state.unsynced.drain(..batch_count) {
             apply_batch(&mut state.synced, batch);
         }
@@ -103,7 +127,32 @@ impl State {
     fn replay_unsynced(&self, batch_count: usize) -> Logs {
         let mut logs = self.synced.clone();
         self.unsynced[..batch_count].iter().for_each(|batch| apply_batch(&mut logs, batch.clone()));
+        logs.retain(|_, log| *log != StoredLog::default());
         logs
+    }
+
+    /// Recovers the files after a power loss, and checks the result against the contract of [`LogStore`].
+    fn recover_engine(&self, seed: u64) -> Option<(SimulatedEngine, Logs)> {
+        let engine = check_engine_result(self.engine.as_ref()?.recover_copy(seed))?;
+        let logs = check_engine_result(engine.read_logs())?;
+        if !(0..=self.unsynced.len()).any(|count| self.replay_unsynced(count) == logs) {
+            record_violation(&format!(
+                "the real log has recovered no prefix of its batches: recovered={}, synced={}, written={}",
+                describe_logs(&logs),
+                describe_logs(&self.synced),
+                describe_logs(&self.replay_unsynced(self.unsynced.len())),
+            ));
+        }
+        Some((engine, logs))
+    }
+
+    fn add_batch(&mut self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
+        self.check_space()?;
+        self.unsynced.push(batch.to_vec());
+        if let Some(engine) = &mut self.engine {
+            check_engine_result(engine.write_batch(batch.to_vec(), sync));
+        }
+        Ok(())
     }
 
     fn check_space(&self) -> Result<()> {
@@ -112,6 +161,19 @@ impl State {
         }
         Ok(())
     }
+}
+
+/// No simulated fault explains an error of the engine, so it fails the simulation.
+fn check_engine_result<T>(result: raft_engine::Result<T>) -> Option<T> {
+    result.inspect_err(|error| record_violation(&format!("the real log has failed: {error}"))).ok()
+}
+
+fn describe_logs(logs: &Logs) -> String {
+    let summaries = logs.iter().map(|(shard, StoredLog { hard_state, entries })| {
+        let bounds = [entries.first(), entries.last()].map(|e| e.map(|e| (e.term, e.index)));
+        (shard, hard_state, bounds)
+    });
+    format!("{:?}", Vec::from_iter(summaries))
 }
 
 fn apply_batch(logs: &mut Logs, batch: Batch) {
@@ -140,17 +202,11 @@ fn apply_batch(logs: &mut Logs, batch: Batch) {
 impl LogStore for MemoryLog {
     fn load(&self) -> Result<Logs> {
         let state = self.state.lock();
-        let mut logs = state.replay_unsynced(state.unsynced.len());
-        logs.retain(|_, log| *log != StoredLog::default());
-        Ok(logs)
+        Ok(state.replay_unsynced(state.unsynced.len()))
     }
 
     async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
-        {
-            let mut state = self.state.lock();
-            state.check_space()?;
-            state.unsynced.push(batch.to_vec());
-        }
+        self.state.lock().add_batch(batch, sync)?;
         if sync {
             self.sync_batches().await;
         }
@@ -165,7 +221,12 @@ impl LogStore for MemoryLog {
     }
 
     async fn purge(&self) -> Result<()> {
-        self.write(&[], true).await
+        self.state.lock().add_batch(&[], true)?;
+        if let Some(engine) = &mut self.state.lock().engine {
+            check_engine_result(engine.purge_files());
+        }
+        self.sync_batches().await;
+        Ok(())
     }
 
     fn disk_bytes(&self) -> u64 {

@@ -15,6 +15,7 @@ mod memory;
 mod power_loss_tests;
 #[cfg(test)]
 mod recovery_tests;
+mod simulated_engine;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use async_trait::async_trait;
 pub use engine::EngineLog;
 pub use memory::MemoryLog;
 use raft::eraftpb::{Entry, HardState};
+pub use simulated_engine::ParentDirectory;
 use tiermem_proto::ShardId;
 
 use crate::Result;

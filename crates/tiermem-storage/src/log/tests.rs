@@ -99,6 +99,45 @@ async fn power_loss_keeps_a_prefix_with_all_synced_batches() {
     assert_eq!(entry_counts, [2, 3, 4].into());
 }
 
+/// Draws a write that may follow those of `model`. Most groups are rarely written.
+fn generate_write(random: &mut SmallRng, model: &MemoryLog, term: u64) -> (ShardId, LogWrite) {
+    let shard = ShardId(if random.random_bool(0.8) { 0 } else { random.random_range(1..12) });
+    let entries = model.load().unwrap().remove(&shard).unwrap_or_default().entries;
+    let first = entries.first().map_or(random.random_range(1..20), |entry| entry.index);
+    let end = first + entries.len() as u64;
+    let index = random.random_range(first..=end);
+    let write = match random.random_range(0..20) {
+        0 => LogWrite::Remove,
+        1 => LogWrite::ClearEntries,
+        2..5 => LogWrite::SetHardState(create_hard_state(term)),
+        5..9 => LogWrite::TruncateBefore(index),
+        9..12 => LogWrite::Append(create_entries(index..index + 1, term)),
+        _ => LogWrite::Append(create_entries(end..end + 5, term)),
+    };
+    (shard, write)
+}
+
+#[tokio::test(start_paused = true)]
+async fn engine_recovers_a_prefix_after_each_power_loss() {
+    for seed in 0..8 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let directory = std::sync::Arc::new(tempfile::tempdir().unwrap());
+        let mut log = MemoryLog::new(seed, Duration::from_millis(5)).with_engine(directory);
+        for term in 1..=600 {
+            let (batch, sync) = ([generate_write(random, &log, term)], random.random_bool(0.7));
+            let is_purge = random.random_bool(0.005);
+            let operation = if is_purge { log.purge() } else { log.write(&batch, sync) };
+            if random.random_bool(if is_purge { 0.7 } else { 0.02 }) {
+                futures::FutureExt::now_or_never(operation).transpose().unwrap();
+                log = log.copy_durable_state(random.random());
+            } else {
+                operation.await.unwrap();
+            }
+            assert_eq!(tiermem_proto::fault::take_violation(), None, "seed={seed}, term={term}");
+        }
+    }
+}
+
 /// Small files and rarely written groups make the engine copy entries and purge truncations.
 #[tokio::test]
 async fn engine_log_matches_memory_log_across_purges() {
@@ -108,20 +147,7 @@ async fn engine_log_matches_memory_log_across_purges() {
     let random = &mut SmallRng::seed_from_u64(3);
     let (mut log, model) = (open().unwrap(), MemoryLog::default());
     for term in 1..=1500 {
-        let shard = ShardId(if random.random_bool(0.8) { 0 } else { random.random_range(1..12) });
-        let entries = model.load().unwrap().remove(&shard).unwrap_or_default().entries;
-        let first = entries.first().map_or(random.random_range(1..20), |entry| entry.index);
-        let end = first + entries.len() as u64;
-        let index = random.random_range(first..=end);
-        let write = match random.random_range(0..20) {
-            0 => LogWrite::Remove,
-            1 => LogWrite::ClearEntries,
-            2..5 => LogWrite::SetHardState(create_hard_state(term)),
-            5..9 => LogWrite::TruncateBefore(index),
-            9..12 => LogWrite::Append(create_entries(index..index + 1, term)),
-            _ => LogWrite::Append(create_entries(end..end + 5, term)),
-        };
-        let batch = [(shard, write)];
+        let batch = [generate_write(random, &model, term)];
         log.write(&batch, false).await.unwrap();
         model.write(&batch, true).await.unwrap();
         if term % 50 == 0 {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tiermem_proto::fault::{self, Bug};
-use tiermem_verify::simulation::{RunSummary, run_seed};
+use tiermem_verify::simulation::{CoveragePoint, RunSummary, run_seed};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Plants a bug, such as skipped-fsync, to show that the checks catch it.
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
+    /// Prints the elapsed time of each passing seed, and what it has exercised.
+    #[arg(long)]
+    verbose: bool,
 }
 
 /// Prints the simulated time since the first message.
@@ -47,8 +50,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             && offset < arguments.count
         {
             let seed = arguments.seed.wrapping_add(offset);
+            let start_time = std::time::Instant::now();
             match run_seed(seed) {
-                Ok(summary) => summaries.lock().push(summary),
+                Ok(summary) => {
+                    if arguments.verbose {
+                        let seconds = start_time.elapsed().as_secs_f64();
+                        println!("seed {seed} passed in {seconds:.2} s: {:?}", summary.coverage);
+                    }
+                    summaries.lock().push(summary);
+                }
                 Err(error) => println!("seed {seed} failed: {error:#}"),
             }
         }
@@ -77,6 +87,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         sum(|summary| summary.partly_cold_group_count),
         sum(|summary| summary.trimmed_read_count),
     );
+    for (point, description) in CoveragePoint::ALL {
+        let counts = summaries.iter().filter_map(|summary| summary.coverage.get(point));
+        println!("{} {description}, in {} runs", counts.clone().sum::<u64>(), counts.count());
+    }
     println!("{} passed, {failure_count} failed", summaries.len());
     ensure!(failure_count == 0, "replay a seed with RUST_LOG=info and --seed to see its events");
     Ok(())

@@ -9,6 +9,7 @@ use std::fmt;
 use porcupine_rs::Operation;
 
 use super::model::GroupModel;
+use super::ordering::assign_positions;
 use super::{CORRUPT, Call, CommitOutcome, Event, Snapshot, WriteId};
 
 /// A broken guarantee.
@@ -135,17 +136,16 @@ fn check_final_read(events: &[&Event]) -> Result<(), Violation> {
 }
 
 fn check_linearizability(events: &[&Event]) -> Result<(), Violation> {
-    let effective =
-        events.iter().filter(|e| !matches!(e.call, Call::Commit(_, CommitOutcome::Refused)));
-    let operations: Vec<Operation<GroupModel>> = effective
-        .map(|event| Operation {
+    let operations: Vec<Operation<GroupModel>> = std::iter::zip(events, assign_positions(events))
+        .filter(|(event, _)| !matches!(event.call, Call::Commit(_, CommitOutcome::Refused)))
+        .map(|(event, position)| Operation {
             client_id: None,
             call_time: event.start,
             return_time: match event.call {
                 Call::Commit(_, CommitOutcome::Unknown) => i64::MAX,
                 _ => event.end,
             },
-            op: event.call.clone(),
+            op: (event.call.clone(), position),
             metadata: None,
         })
         .collect();
@@ -184,6 +184,29 @@ mod tests {
             records: records.to_vec(),
         };
         vec![Call::Commit(commit, applied(7)), Call::Read { tail: None, snapshot }]
+    }
+
+    /// Without fixed positions, the search would try each subset of these calls.
+    #[test]
+    fn checker_orders_many_concurrent_calls() {
+        let put =
+            |id| Call::Commit(Commit { puts: [(0, id)].into(), ..Commit::default() }, applied(id));
+        let deletion = Commit { deletes_group: true, ..Commit::default() };
+        let mut calls = vec![Call::Commit(deletion, applied(0))];
+        for id in (1..=64).rev() {
+            let conflict = commit(100 + id, Some(id % 2), CommitOutcome::Conflict);
+            calls.extend([put(id), read(id, Some(id), &[]), read(0, None, &[]), conflict]);
+        }
+        for (final_read, is_legal) in [
+            (read(64, Some(64), &[]), true),
+            (read(0, None, &[]), true),
+            (read(65, Some(64), &[]), false),
+        ] {
+            let create_event = |start, end, call| Event { group: "g".into(), start, end, call };
+            let events = (0..).zip(&calls).map(|(i, call)| create_event(i, 1000 + i, call.clone()));
+            let events = Vec::from_iter(events.chain([create_event(2000, 2001, final_read)]));
+            assert_eq!(check_history(&events).is_ok(), is_legal, "{:?}", events.last());
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod checker;
 mod model;
+mod ordering;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicI64, Ordering};

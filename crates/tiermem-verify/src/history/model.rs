@@ -5,6 +5,7 @@ use std::hash::{Hash, Hasher};
 
 use imbl::Vector;
 
+use super::ordering::{Position, SEQUENCE_COUNT};
 use super::{Call, Commit, CommitOutcome, Snapshot, WriteId};
 
 #[derive(Clone, Debug, Default)]
@@ -116,20 +117,28 @@ impl Hash for GroupState {
 pub(super) struct GroupModel;
 
 impl porcupine_rs::Model for GroupModel {
-    type State = GroupState;
-    type Op = Call;
+    /// With the index of the next call of each sequence.
+    type State = (GroupState, [u32; SEQUENCE_COUNT]);
+    type Op = (Call, Option<Position>);
     type Metadata = ();
 
-    fn init() -> GroupState {
-        GroupState::default()
+    fn init() -> Self::State {
+        Default::default()
     }
 
-    fn step(state: &GroupState, call: &Call) -> (bool, GroupState) {
+    fn step((state, indexes): &Self::State, (call, position): &Self::Op) -> (bool, Self::State) {
+        let mut next_indexes = *indexes;
+        if let Some((sequence, index)) = *position {
+            if index != indexes[sequence as usize] {
+                return (false, Self::init());
+            }
+            next_indexes[sequence as usize] += 1;
+        }
         let mut state = state.clone();
         let is_legal = match call {
             Call::Commit(commit, outcome) => state.step_commit(commit, *outcome),
             Call::Read { tail, snapshot } => state.step_read(*tail, snapshot),
         };
-        (is_legal, state)
+        (is_legal, (state, next_indexes))
     }
 }

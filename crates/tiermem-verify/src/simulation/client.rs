@@ -10,7 +10,8 @@ use tiermem_node::NodeService;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Result, api};
 use tokio::time::Instant;
 
-use super::Cluster;
+use super::gateway::Gateway;
+use super::{CallMix, Cluster};
 use crate::workload::Store;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -24,6 +25,8 @@ pub struct SimulatedClient {
     /// The adopted cluster time less the correct time, modulo 2^64.
     time_offset_us: AtomicU64,
     first_attempt_timeout: Duration,
+    /// Without it, commits and reads are unary calls that may fail in any way.
+    gateway: Option<Gateway>,
 }
 
 impl SimulatedClient {
@@ -34,7 +37,13 @@ impl SimulatedClient {
             target: AtomicUsize::new(0),
             time_offset_us: AtomicU64::new(0),
             first_attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
+            gateway: None,
         }
+    }
+
+    /// Sends commits and reads as `call_mix` says. All of them must be valid, or else the run fails.
+    pub fn with_call_mix(self, call_mix: CallMix) -> Self {
+        Self { gateway: Some(Gateway { cluster: self.cluster.clone(), call_mix }), ..self }
     }
 
     /// Makes an attempt wait for its reply or a failed connection, as in the real client.
@@ -129,10 +138,14 @@ impl Store for SimulatedClient {
     async fn commit(&self, mut request: api::CommitRequest) -> Result<api::CommitResponse> {
         let is_retry = request.request_id.is_some();
         let id = *request.request_id.get_or_insert_with(|| self.create_request_id());
-        match self
-            .call(|service| async move { service.commit(DEFAULT_TENANT, &request).await })
-            .await
-        {
+        let gateway = self.gateway.clone();
+        let call = move |service: Arc<NodeService>| async move {
+            match gateway {
+                Some(gateway) => Box::pin(gateway.serve_commit(&service, request)).await,
+                None => service.commit(DEFAULT_TENANT, &request).await,
+            }
+        };
+        match self.call(call).await {
             (Err(error), is_unknown) if (is_unknown || is_retry) && !error.detail.recorded => {
                 Err(Error::new(ErrorKind::OutcomeUnknown, error.message).with_request_id(id))
             }
@@ -141,8 +154,12 @@ impl Store for SimulatedClient {
     }
 
     async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse> {
+        let gateway = self.gateway.clone();
         let call = move |service: Arc<NodeService>| async move {
-            service.read(DEFAULT_TENANT, &request).await
+            match gateway {
+                Some(gateway) => Box::pin(gateway.serve_read(&service, &request)).await,
+                None => service.read(DEFAULT_TENANT, &request).await,
+            }
         };
         self.call(call).await.0
     }

@@ -64,6 +64,8 @@ pub struct ClusterOptions {
     pub initial_clock_skews_us: Vec<i64>,
     /// The cluster version until `upgrade finalize`.
     pub initial_version: ClusterVersion,
+    /// If present, the nodes run the real Raft log, with its files below this directory.
+    pub log_directory: Option<Arc<tempfile::TempDir>>,
 }
 
 impl ClusterOptions {
@@ -83,6 +85,7 @@ impl ClusterOptions {
             config,
             initial_clock_skews_us: Vec::new(),
             initial_version: get_supported_versions().max,
+            log_directory: None,
         }
     }
 
@@ -113,6 +116,11 @@ pub struct Cluster {
     pub(super) address_overrides: Mutex<super::copies::AddressOverrides>,
     pub(super) machines: Mutex<Vec<Arc<Machine>>>,
     pub(super) start_time: OnceLock<Instant>,
+    /// The time since which all nodes have applied the version that [`Self::run_upgrade`] activates.
+    pub(super) upgrade_time: OnceLock<Instant>,
+    /// Notified shortly before the nemesis injects a fault.
+    pub(super) fault_signal: tokio::sync::Notify,
+    pub(super) coverage: Mutex<super::Coverage>,
     failure: OnceLock<String>,
 }
 
@@ -131,6 +139,9 @@ impl Cluster {
             address_overrides: Mutex::default(),
             machines: Mutex::default(),
             start_time: OnceLock::new(),
+            upgrade_time: OnceLock::new(),
+            fault_signal: Default::default(),
+            coverage: Mutex::default(),
             failure: OnceLock::new(),
         })
     }
@@ -214,7 +225,7 @@ impl Cluster {
     pub fn add_machine(self: &Arc<Self>) -> Arc<Machine> {
         let (seed, start) = (self.draw_seed(), *self.start_time.get_or_init(Instant::now));
         let mut machines = self.machines.lock();
-        let machine = Arc::new(Machine::new(machines.len(), seed, start));
+        let machine = Arc::new(Machine::new(machines.len(), self.create_empty_image(seed), start));
         if let Some(skew_us) = self.options.initial_clock_skews_us.get(machine.index) {
             machine.set_clock_skew(*skew_us);
         }
@@ -311,6 +322,10 @@ impl Cluster {
         self.auditor.lock().invalidate();
     }
 
+    fn create_empty_image(&self, seed: u64) -> DiskImage {
+        DiskImage::create_empty(seed, self.options.log_directory.clone().map(|parent| parent as _))
+    }
+
     /// Copies what the disk of a machine durably holds.
     pub fn capture_image(&self, index: usize) -> DiskImage {
         self.get_machine(index).get_storage().copy_durable_state(self.draw_seed())
@@ -328,7 +343,7 @@ impl Cluster {
 
     /// Cuts the power, and empties the disk.
     pub fn wipe(&self, index: usize) {
-        self.restore_image(index, &DiskImage::create_empty(0));
+        self.restore_image(index, &self.create_empty_image(0));
     }
 
     /// Cuts the power, and discards the index and the log, as a node does that finds them corrupt.
@@ -337,7 +352,7 @@ impl Cluster {
         self.power_off(index);
         let machine = self.get_machine(index);
         let disk = machine.get_storage().disk;
-        *machine.storage.lock() = DiskImage { disk, ..DiskImage::create_empty(self.draw_seed()) };
+        *machine.storage.lock() = DiskImage { disk, ..self.create_empty_image(self.draw_seed()) };
     }
 
     /// Removes a machine and its disk for good.

@@ -79,8 +79,7 @@ impl Cluster {
         *copy.auditor.get_mut() = Auditor::clone(&self.auditor.lock());
         let start_time = *self.start_time.get().expect("the original has started");
         for source in self.list_machines() {
-            let machine = Machine::new(source.index, 0, start_time);
-            *machine.storage.lock() = self.capture_image(source.index);
+            let machine = Machine::new(source.index, self.capture_image(source.index), start_time);
             *machine.boot_ids.lock() = source.boot_ids.lock().clone();
             machine.is_destroyed.store(source.is_destroyed(), Ordering::Relaxed);
             let directory_id = source.directory_id.load(Ordering::Relaxed);

@@ -11,7 +11,7 @@ use tiermem_node::NodeService;
 use tiermem_proto::BootId;
 use tiermem_storage::disk::MemoryDisk;
 use tiermem_storage::index::{Index, IndexRead, MemoryIndex, WriteBatch};
-use tiermem_storage::log::{LogStore, MemoryLog};
+use tiermem_storage::log::{LogStore, MemoryLog, ParentDirectory};
 use tiermem_storage::scheduler::Scheduler;
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::time::Instant;
@@ -75,8 +75,12 @@ pub struct DiskImage {
 }
 
 impl DiskImage {
-    pub(super) fn create_empty(seed: u64) -> Self {
-        let log = Arc::new(MemoryLog::new(seed, MAX_SYNC_LATENCY));
+    pub(super) fn create_empty(seed: u64, log_directory: Option<ParentDirectory>) -> Self {
+        let log = MemoryLog::new(seed, MAX_SYNC_LATENCY);
+        let log = Arc::new(match log_directory {
+            Some(directory) => log.with_engine(directory),
+            None => log,
+        });
         Self { disk: Arc::new(MemoryDisk::new(seed)), log, index: Arc::default() }
     }
 
@@ -152,10 +156,10 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub(super) fn new(index: usize, seed: u64, start: Instant) -> Self {
+    pub(super) fn new(index: usize, storage: DiskImage, start: Instant) -> Self {
         Self {
             index,
-            storage: Mutex::new(DiskImage::create_empty(seed)),
+            storage: Mutex::new(storage),
             boot: Mutex::default(),
             boot_ids: Mutex::default(),
             directory_id: AtomicU64::new(0),

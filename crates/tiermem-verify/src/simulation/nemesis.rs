@@ -16,6 +16,8 @@ use crate::workload::WorkloadOptions;
 
 const MAX_DAMAGED_COUNT: usize = 2;
 const MAX_MACHINE_COUNT: usize = 9;
+/// The longest time from `Cluster::fault_signal` to its fault.
+const MAX_ANNOUNCEMENT_MS: u64 = 60;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -143,6 +145,8 @@ impl Nemesis {
             }
             let fault = *self.enabled.choose(&mut self.random).expect("some faults are enabled");
             let fault = if self.random.random_bool(0.3) { Fault::Heal } else { fault };
+            self.cluster.fault_signal.notify_waiters();
+            self.sleep(MAX_ANNOUNCEMENT_MS).await;
             self.inject(fault).await;
         }
     }

@@ -11,27 +11,31 @@ use futures::future::OptionFuture;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tiermem_proto::codec::version::Feature;
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Tier, api};
 
 use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults, run_monotonic_jumps};
 use super::copies::RestoreDrill;
+use super::log_audit::run_log_audit;
 use super::nemesis::Nemesis;
-use super::overrides::{audit_overrides, run_override_client};
+use super::overrides::audit_overrides;
+use super::traffic::spawn_clients;
 use super::ttl_audit::run_ttl_audit;
-use super::{Cluster, ClusterOptions, Disaster, SimulatedClient, run_scenario};
+use super::{
+    Cluster, ClusterOptions, Coverage, CoveragePoint, Disaster, RunShape, SimulatedClient,
+    run_scenario,
+};
 use crate::history::{Call, Event, check_history};
 use crate::workload::{Workload, WorkloadOptions};
 
 const MIN_COMMIT_COUNT: u64 = 200;
-const CLIENT_COUNT: usize = 3;
 const FAULT_DURATION: Duration = Duration::from_secs(15);
 /// After this time without recovery, the operator declares the destroyed machines lost.
 const OPERATOR_DELAY: Duration = Duration::from_secs(20);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What a passing run has covered.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RunSummary {
     /// Acknowledged commits.
     pub commit_count: u64,
@@ -57,6 +61,8 @@ pub struct RunSummary {
     pub control_failure_count: u64,
     /// Restores on empty nodes.
     pub restore_count: u64,
+    /// What the [`RunShape`] has exercised.
+    pub coverage: Coverage,
     /// The simulated duration.
     pub duration: Duration,
     /// A hash of the history, which is equal whenever the seed is.
@@ -70,6 +76,11 @@ fn has_disaster(seed: u64) -> bool {
 
 /// Runs `seed`, with at least 200 commits, a migration and a fault, and checks every guarantee.
 pub fn run_seed(seed: u64) -> Result<RunSummary> {
+    run_seed_with_shape(seed, RunShape::from_seed(seed))
+}
+
+/// As [`run_seed`], with `shape` instead of the shape of `seed`.
+pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
     let mut random = SmallRng::seed_from_u64(!seed);
     let mut options = ClusterOptions::new(seed);
     let mut choose = |values: &[u64]| *values.choose(&mut random).expect("values is not empty");
@@ -107,10 +118,25 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
     if random.random_bool(0.15) {
         options.initial_clock_skews_us = (0..2).map(|_| draw_clock_skew_us(&mut random)).collect();
     }
-    run_scenario(options, async |cluster| run_workload(cluster, workload).await)
+    if shape.has_large_values {
+        options.config.nvme.capacity = ByteSize::mib(64);
+        options.config.dram.capacity *= 8_u64;
+    }
+    if shape.has_real_log {
+        options.log_directory = Some(Arc::new(tempfile::tempdir()?));
+    }
+    if shape.has_upgrade {
+        options.initial_version = ClusterVersion(options.initial_version.0 - 1);
+    }
+    run_scenario(options, async |cluster| run_workload(cluster, workload, shape).await)
 }
 
-async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<RunSummary> {
+async fn run_workload(
+    cluster: Arc<Cluster>,
+    workload: Arc<Workload>,
+    shape: RunShape,
+) -> Result<RunSummary> {
+    tracing::info!(?shape, "starting the workload");
     let mut disaster = None;
     if has_disaster(cluster.options.seed) {
         cluster.create_backup().await?;
@@ -124,22 +150,12 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
         let (namespace, group) = workload.name_group(0);
         cluster.start_split(0, api::SplitShardRequest { namespace, group, ..Default::default() });
     }
-    let clients: Vec<_> = (0..CLIENT_COUNT + 2 + usize::from(sets_overrides))
-        .map(|index| {
-            let (workload, seed) = (workload.clone(), cluster.draw_seed());
-            let client = SimulatedClient::new(cluster.clone());
-            tokio::spawn(async move {
-                match index {
-                    0 => workload.run_mover(&client, seed).await,
-                    1 => workload.run_reader(&client, seed).await,
-                    _ if index == CLIENT_COUNT + 2 => {
-                        run_override_client(&workload, &client, seed).await
-                    }
-                    _ => workload.run_client(&client, seed).await,
-                }
-            })
-        })
-        .collect();
+    let clients = spawn_clients(&cluster, &workload, shape, sets_overrides);
+    let upgrade =
+        shape.has_upgrade.then(|| tokio::spawn(cluster.clone().run_upgrade(FAULT_DURATION)));
+    if shape.has_real_log {
+        tokio::spawn(run_log_audit(cluster.clone(), workload.clone()));
+    }
     let clock_audit = tokio::spawn(run_clock_audit(cluster.clone(), workload.clone()));
     let has_clock_faults = cluster.random.lock().random_bool(0.4);
     if has_clock_faults {
@@ -147,15 +163,27 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     }
     let mut nemesis = Nemesis::new(cluster.clone(), workload.options.clone());
     let mut ttl_audit = None;
-    if !nemesis.can_skew_clocks() && cluster.options.initial_version.supports(Feature::TTL_STAMPS) {
+    if !nemesis.can_skew_clocks() {
         ttl_audit = Some(tokio::spawn(run_ttl_audit(cluster.clone(), workload.clone())));
-        if !has_clock_faults && cluster.options.initial_clock_skews_us.is_empty() {
+        if !has_clock_faults
+            && cluster.options.initial_version.supports(Feature::TTL_STAMPS)
+            && cluster.options.initial_clock_skews_us.is_empty()
+        {
             tokio::spawn(run_monotonic_jumps(cluster.clone()));
         }
     }
     nemesis.run(FAULT_DURATION).await;
+    if cluster.get_active_version() > Some(cluster.options.initial_version) {
+        cluster.record_coverage(CoveragePoint::UpgradeDuringFaults);
+    }
     cluster.recover().await?;
     cluster.wait_until_rejoined(RECOVERY_TIMEOUT).await?;
+    if let Some(upgrade) = upgrade {
+        // `finalize` is refused while a node neither answers nor is lost.
+        cluster.declare_destroyed_machines().await;
+        let result = tokio::time::timeout(RECOVERY_TIMEOUT, upgrade).await;
+        result.context("the upgrade is not complete")??;
+    }
 
     let (counts, client) = (&workload.counts, SimulatedClient::new(cluster.clone()));
     let deadline = cluster.get_elapsed_time() + RECOVERY_TIMEOUT;
@@ -182,7 +210,10 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     workload.read_all_groups(&client).await?;
     let mut events = workload.recorder.take_events();
     check_history(&events)?;
+    cluster.audit_permits().await?;
     cluster.audit_replicas()?;
+    cluster.record_history_coverage(&events);
+    let coverage = cluster.coverage.lock().clone();
     let mut hasher = DefaultHasher::new();
     format!("{events:?}").hash(&mut hasher);
     let statuses = cluster.collect_statuses();
@@ -192,6 +223,7 @@ async fn run_workload(cluster: Arc<Cluster>, workload: Arc<Workload>) -> Result<
     let summary = RunSummary {
         restore_count: disaster.is_some().into(),
         partly_cold_group_count,
+        coverage,
         expiry_count: expiry_count.unwrap_or(0),
         trimmed_read_count: events.iter().filter(is_trimmed).count() as u64,
         join_count: statuses.iter().filter(has_joined).count() as u64,
@@ -227,18 +259,20 @@ impl Cluster {
             if result.is_ok() || elapsed > RECOVERY_TIMEOUT {
                 return result;
             }
-            let machines = self.list_machines();
-            for destroyed in
-                machines.iter().filter(|m| m.is_destroyed() && elapsed > OPERATOR_DELAY)
-            {
-                let request = api::DeclareLostRequest {
-                    names: vec![destroyed.name()],
-                    accept_data_loss: false,
-                };
-                for service in machines.iter().filter_map(|machine| machine.get_service()) {
-                    if service.declare_lost(&request).await.is_ok() {
-                        break;
-                    }
+            if elapsed > OPERATOR_DELAY {
+                self.declare_destroyed_machines().await;
+            }
+        }
+    }
+
+    async fn declare_destroyed_machines(&self) {
+        let machines = self.list_machines();
+        for destroyed in machines.iter().filter(|machine| machine.is_destroyed()) {
+            let request =
+                api::DeclareLostRequest { names: vec![destroyed.name()], accept_data_loss: false };
+            for service in machines.iter().filter_map(|machine| machine.get_service()) {
+                if service.declare_lost(&request).await.is_ok() {
+                    break;
                 }
             }
         }

@@ -1,7 +1,8 @@
 //! Clients whose groups expire often, and a check that no TTL ends early and that each one ends.
 //!
 //! These groups are outside the checked history, in which an expiry could hide a loss. The check needs
-//! a correct cluster time, so at most two machines may have wrong clocks during the run.
+//! a correct cluster time, so at most two machines may have wrong clocks during the run. Before TTL
+//! stamps a TTL starts when its commit arrives, so only restarts after an upgrade to them count.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tiermem_proto::api;
+use tiermem_proto::codec::version::Feature;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cluster, SimulatedClient};
@@ -133,8 +135,13 @@ impl TtlAudit {
     }
 
     fn record_restart(&self, index: usize, min_time: Option<Instant>) {
-        let mut state = self.groups[index].lock();
-        state.min_restart_time = state.min_restart_time.max(min_time);
+        let Cluster { options, upgrade_time, .. } = &*self.cluster;
+        if options.initial_version.supports(Feature::TTL_STAMPS)
+            || upgrade_time.get().is_some_and(|time| Some(*time) <= min_time)
+        {
+            let mut state = self.groups[index].lock();
+            state.min_restart_time = state.min_restart_time.max(min_time);
+        }
     }
 }
 

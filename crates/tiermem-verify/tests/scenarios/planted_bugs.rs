@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::Tier;
 use tiermem_proto::fault::{self, Bug};
-use tiermem_verify::simulation::run_seed;
+use tiermem_verify::simulation::{RunShape, run_seed, run_seed_with_shape};
 
 use crate::fixture::{Scenario, run_payloads_first_script, run_script};
 use crate::inline_commits::{self, run_inline_script};
@@ -11,7 +11,7 @@ use crate::promotions::Change;
 use crate::{commits, known_faults, membership, promotions};
 
 /// The rarest bug fails about one seed in twenty. Any change of the code changes which ones.
-const MAX_SEED_COUNT: u64 = 256;
+const MAX_SEED_COUNT: usize = 256;
 
 /// Runs `run_checks` with `bug`, and returns the message of its failure.
 fn run_with_bug<T>(bug: Bug, run_checks: impl FnOnce() -> Result<T>) -> Option<String> {
@@ -40,12 +40,26 @@ fn check_run(bug: Bug, expected: &str, run: impl Fn() -> Result<()>) -> Result<(
 }
 
 /// Finds the first seed that fails with `expected` under `bug`, and checks that it passes without.
-fn check_seeds(bug: Bug, expected: &str) -> Result<()> {
+fn find_failing_seed(bug: Bug, expected: &str, seeds: impl Iterator<Item = u64>) -> Result<u64> {
     let is_caught =
         |seed: &u64| run_with_bug(bug, || run_seed(*seed)).is_some_and(|m| m.contains(expected));
-    let seed = (0..MAX_SEED_COUNT).find(is_caught);
+    let seed = seeds.take(MAX_SEED_COUNT).find(is_caught);
     let seed = seed.with_context(|| format!("none of {MAX_SEED_COUNT} seeds caught {bug:?}"))?;
-    run_seed(seed).with_context(|| format!("seed {seed} fails without the bug")).map(drop)
+    run_seed(seed).with_context(|| format!("seed {seed} fails without the bug")).map(|_| seed)
+}
+
+fn check_seeds(bug: Bug, expected: &str) -> Result<()> {
+    find_failing_seed(bug, expected, 0..).map(drop)
+}
+
+/// As [`check_seeds`], among the seeds with `has_shape`. It also checks that the basic workload of that
+/// seed misses `bug`.
+fn check_shape(bug: Bug, expected: &str, has_shape: fn(RunShape) -> bool) -> Result<()> {
+    let seeds = (0..).filter(|seed| has_shape(RunShape::from_seed(*seed)));
+    let seed = find_failing_seed(bug, expected, seeds)?;
+    let message = run_with_bug(bug, || run_seed_with_shape(seed, RunShape::default()));
+    ensure!(message.is_none(), "seed {seed} fails without its shape: {message:?}");
+    Ok(())
 }
 
 #[test]
@@ -166,4 +180,57 @@ fn random_runs_catch_vote_after_restart() -> Result<()> {
 #[test]
 fn random_runs_catch_no_deduplication() -> Result<()> {
     check_seeds(Bug::NoDeduplication, "P3 exactly-once appends")
+}
+
+#[test]
+fn random_runs_catch_reversed_batch_replies() -> Result<()> {
+    check_shape(Bug::ReversedBatchReplies, "violation of P", |shape| shape.burst_client_count > 0)
+}
+
+#[test]
+fn random_runs_catch_reordered_upload() -> Result<()> {
+    check_shape(Bug::ReorderedUpload, "P1 intact bytes", |shape| shape.has_large_values)
+}
+
+#[test]
+fn random_runs_catch_part_dependent_digest() -> Result<()> {
+    check_shape(Bug::PartDependentDigest, "a valid request failed", |shape| {
+        shape.call_mix.stream_rate > 0.0
+    })
+}
+
+#[test]
+fn random_runs_catch_reordered_download() -> Result<()> {
+    check_shape(Bug::ReorderedDownload, "P1 intact bytes", |shape| shape.has_large_values)
+}
+
+#[test]
+fn random_runs_catch_ignored_range_offset() -> Result<()> {
+    check_shape(Bug::IgnoredRangeOffset, "P1 intact bytes", |shape| shape.has_range_reads)
+}
+
+#[test]
+fn random_runs_catch_unmarked_deferral() -> Result<()> {
+    check_shape(Bug::UnmarkedDeferral, "linearizability", |shape| {
+        shape.call_mix.pipeline_rate > 0.0
+    })
+}
+
+#[test]
+fn random_runs_catch_leaked_cancelled_commit() -> Result<()> {
+    check_shape(Bug::LeakedCancelledCommit, "has leaked permits", |shape| {
+        shape.call_mix.cancellation_rate > 0.0
+    })
+}
+
+#[test]
+fn random_runs_catch_version_reset_at_upgrade() -> Result<()> {
+    check_shape(Bug::VersionResetAtUpgrade, "is outside those of GroupRecord", |shape| {
+        shape.has_upgrade
+    })
+}
+
+#[test]
+fn random_runs_catch_skipped_log_sync() -> Result<()> {
+    check_shape(Bug::SkippedLogSync, "the real log has", |shape| shape.has_real_log)
 }

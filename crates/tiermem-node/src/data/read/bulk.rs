@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::{BULK_STEP_BYTES, Permit, Resource};
 use tiermem_holder::{Pin, is_only_in_archive};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, PayloadId, Result};
 use tiermem_shard::query::Slice;
 use tiermem_shard::{GroupRecord, Slot};
@@ -187,7 +188,10 @@ impl WindowReader {
     async fn read_window(&mut self) -> Result<Option<(Vec<Bytes>, Option<Permit>)>> {
         while self.running.len() < WINDOWS_IN_FLIGHT && self.start_window().is_some() {}
         let Some((fetch, buffer)) = self.running.pop_front() else { return Ok(None) };
-        let parts = fetch.join().await??.ok_or_else(create_overwritten_error)?;
+        let mut parts = fetch.join().await??.ok_or_else(create_overwritten_error)?;
+        if is_planted(Bug::ReorderedDownload) {
+            parts.reverse();
+        }
         if !std::mem::replace(&mut self.has_touched, true) {
             self.source.0.record_touch(&self.source.1.record, &self.source.1.stale_slots);
         }

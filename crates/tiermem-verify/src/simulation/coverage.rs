@@ -1,0 +1,91 @@
+//! Counts which parts of the request path a run has exercised, from the answers that it got.
+
+use std::collections::BTreeMap;
+
+use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
+
+use super::Cluster;
+use crate::history::{Call, CommitOutcome, Event, WriteId};
+use crate::workload::get_write_size;
+
+const MIN_CONCURRENT_COMMIT_COUNT: usize = 16;
+
+/// An event that only some runs have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs)]
+pub enum CoveragePoint {
+    ConcurrentCommit,
+    LargeCommit,
+    LargeRead,
+    StreamedCommit,
+    StreamedRead,
+    RangeRead,
+    PayloadBoundaryRead,
+    PipelinedRead,
+    DeferredPipelinedRead,
+    CancelledCommit,
+    CancelledRead,
+    AbortedUpload,
+    AbandonedCommit,
+    UpgradeDuringFaults,
+    InterruptedLogWrite,
+}
+
+impl CoveragePoint {
+    /// All points, with what their counts mean.
+    pub const ALL: &[(Self, &str)] = &[
+        (Self::ConcurrentCommit, "applied commits with at least 16 in flight"),
+        (Self::LargeCommit, "applied commits with a value of several payloads"),
+        (Self::LargeRead, "reads of such a value"),
+        (Self::StreamedCommit, "acknowledged commit streams"),
+        (Self::StreamedRead, "complete read streams with data parts"),
+        (Self::RangeRead, "byte ranges that began inside a value"),
+        (Self::PayloadBoundaryRead, "such ranges across a payload boundary"),
+        (Self::PipelinedRead, "reads that the pipeline answered"),
+        (Self::DeferredPipelinedRead, "reads that the pipeline deferred to a stream"),
+        (Self::CancelledCommit, "cancelled commit handlers"),
+        (Self::CancelledRead, "cancelled read handlers"),
+        (Self::AbortedUpload, "commit streams without an end"),
+        (Self::AbandonedCommit, "commits that their client abandoned"),
+        (Self::UpgradeDuringFaults, "upgrades that were activated during the faults"),
+        (Self::InterruptedLogWrite, "sampled recoveries of the real log with unsynced batches"),
+    ];
+}
+
+/// How often each point was reached. Points with a count of 0 are absent.
+pub type Coverage = BTreeMap<CoveragePoint, u64>;
+
+impl Cluster {
+    pub(super) fn record_coverage(&self, point: CoveragePoint) {
+        *self.coverage.lock().entry(point).or_default() += 1;
+    }
+
+    /// Records the points that the history `events` shows.
+    pub(super) fn record_history_coverage(&self, events: &[Event]) {
+        let is_large = |id: &WriteId| get_write_size(*id) > MAX_PAYLOAD_BYTES;
+        let mut intervals = Vec::new();
+        for event in events {
+            match &event.call {
+                Call::Commit(commit, CommitOutcome::Applied { .. }) => {
+                    intervals.push((event.start, event.end));
+                    if commit.puts.values().any(is_large) {
+                        self.record_coverage(CoveragePoint::LargeCommit);
+                    }
+                }
+                Call::Read { snapshot, .. } if snapshot.objects.values().any(is_large) => {
+                    self.record_coverage(CoveragePoint::LargeRead)
+                }
+                _ => {}
+            }
+        }
+        intervals.sort_unstable();
+        let mut running_ends = Vec::new();
+        for (start, end) in intervals {
+            running_ends.retain(|running_end| *running_end > start);
+            running_ends.push(end);
+            if running_ends.len() >= MIN_CONCURRENT_COMMIT_COUNT {
+                self.record_coverage(CoveragePoint::ConcurrentCommit);
+            }
+        }
+    }
+}

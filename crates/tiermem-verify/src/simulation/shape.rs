@@ -1,0 +1,56 @@
+//! What a seed adds to the basic workload.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+/// How clients reach the request path. Each attempt draws anew, so a retry may take another way.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CallMix {
+    /// The share of attempts that use `CommitStream` or `ReadStream`.
+    pub stream_rate: f64,
+    /// The share of reads that try the pipeline first.
+    pub pipeline_rate: f64,
+    /// The share of attempts whose handler is dropped at a random suspension point.
+    pub cancellation_rate: f64,
+}
+
+/// What a run does beside small commits, reads and moves. The default is nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct RunShape {
+    /// The calls of all clients in the history.
+    pub call_mix: CallMix,
+    /// The clients that call without pauses while a fault is injected.
+    pub burst_client_count: usize,
+    /// Whether a client writes values of several payloads.
+    pub has_large_values: bool,
+    /// Whether clients read byte ranges.
+    pub has_range_reads: bool,
+    /// Whether the cluster starts at the previous cluster version, and is finalized during the faults.
+    pub has_upgrade: bool,
+    /// Whether power losses tear the files of the real Raft log.
+    pub has_real_log: bool,
+}
+
+impl RunShape {
+    /// The shape of `seed`. Bursts, large values and the real log multiply the cost of a run, so they
+    /// are rare. Their periods are primes, so that they meet all other periodic options.
+    pub fn from_seed(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed.rotate_left(32) ^ 0x5EED);
+        let mut choose = |rates: [f64; 4]| rates[random.random_range(0..rates.len())];
+        let has_large_values = seed % 13 == 2;
+        let call_mix = CallMix {
+            stream_rate: if has_large_values { 0.7 } else { choose([0.0, 0.0, 0.1, 0.6]) },
+            pipeline_rate: choose([0.0, 0.5, 1.0, 1.0]),
+            cancellation_rate: choose([0.0, 0.0, 0.1, 0.4]),
+        };
+        let burst_client_count = [16, 32, 64, 64][random.random_range(0..4)];
+        Self {
+            call_mix,
+            burst_client_count: if seed % 11 == 1 { burst_client_count } else { 0 },
+            has_large_values,
+            has_range_reads: has_large_values || random.random_bool(0.4),
+            has_upgrade: random.random_bool(0.25),
+            has_real_log: seed % 17 == 3,
+        }
+    }
+}
