@@ -66,7 +66,7 @@ struct HaltExtension {
     is_running: bool,
     /// Whether the replica has rejoined in this boot, and so has passed all earlier entries.
     is_active: bool,
-    /// Whether the version of the shard selects [`RepairRules::Complete`] without the map.
+    /// Whether the version of the shard selects [`RepairRules::Version5`] without the map.
     has_complete_rules: bool,
 }
 
@@ -82,7 +82,7 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
         let is_running = shard.get_halt_cause().is_none();
         let is_active = shard.get_view().recovery_state == RecoveryState::Active;
         let rules = RepairRules::select_by_shard_version(&shard.take_snapshot().rows);
-        let has_complete_rules = matches!(rules, Ok(RepairRules::Complete));
+        let has_complete_rules = matches!(rules, Ok(RepairRules::Version5));
         let extension =
             HaltExtension { voters, outgoing_voters, is_running, is_active, has_complete_rules }
                 .into();

@@ -120,12 +120,14 @@ impl<'a> Writer<'a> {
         self.shard.counter
     }
 
+    /// The number of versions that an accepted loss skips. Clients recognize the loss by that gap.
+    pub const MAX_LOST_VERSION_COUNT: u64 = 1 << 32;
+
     /// Applies `Command::Resume`. Otherwise a condition on a lost version could hold for other content.
     pub fn skip_lost_versions(&mut self, term: u64) {
-        const MAX_LOST_VERSION_COUNT: u64 = 1 << 32;
         if term > self.extension.resume_term {
             self.extension.resume_term = term;
-            self.shard.counter += MAX_LOST_VERSION_COUNT;
+            self.shard.counter += Self::MAX_LOST_VERSION_COUNT;
         }
     }
 

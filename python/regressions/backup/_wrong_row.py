@@ -63,6 +63,32 @@ def create_cluster_with_wrong_row(deployment: Deployment, node_count: int = 5) -
     return deployment.restore_cluster(node_count=node_count)
 
 
+def restore_with_damaged_group(source: Cluster, namespace: str, group_name: str) -> Cluster:
+    """Replaces `source` with a cluster in which the object `photo` of a group lacks its payload row."""
+    deployment, client = source.deployment, tiermem.Client(source.endpoints)
+    group = client.group(namespace, group_name)
+
+    def create_backup() -> str:
+        source.run_command("backup")
+        return max(key for key in deployment.list_object_keys() if "/backups/shard-1/" in key)
+
+    client.group("intact", "group").commit(puts={"state": b""})
+    create_backup()
+    group.commit(puts={"state": b""})
+    previous_key = create_backup()
+    # The value is too large to be inline, so no write-back changes its payload row.
+    group.commit(puts={"photo": b"x" * 300_000})
+    replaced_key = create_backup()
+    group.set_target(None, object_name="photo")  # It rewrites the object row, and no payload row.
+    create_backup()
+    source.kill_all_nodes()
+    backup_number = int(replaced_key.rsplit("/", 1)[1].split("-")[0])
+    replacement = renumber_pack(deployment.request_object("GET", previous_key), backup_number)
+    deployment.request_object("DELETE", replaced_key)
+    deployment.request_object("PUT", replaced_key, replacement)
+    return deployment.restore_cluster()
+
+
 def halt_shard(cluster: Cluster) -> None:
     """The second deletion finds no namespace row, so each replica that applies it halts."""
     client = tiermem.Client(cluster.endpoints, timeout=8)

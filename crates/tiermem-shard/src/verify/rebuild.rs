@@ -23,7 +23,9 @@ use crate::{FileRecord, GroupOverrides, GroupRecord, PayloadRecord, Slot, Usage,
 pub enum RepairRules {
     /// The steps of a build of cluster version 4, which ignore tags, inline payloads and backups.
     Version4,
-    /// All steps.
+    /// The steps of cluster version 5, after which a deleted group looks like a deletion by a client.
+    Version5,
+    /// All steps. The deletion of a group skips versions, as every accepted loss does.
     Complete,
 }
 
@@ -31,7 +33,7 @@ impl RepairRules {
     /// Selects the rules that every build applies to the rows in `index`, unless the map names others.
     pub fn select_by_shard_version(index: &dyn IndexRead) -> Result<Self> {
         let version = query::get_shard_extension(index)?.cluster_version;
-        Ok(if version >= ClusterVersion::V5 { Self::Complete } else { Self::Version4 })
+        Ok(if version >= ClusterVersion::V5 { Self::Version5 } else { Self::Version4 })
     }
 }
 
@@ -85,11 +87,17 @@ pub fn rebuild_derived_rows(
     })?;
     run_step(&|writer| writer.rebuild_garbage_queue())?;
     run_step(&|writer| writer.rebuild_groups())?;
-    if rules == RepairRules::Complete {
+    if rules != RepairRules::Version4 {
         run_step(&|writer| writer.rebuild_tags())?;
         run_step(&|writer| writer.rebuild_inline_payloads())?;
     }
-    run_step(&|writer| writer.rebuild_files(rules))
+    run_step(&|writer| {
+        writer.rebuild_files(rules)?;
+        if rules == RepairRules::Complete && !deleted_groups.is_empty() {
+            writer.shard.counter += Writer::MAX_LOST_VERSION_COUNT;
+        }
+        Ok(())
+    })
 }
 
 impl Writer<'_> {
@@ -115,7 +123,7 @@ impl Writer<'_> {
                 self.delete_object_row(&key)?;
             }
         }
-        if rules == RepairRules::Complete {
+        if rules != RepairRules::Version4 {
             self.outdate_backup();
         }
         self.record_group_deletion(group)
@@ -248,7 +256,7 @@ impl Writer<'_> {
         index_keys.iter().for_each(|key| self.put(key, &true));
         (self.shard.pack_bytes, self.shard.damaged_file_count) = (0, 0);
         let must_pin_packs =
-            rules == RepairRules::Complete && self.extension.backup_state != BackupState::Never;
+            rules != RepairRules::Version4 && self.extension.backup_state != BackupState::Never;
         for (id, mut file) in files {
             self.shard.damaged_file_count += u64::from(file.is_damaged && file.live_bytes > 0);
             match id {

@@ -19,28 +19,35 @@ fn list_row_keys(service: &NodeService, table: u8) -> Result<Vec<bytes::Bytes>> 
     Ok(rows.into_iter().map(|(key, _)| key).filter(|key| key[5] == table).collect())
 }
 
+fn build_empty_commit() -> api::CommitRequest {
+    api::CommitRequest { namespace: "n".into(), group: "g".into(), ..Default::default() }
+}
+
+/// Commits an inline payload, and returns its version.
+async fn put_value(cluster: &Arc<Cluster>) -> Result<u64> {
+    let puts = vec![api::Put { name: "value".into(), data: "secret".into(), ..Default::default() }];
+    let request = api::CommitRequest { puts, ..build_empty_commit() };
+    Ok(SimulatedClient::new(cluster.clone()).commit(request).await?.version)
+}
+
 /// Commits an inline payload, removes its payload row on every node, and deletes its object.
 async fn halt_shard(cluster: &Arc<Cluster>, services: &[Arc<NodeService>]) -> Result<()> {
-    let client = SimulatedClient::new(cluster.clone());
-    let commit =
-        api::CommitRequest { namespace: "n".into(), group: "g".into(), ..Default::default() };
-    let puts = vec![api::Put { name: "value".into(), data: "secret".into(), ..Default::default() }];
-    client.commit(api::CommitRequest { puts, ..commit.clone() }).await?;
+    put_value(cluster).await?;
     sleep_seconds(2).await;
     for service in services {
         let keys = list_row_keys(service, PAYLOAD_TABLE)?;
         service.environment.index.write(keys.into_iter().map(|key| (key, None)).collect());
         ensure!(list_row_keys(service, INLINE_PAYLOAD_TABLE)?.len() == 1, "no payload is inline");
     }
-    let result =
-        client.commit(api::CommitRequest { deletes: vec!["value".into()], ..commit }).await;
+    let request = api::CommitRequest { deletes: vec!["value".into()], ..build_empty_commit() };
+    let result = SimulatedClient::new(cluster.clone()).commit(request).await;
     ensure!(result.is_err(), "the shard has not halted");
     Ok(())
 }
 
 #[test]
 fn lossy_repair_of_a_shard_of_version_4_needs_a_finalized_map() -> Result<()> {
-    for initial_version in [ClusterVersion(4), ClusterVersion::V5] {
+    for initial_version in [ClusterVersion(4), ClusterVersion::V5, ClusterVersion::V6] {
         let options = ClusterOptions { initial_version, ..ClusterOptions::new(0) };
         run_script_once(options, async |scenario| {
             // Only a twin continues after its audit has seen a damaged row.
@@ -74,10 +81,13 @@ fn lossy_repair_of_a_shard_of_version_4_needs_a_finalized_map() -> Result<()> {
             .await?;
             twin.wait_until_healthy(Duration::from_secs(60)).await?;
             let repair_count = services[0].get_map()?.extension.complete_row_repairs.len();
-            ensure!(repair_count == usize::from(initial_version < ClusterVersion::V5));
+            let is_finalized = initial_version != ClusterVersion::V5;
+            ensure!(repair_count == usize::from(is_finalized));
             for service in &services {
                 ensure!(list_row_keys(service, INLINE_PAYLOAD_TABLE)?.is_empty(), "a row remains");
             }
+            let version = put_value(&twin).await?;
+            ensure!(version >> 32 == u64::from(is_finalized), "version={version} after the repair");
             twin.audit_replicas()?;
             let violation = tiermem_proto::fault::take_violation().unwrap_or_default();
             ensure!(violation.contains("absent payload row"), "violation: {violation}");
