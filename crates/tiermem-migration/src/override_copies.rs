@@ -146,9 +146,10 @@ impl Engine {
 
     /// Gives this shard the TTL by which the groups of the namespace `address` may expire.
     pub(crate) async fn confirm_namespace_ttl(&self, address: &OverrideAddress) -> Result<()> {
-        let ttl = self.refresh_override_copy(address, false).await?.ttl;
-        if ttl.zip(self.get_restored_backup_time()).is_none_or(|(ttl, time)| ttl.start_time > time)
-        {
+        let Some(ttl) = self.refresh_override_copy(address, false).await?.ttl else {
+            return Ok(());
+        };
+        if !self.may_be_restored_ttl(address, ttl)? {
             return Ok(());
         }
         // Each shard with a longer restored TTL sets it in the first shard during its refresh.
@@ -181,7 +182,9 @@ impl Engine {
         // The guard keeps the overrides of a deleted tenant from the next tenant of that name.
         let map = self.member.get_map();
         map.access.get_quota(tenant).map_err(|error| Error::unavailable(error.message))?;
-        let guard = WriteGuard { map_version: map.version, ..WriteGuard::default() };
+        let can_store_id = self.get_shard_extension()?.cluster_version >= ClusterVersion::V5;
+        let restore_id = map.get_restore_id().filter(|_| is_ttl_change && can_store_id);
+        let guard = WriteGuard { map_version: map.version, restore_id, ..WriteGuard::default() };
         let term = self.shard.get_view().term;
         if copies.has_pending_entry {
             // This entry has no effect, and is applied after the pending one.
@@ -231,12 +234,28 @@ impl Engine {
         Some(map.convert_to_ttl_time(map.extension.restore_origin.as_ref()?.backup_time_us))
     }
 
-    /// Whether `ttl` comes from a backup, and would shorten the life of groups that were restored here.
+    /// Whether `ttl`, that of the namespace `address`, may come from a backup. Only the first shard knows
+    /// that for certain, because a later shard can copy the change of a client without its restore ID.
+    fn may_be_restored_ttl(&self, address: &OverrideAddress, ttl: Ttl) -> Result<bool> {
+        let Some(backup_time) = self.get_restored_backup_time() else { return Ok(false) };
+        let rows = self.shard.take_snapshot().rows;
+        // Cluster version 4 stores no restore IDs. Its only evidence is the start of the TTL, which
+        // wrong clocks can move past the backup.
+        if self.member.check_index(get_restore_version(&rows))?.is_none()
+            || self.member.get_map().extension.cluster_version < ClusterVersion::V5
+        {
+            return Ok(ttl.start_time <= backup_time);
+        }
+        let restore_id = self.member.check_index(query::get_ttl_restore_id(&rows, address))?;
+        Ok(restore_id != self.member.get_map().get_restore_id())
+    }
+
+    /// Whether `ttl` may come from a backup, and would shorten the life of groups that were restored here.
     async fn shortens_restored_ttl(&self, address: &OverrideAddress, ttl: Ttl) -> Result<bool> {
         let Some(backup_time) = self.get_restored_backup_time() else { return Ok(false) };
         let stored = self.get_stored_overrides(address)?.ttl;
-        if ttl.start_time > backup_time
-            || stored.is_some_and(|stored| stored.duration <= ttl.duration)
+        if stored.is_some_and(|stored| stored.duration <= ttl.duration)
+            || !self.may_be_restored_ttl(address, ttl)?
         {
             return Ok(false);
         }

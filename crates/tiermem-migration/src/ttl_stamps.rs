@@ -37,15 +37,17 @@ impl Engine {
     /// by the duration of the wait. The wait ends once it has lasted as long as they are too wide, so
     /// that TTLs also start while the clocks never agree.
     async fn sample_counter_and_time(&self) -> Result<(u64, TimeBounds)> {
-        let start_time = Instant::now();
+        let mut wait_duration = Duration::ZERO;
         loop {
-            let counter = self.get_shard_record()?.counter;
+            let (start_time, counter) = (Instant::now(), self.get_shard_record()?.counter);
             let bounds = self.member.clock.sample_bounds().await?;
             let width = Duration::from_micros(bounds.latest_us.saturating_sub(bounds.earliest_us));
-            if width <= TimeBounds::MAX_PRECISE_WIDTH + start_time.elapsed() {
+            if width <= TimeBounds::MAX_PRECISE_WIDTH + wait_duration {
                 return Ok((counter, bounds));
             }
             sleep(RETRY_DELAY).await;
+            // A jump of the local monotonic clock widens the bounds, and must not count as a wait.
+            wait_duration += start_time.elapsed().min(2 * RETRY_DELAY);
         }
     }
 
@@ -54,7 +56,7 @@ impl Engine {
         Ok(self.get_shard_extension()?.cluster_version.supports(Feature::TTL_STAMPS))
     }
 
-    fn get_shard_extension(&self) -> Result<ShardExtension> {
+    pub(crate) fn get_shard_extension(&self) -> Result<ShardExtension> {
         self.member.check_index(query::get_shard_extension(&self.shard.take_snapshot().rows))
     }
 }

@@ -226,6 +226,13 @@ pub fn get_overrides(
     }
 }
 
+/// The ID of the latest restore after which a client has set the TTL of the namespace `address`.
+pub fn get_ttl_restore_id(index: &dyn IndexRead, address: &OverrideAddress) -> Result<Option<u64>> {
+    let row: Option<NamespaceRow> =
+        get_row(index, &keys::encode_namespace(&address.encode_prefix()))?;
+    Ok(row.and_then(|row| row.extension.ttl_restore_id))
+}
+
 fn list_time_entries<Time>(
     index: &dyn IndexRead,
     collector: &Collector,

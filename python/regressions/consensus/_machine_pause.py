@@ -46,3 +46,11 @@ def skip_uptime(cluster, duration_s):
         shift_clocks(node, duration_s, duration_s)
     for node in cluster.nodes:
         node.process.send_signal(signal.SIGCONT)
+
+
+def jump_clocks(node, duration_s):
+    """Advances both clocks of the running `node`."""
+    node.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    shift_clocks(node, duration_s, duration_s)
+    node.process.send_signal(signal.SIGCONT)

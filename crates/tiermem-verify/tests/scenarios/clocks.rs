@@ -1,6 +1,6 @@
 //! Wrong wall clocks. The groups here are outside the checked history.
 
-mod machine_pauses;
+pub(crate) mod machine_pauses;
 mod slow_commits;
 mod time_bounds;
 mod ttl_stamps;

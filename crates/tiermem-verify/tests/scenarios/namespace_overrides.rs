@@ -10,7 +10,10 @@ use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
 use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
 use tiermem_verify::workload::Store;
 
-use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds, wait_until};
+use crate::clocks::machine_pauses::shift_both_clocks;
+use crate::fixture::{
+    Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds, wait_until,
+};
 use crate::splits::build_split_after;
 
 const NAMESPACE: &str = "wide";
@@ -471,6 +474,35 @@ fn first_shard_expires_no_group_before_it_has_the_longest_restored_ttl() -> Resu
         clone.power_off_all();
         Ok(())
     })
+}
+
+#[test]
+fn restore_extends_a_ttl_that_was_set_during_a_jump_of_clocks() -> Result<()> {
+    // After the longer delay, the group of the first shard is due at the start of the clone.
+    for delay_seconds in [0, 70] {
+        run_script_once(ClusterOptions::new(0), async |scenario| {
+            create_namespace(scenario).await?;
+            let mut followers = scenario.list_followers()?;
+            followers.retain(|index| Some(*index) != scenario.cluster.find_leader(SECOND_SHARD));
+            followers[..2].iter().for_each(|index| scenario.cluster.power_off(*index));
+            shift_both_clocks(scenario, followers[2], 3600);
+            sleep_seconds(2).await;
+            set_ttl_in_first_shard(scenario, 60).await?;
+            scenario.cluster.heal();
+            sleep_seconds(5).await;
+
+            let clone = restore_clone(scenario, delay_seconds).await?;
+            sleep_seconds(100).await;
+            for group in GROUPS {
+                let result = SimulatedClient::new(clone.clone()).explain(NAMESPACE, group).await;
+                ensure!(result?.expiry_delay_us.is_none(), "group {group} has a TTL");
+            }
+            clone.power_off_all();
+            Ok(())
+        })
+        .with_context(|| format!("delay_seconds={delay_seconds}"))?;
+    }
+    Ok(())
 }
 
 #[test]
