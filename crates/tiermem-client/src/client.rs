@@ -139,7 +139,7 @@ impl Client {
     pub async fn create_request_id(&self) -> Result<RequestId> {
         let issue_time_us = match self.router.get_confirmed_time_us() {
             Some(time_us) => time_us,
-            None => self.fetch_best_time().await?.cluster_time_us,
+            None => crate::cluster_time::estimate_request_time_us(&self.fetch_best_time().await?),
         };
         Ok(generate_request_id(issue_time_us))
     }

@@ -63,6 +63,17 @@ pub(crate) fn has_current_time(routing: &Routing) -> bool {
     !routing.is_time_unconfirmed || routing.time_bounds.is_some()
 }
 
+/// The issue time for a request ID at the receipt of `routing`. During a dispute, the answering node may
+/// be a wrong one, and an ID with its time would be refused afterwards. A plausible local clock then decides.
+pub(crate) fn estimate_request_time_us(routing: &Routing) -> u64 {
+    if !routing.is_time_unconfirmed {
+        return routing.cluster_time_us;
+    }
+    let time = TimeSample::new(routing, Duration::ZERO, SystemTime::now()).likely_time;
+    let time_us = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros();
+    routing.cluster_time_us.saturating_add(time_us as u64).saturating_sub(routing.unix_time_us)
+}
+
 impl TimeSample {
     /// The node has read its clocks at most `round_trip_time` before `local_time`.
     fn new(routing: &Routing, round_trip_time: Duration, local_time: SystemTime) -> Self {

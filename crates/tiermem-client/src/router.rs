@@ -290,10 +290,9 @@ impl Router {
         {
             return;
         }
-        let is_confirmed = crate::cluster_time::has_current_time(routing);
-        if is_confirmed || state.clock.is_none() {
-            state.clock = Some((routing.cluster_time_us, now));
-            state.is_clock_confirmed = is_confirmed;
+        if crate::cluster_time::has_current_time(routing) || state.clock.is_none() {
+            state.clock = Some((crate::cluster_time::estimate_request_time_us(routing), now));
+            state.is_clock_confirmed = !routing.is_time_unconfirmed;
         }
         if routing.is_partial {
             return;

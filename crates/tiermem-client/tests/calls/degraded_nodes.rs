@@ -71,6 +71,19 @@ async fn disputed_time_has_the_bounds_of_the_nodes() {
 }
 
 #[tokio::test]
+async fn request_id_has_the_local_time_during_a_dispute() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().disputed_skews = Some([3600, 3600, 0].map(Duration::from_secs));
+    let (client, start_time) = (cluster.connect(), SystemTime::now() - Duration::from_secs(1));
+    // The router has a time at the second call.
+    for _ in 0..2 {
+        let id = client.create_request_id().await.unwrap();
+        let issue_time = SystemTime::UNIX_EPOCH + Duration::from_micros(id.issue_time_us);
+        assert!((start_time..=SystemTime::now()).contains(&issue_time), "{id:?}");
+    }
+}
+
+#[tokio::test]
 async fn time_after_a_read_includes_a_pause_of_the_client_and_its_seed() {
     const PAUSE_US: u64 = 3_600_000_000;
     for unconfirmed_node_id in [0, 2] {
