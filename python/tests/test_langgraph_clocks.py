@@ -184,6 +184,52 @@ def test_refresh_between_a_read_and_its_time_hides_no_item(
     assert read_items(store)
 
 
+@pytest.mark.parametrize("is_sweep", [False, True])
+def test_delayed_write_of_an_expiry_time_does_not_cancel_a_refresh(
+    client, namespace, monkeypatch, is_sweep
+):
+    store = TiermemStore(client, namespace=namespace)
+    replace_cluster_time(monkeypatch, lambda: 1000, 3000 if is_sweep else 0)
+    store.put(("user",), "key", {}, ttl=1)
+
+    def write_and_sample(self, group_name):
+        # Another worker has sampled its time 40 s ago, and commits after the read of this one.
+        replace_cluster_time(monkeypatch, lambda: 1010)
+        if is_sweep:
+            store.sweep_ttl()
+        else:
+            store.get(("user",), "key", refresh_ttl=True)
+        replace_cluster_time(monkeypatch, lambda: 1050)
+        return self.sample_time_bounds(group_name)
+
+    monkeypatch.setattr(Namespace, "sample_time_bounds", write_and_sample)
+    assert store.get(("user",), "key", refresh_ttl=True)
+    replace_cluster_time(monkeypatch, lambda: 1100)
+    assert (store.sweep_ttl(), list_keys(store)) == (0, ["key"])
+
+
+@pytest.mark.parametrize("is_search", [False, True])
+def test_item_that_expires_before_its_refresh_is_not_returned(
+    client, namespace, monkeypatch, is_search
+):
+    store = TiermemStore(client, namespace=namespace)
+    replace_cluster_time(monkeypatch, lambda: 1000)
+    store.put(("user",), "expiring", {}, ttl=1)
+    store.put(("user",), "live", {}, ttl=2)
+
+    def expire_and_sample(self, group_name):
+        replace_cluster_time(monkeypatch, lambda: 1061)
+        return self.sample_time_bounds(group_name)
+
+    cached_bounds = TimeBounds(1059, 1059, 1059, True, True)
+    monkeypatch.setattr(Namespace, "get_cached_time_bounds", lambda _: cached_bounds)
+    monkeypatch.setattr(Namespace, "sample_time_bounds", expire_and_sample)
+    if is_search:
+        assert [item.key for item in store.search(("user",), limit=1, refresh_ttl=True)] == ["live"]
+    else:
+        assert store.get(("user",), "expiring", refresh_ttl=True) is None
+
+
 def test_ttl_starts_at_a_time_that_is_sampled_after_the_read(client, namespace, monkeypatch):
     store = TiermemStore(client, namespace=namespace)
     native = mock.Mock(wraps=client._native)

@@ -24,6 +24,12 @@ def get_expiry_time(stored: Object) -> float:
     return float(stored.metadata.get("expires", math.inf))
 
 
+def get_start_time(stored: Object) -> float:
+    """Return the start of the TTL, or infinity if the item has none that a read can restart."""
+    ttl_seconds = stored.metadata.get("ttl")
+    return math.inf if ttl_seconds is None else get_expiry_time(stored) - float(ttl_seconds)
+
+
 def can_any_expire(objects: Iterable[Object]) -> bool:
     return any("expires" in stored.metadata for stored in objects)
 

@@ -40,7 +40,7 @@ from .._adapter import (
 )
 from .._arguments import check_integer, create_type_error
 from .._client import AsyncClient, Client
-from .._errors import ConflictError, InvalidArgumentError, TiermemError
+from .._errors import InvalidArgumentError, TiermemError
 from .._operation import (
     MethodCall,
     Operation,
@@ -274,13 +274,11 @@ class TiermemStore(BaseStore):
         def read_item() -> Operation[list[Object]]:
             return list((yield from _group.read(group, [name])).objects.values())
 
-        stored = yield from expiry.find_live_item(self._namespace, group.name, read_item)
-        if stored is None:
-            return None
-        item = StoredItem.decode(group.name, stored)
-        if op.refresh_ttl:
-            yield from self._refresh_items([item])
-        return item.create_item()
+        while stored := (yield from expiry.find_live_item(self._namespace, group.name, read_item)):
+            item = StoredItem.decode(group.name, stored)
+            if not op.refresh_ttl or (yield from self._refresh_items([item])):
+                return item.create_item()
+        return None
 
     def _search_items(
         self, op: SearchOp, embedder: _Embedder | None
@@ -293,16 +291,17 @@ class TiermemStore(BaseStore):
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
         prefix = items.format_group_name(op.namespace_prefix)
         now = self._namespace.get_cached_time_bounds()
-        for _ in range(MAX_ATTEMPT_COUNT):
+        for attempt_index in range(MAX_ATTEMPT_COUNT):
             matches = yield from self._search_groups(prefix, query, matches_filter, end, now)
             # An item may have expired during the reads, and another one then takes its rank.
             if expiry.can_any_expire(item.stored for item in matches):
                 now = yield from self._namespace.fetch_time_bounds(matches[0].group_name)
-            if all(expiry.is_live(item.stored, now) for item in matches):
+            results = [item for item in matches[op.offset :] if expiry.is_live(item.stored, now)]
+            is_final = attempt_index == MAX_ATTEMPT_COUNT - 1 or all(
+                expiry.is_live(item.stored, now) for item in matches
+            )
+            if is_final and (not op.refresh_ttl or (yield from self._refresh_items(results))):
                 break
-        results = [item for item in matches[op.offset :] if expiry.is_live(item.stored, now)]
-        if op.refresh_ttl:
-            yield from self._refresh_items(results)
         return [item.create_search_item() for item in results]
 
     def _search_groups(
@@ -364,8 +363,8 @@ class TiermemStore(BaseStore):
         stored = yield from expiry.find_live_item(self._namespace, group_name, read_all_items)
         return stored is not None
 
-    def _refresh_items(self, read_items: list[StoredItem]) -> Operation[None]:
-        """Restart the TTL of the items. One that has changed since got its expiry from that.
+    def _refresh_items(self, read_items: list[StoredItem]) -> Operation[bool]:
+        """Restart the TTL of the items, and return `False` if one has expired since the read.
 
         A refusal, such as that of a quota, is logged and does not fail the read.
         """
@@ -373,23 +372,10 @@ class TiermemStore(BaseStore):
         for item in read_items:
             if "ttl" in item.stored.metadata:
                 objects_by_group.setdefault(item.group_name, []).append(item.stored)
-        for group_name, objects in objects_by_group.items():
-            batches = split_list(objects, ITEMS_PER_COMMIT)
-            while batches:
-                batch = batches.pop()
-                try:
-                    now = yield from self._namespace.sample_time_bounds(group_name)
-                    batch = [s for s in batch if expiry.get_expiry_time(s) > now.earliest]
-                    if not batch:
-                        continue
-                    yield from _group.commit(
-                        self._namespace.get_group(group_name),
-                        expiry.restart_ttls(batch, now),
-                        if_object_versions={stored.name: stored.version for stored in batch},
-                    )
-                except ConflictError:
-                    if len(batch) > 1:
-                        batches += split_list(batch, (len(batch) + 1) // 2)
-                except TiermemError as error:
-                    _logger.warning("the TTL of the items that were read is unchanged: %s", error)
-                    return
+        are_live = True
+        try:
+            for group_name, objects in objects_by_group.items():
+                are_live &= yield from writes.refresh_items(self._namespace, group_name, objects)
+        except TiermemError as error:
+            _logger.warning("the TTL of the items that were read is unchanged: %s", error)
+        return are_live

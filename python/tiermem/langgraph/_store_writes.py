@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeAlias
@@ -29,6 +30,9 @@ from .migration._ledger import remove_expired_entries
 
 ITEMS_PER_COMMIT = MAX_COUNT * 2 // 5
 """An item needs a put and a condition. A fifth of the operations is left for the index and tags."""
+
+_REFRESH_TOLERANCE_SECONDS = 1.0
+"""A concurrent write replaces a refresh if it has started the TTL at most this much earlier."""
 
 Changes: TypeAlias = Mapping[str, Put | None]
 """The new value of each object, or `None` to delete it."""
@@ -193,6 +197,38 @@ class _Commit:
             if_object_versions=versions if has_space else None,
             if_version=None if has_space else self._group_version,
         )
+
+
+def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) -> Operation[bool]:
+    """Restart the TTLs of the items `objects`, and return `False` if one has expired instead.
+
+    A conflicting write may have sampled its time long before that read. Such an item is refreshed
+    again. Each write with a later time ends the retries, so busy writers cannot prolong them.
+    """
+    group, start_time, are_live = namespace.get_group(group_name), math.inf, True
+    while objects:
+        batches, changed_names = split_list(objects, ITEMS_PER_COMMIT), []
+        while batches:
+            now = yield from namespace.sample_time_bounds(group_name)
+            start_time = min(start_time, now.latest)
+            candidates = batches.pop()
+            batch = [s for s in candidates if expiry.get_expiry_time(s) > now.earliest]
+            are_live &= len(batch) == len(candidates)
+            if not batch:
+                continue
+            puts, versions = expiry.restart_ttls(batch, now), {s.name: s.version for s in batch}
+            try:
+                yield from _group.commit(group, puts, if_object_versions=versions)
+            except ConflictError:
+                if len(batch) > 1:
+                    batches += split_list(batch, (len(batch) + 1) // 2)
+                else:
+                    changed_names.append(batch[0].name)
+        objects, min_start_time = [], start_time - _REFRESH_TOLERANCE_SECONDS
+        for names in split_list(changed_names, items.PAGE_LENGTH):
+            current = (yield from _group.read(group, names)).objects.values()
+            objects += [s for s in current if expiry.get_start_time(s) < min_start_time]
+    return are_live
 
 
 def sweep_group(
