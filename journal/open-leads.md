@@ -16,5 +16,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 | PLACEMENT | Continuous reads may delay the placement of a group. After a split, a commit replaces stale copies on the holders of the parent. |
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |
 | SPACE | In one run, a slow download beside repeated trace reads kept a tier full, as SPACE-19 did. |
-| NAMESPACE | From reading: a namespace TTL that was set during a jump of clocks can have a start after its backup. It then does not count as restored, so a longer TTL of a later shard does not replace it. |
-| ADAPTER | A lossy `shard repair` skips no versions, so a rerun of the migration takes its deleted groups for deletions of the application, and exits with 0. Skipping 2^32 versions there would suffice. |
+| TIME | A backup that gets the future time of two jumped machines starts the retention of its predecessor in the future. Whether that delays an erasure past its deadline is untested. |
+| TIME | New nodes set `is_time_verifiable` whenever they have bounds. A client of format 5 on the one wrong machine of three then accepts the time of that machine for its request IDs. |
+| CLIENT | In one run against nodes of format 5, a Python worker whose clocks jumped and paused did not exit within 40 s. No stack was taken, and a rerun of the seed did not repeat it. See tester-ttl.md. |
+| TIME | Under random faults, two store items were absent 0.13 s and 0.17 s after a put or a refresh, one with nodes of format 5. The second cause of TIME-30 would explain both, but the runs did not record which call it was. |

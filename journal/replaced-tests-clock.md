@@ -14,6 +14,15 @@
 | `test_ttl_starts_at_the_time_of_the_leader_after_a_read` | The order of the native calls | Renamed call | `test_ttl_starts_at_a_time_that_is_sampled_after_the_read` |
 | `worker_on_jumped_machine_misses_live_items.py`, `jumped_node_gives_clients_a_future_time.py` | A worker with a correct clock reads an item that expires within the jump. | T2: that read raises `UnavailableError`. | The stopped nodes start before the last read; the assertions are unchanged. |
 
+## Verdict of the independent tester on the table above
+
+I compared the scenarios, the mock, the Python tests and the scripts with `git diff f5579644`, but not the unit tests of `estimate.rs` and `cluster_time.rs`.
+T2 and T3 justify the changes, also the weaker fault. I found no missing entry.
+
+- The two scripts of the last row no longer checked the read of a correct worker during the dispute. They do again: it may raise `UnavailableError`, but must not hide the item.
+- `verifiable_time_is_confirmed_only_by_a_matching_local_clock` also guarded the predicate that selected the time of request IDs, which then regressed (TIME-29).
+  `request_id_has_the_local_time_during_a_dispute` covers that now.
+
 # Tests that the tagged commit entry has changed
 
 | Old test | It asserted | Contradiction | Replacement |

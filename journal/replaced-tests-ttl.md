@@ -16,3 +16,11 @@ All are scenarios of `tiermem-verify`. The rule is T1, in [ttl-stamps.md](ttl-st
 | `ttl_deletes_whole_group_after_its_latest_commit` | 1 s before the end, under 1.5 s remain. | A failover delays the stamp; 1.8 s remained. | The bound grows by the duration of the failover. The group must still be gone at 20 s. |
 | `interrupted_change_reaches_a_later_shard_with_its_start_time` | The later shard counts from the change. | It counts from its copy. | `interrupted_change_reaches_a_later_shard_and_starts_its_ttl`, with the old bound at version 5 |
 | `times_in_the_future_heal_and_no_retry_is_applied_twice` | A group written under correct clocks counts from the repair of its namespace. | It counts from its own stamp. | It must count from its commit. |
+
+## Verdict of the independent tester
+
+I compared each entry with `git diff f5579644`. T1 justifies the changes at version 6.
+
+- `jump_of_a_monotonic_clock_deletes_no_group_and_no_request_result` had lost its jump right after the commit, which version 5 must still pass. It runs there again, with the old timing.
+- Missing from the list: the expected failures `slow_proposal_of_a_crashed_leader_does_not_shorten_the_ttl` and `jump_of_one_of_three_machines_starts_no_ttl_in_the_future` became plain tests
+  at version 6 only. The first row is now named `delay_after_the_proposal_does_not_shorten_a_ttl_without_a_stamp`. None is weaker.

@@ -11,6 +11,7 @@ Expected: the sweep deletes nothing.
 With --control, the wall clock of node-2 is correct.
 """
 
+import contextlib
 import signal
 import time
 
@@ -41,6 +42,9 @@ def main(is_control):
         swept_count = sum(
             TiermemStore(tiermem.Client(node.endpoint)).sweep_ttl() for _ in range(WORKER_COUNT)
         )
+        is_hidden = False
+        with contextlib.suppress(tiermem.UnavailableError):
+            is_hidden = store.get(("bela",), "seat") is None
         # The other two clocks decide whether the item has expired.
         for down_node in cluster.nodes[3:]:
             down_node.start()
@@ -48,7 +52,8 @@ def main(is_control):
         item = store.get(("bela",), "seat")
         print("expected: the item is readable, and the sweeps delete 0 items")
         print(f"actual:   get returns {item and item.value}, and the sweeps delete {swept_count}")
-        return item is None or swept_count > 0
+        print(f"          during the dispute, {is_hidden=}")
+        return is_hidden or item is None or swept_count > 0
 
 
 run_main(main)

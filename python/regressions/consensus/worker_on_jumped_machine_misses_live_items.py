@@ -10,6 +10,7 @@ Expected: `get`, `search` and `list_namespaces` return the item or raise, and a 
 With --control, the reading worker runs on a machine with correct clocks.
 """
 
+import contextlib
 import json
 import os
 import signal
@@ -56,10 +57,13 @@ def main(is_control):
         command = [sys.executable, "-c", WORKER_SOURCE, cluster.endpoints]
         output = subprocess.check_output(command, env=environment, timeout=40)
         result_counts, swept_count = json.loads(output)
+        is_hidden = False
+        with contextlib.suppress(tiermem.UnavailableError):
+            is_hidden = store.get(("bela",), "seat") is None
         # The fifth clock decides whether the item has expired.
         cluster.nodes[4].start()
         time.sleep(5)
-        is_stored = store.get(("bela",), "seat") is not None
+        is_stored = not is_hidden and store.get(("bela",), "seat") is not None
         print("expected: result_counts=[1, 1, 1] or an error, swept_count=0, is_stored=True")
         print(f"actual:   {result_counts=}, {swept_count=}, {is_stored=}")
         return 0 in result_counts or swept_count > 0 or not is_stored
