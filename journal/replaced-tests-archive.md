@@ -14,3 +14,12 @@
 | `damaged_duplicate_does_not_hide_the_pack_of_a_slow_preferred_service` | One of two orders of the services reads the pack. | None; it is stricter now. | `damaged_duplicate_does_not_hide_the_intact_pack_of_any_service` |
 | `operations/full_archive_service_stops_sequence.py` (ARCHIVE-22) | Its set-up moves a group while one service refuses all objects. | A1 | That move must fail. The service gets space before the last move, so only the markers can refuse it. |
 | `backup/restored_cluster_keeps_archive_full.py` (BACKUP-35), `backup/backup_retries_never_end_loss_hold.py` (BACKUP-48) | The move or the backup succeeds without an operator. | A2 | `status` names the hold, and it succeeds after `tiermem erase`. |
+
+## Verdict of the independent tester
+
+Each entry matches its diff, and A1 or A2 contradicts each old assertion that is gone. The commits of these rules weaken no unlisted test.
+
+- The replacements are as strict or stricter: they assert the refusal, the kept data and the later success.
+- `outdated_copy_of_the_archive_takes_no_pack_without_a_control_quorum` no longer shows that the copy is recognized, because every move
+  fails without a quorum. It asserts what A1 promises instead: the copy takes no pack, and the group stays readable.
+- `take_ownership_is_refused_while_the_archive_refuses_empty_objects` documents the refusal ARCHIVE-32; it is no fix.

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_control::NodeState;
 use tiermem_member::node_rows::{ERASURE_TIME_KEY, encode_row, load_row};
+use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{Result, ShardId, api};
 use tiermem_shard::erasure::get_erasure;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
@@ -90,12 +91,32 @@ struct Call {
     poll_time: Instant,
     /// At the last poll, the packs of another history of the cluster had not been swept.
     has_foreign_packs: bool,
+    /// The holds at the last poll.
+    holds: DeletionHolds,
+}
+
+/// Identifies the current holds on deletions in the archive.
+#[derive(Clone, Copy, PartialEq)]
+struct DeletionHolds {
+    restart_time_us: Option<u64>,
+    loss_term_sum: Option<u64>,
+}
+
+fn get_deletion_holds(member: &Member) -> DeletionHolds {
+    DeletionHolds {
+        restart_time_us: get_ownership(&member.get_map()).restart_hold_start_us,
+        loss_term_sum: member.cluster.find_held_term_sum(),
+    }
 }
 
 impl ErasureState {
-    /// Whether a caller of `Admin.Erase` has polled this node within `RECENT_CALL_AGE`.
-    pub fn has_recent_call(&self) -> bool {
-        self.progress.lock().calls.values().any(|call| call.poll_time.elapsed() < RECENT_CALL_AGE)
+    /// Whether a caller of `Admin.Erase` has polled this node within `RECENT_CALL_AGE`, and during the
+    /// current holds of `member`. A call that has ended before a hold began must not end it.
+    pub fn has_call_during_hold(&self, member: &Member) -> bool {
+        let holds = get_deletion_holds(member);
+        let is_current =
+            |call: &Call| call.holds == holds && call.poll_time.elapsed() < RECENT_CALL_AGE;
+        self.progress.lock().calls.values().any(is_current)
     }
 
     /// Publishes what the leader of `shard` waits for in the archive.
@@ -329,8 +350,8 @@ fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
         records
             .push((shard.id, store.member.check_index(get_erasure(&shard.take_snapshot().rows))?));
     }
-    let has_foreign_packs =
-        tiermem_member::get_ownership(&store.member.get_map()).last_foreign_shard > 0;
+    let has_foreign_packs = get_ownership(&store.member.get_map()).last_foreign_shard > 0;
+    let holds = get_deletion_holds(&store.member);
     let (mut progress, now) = (state.progress.lock(), Instant::now());
     let Progress { calls, requested_pass, started_pass, .. } = &mut *progress;
     calls.retain(|_, call| now - call.poll_time < TOKEN_TIMEOUT);
@@ -343,9 +364,10 @@ fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
         forced_counts: BTreeMap::new(),
         poll_time: now,
         has_foreign_packs,
+        holds,
     };
     let call = calls.entry(token).or_insert(new_call);
-    (call.poll_time, call.has_foreign_packs) = (now, has_foreign_packs);
+    (call.poll_time, call.has_foreign_packs, call.holds) = (now, has_foreign_packs, holds);
     *requested_pass = call.pass.max(*requested_pass);
     let is_finished = finished_pass >= call.pass;
     records.retain(|(shard, record)| {

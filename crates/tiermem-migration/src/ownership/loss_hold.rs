@@ -52,7 +52,7 @@ pub(super) async fn run_loss_hold(manager: &ClaimManager) {
         loop {
             sleep(CHECK_INTERVAL).await;
             if let Some(term_sum) = manager.member.cluster.find_held_term_sum()
-                && manager.store.erasure.has_recent_call()
+                && manager.store.erasure.has_call_during_hold(&manager.member)
             {
                 let _ = release_hold(manager, term_sum).await;
             }

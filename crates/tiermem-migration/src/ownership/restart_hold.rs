@@ -23,7 +23,7 @@ pub(super) async fn run_restart_hold(manager: &ClaimManager) {
             continue;
         };
         let duration = member.policy.get_config().erasure.compute_restart_hold();
-        if manager.store.erasure.has_recent_call()
+        if manager.store.erasure.has_call_during_hold(member)
             || manager.replicas.is_control_leader()
                 && timer.has_elapsed(member, start_us, duration).await
         {
