@@ -1,0 +1,44 @@
+# A run of the scripts of all fixed bugs
+
+A model tester ran 14 scripts at a time on 18 shared cores, at a load average of 60 to 226. The builds used the development profile.
+
+| Pass | Commit | Scripts | Passed | Failed |
+|---|---|---|---|---|
+| First | 2bcef0ed, before the rules of the archive and the clock | 171 | 164 | 7 |
+| First | f6f89e33, before the rules of erasure | The other 269 | 266 | 3 |
+| Second | f7b8069a, with all three | 341 of 442 | 338 | 3 (SPACE-16, CLIENT-12, BACKUP-37) |
+
+The second pass began with the sections ERASE, ARCHIVE, SPACE and COPY, and continued with BACKUP and TIME until the time ran out.
+Link errors from a stale incremental cache had delayed its build by about 25 minutes.
+
+Of the 24 cases that users of other systems reported, 23 were to run, without the search of a daily user. All 23 passed on f6f89e33.
+On f7b8069a, 23 ran and 23 passed.
+
+## The ten failures of the first pass
+
+| Bug | Cause | Afterwards |
+|---|---|---|
+| ACCESS-16, CLIENT-20, QUORUM-24, QUORUM-28 | `FileNotFoundError`: they started before the build of 86a5a7f was ready. | Passed on f6f89e33 |
+| QUORUM-21 | `KeyError: 'TIERMEM_NEXT_BINARY'` | Its [replacement](replaced-tests-scripts.md) passed on f6f89e33. |
+| TIME-12 | All four puts failed with an unconfirmed time. 2bcef0ed precedes 2ce23467, which carries the interval to clients. | Passed on f6f89e33 |
+| COPY-21 | The set-up made only 47 of 66 claims in 120 s, at a load of 218. | Passed on f6f89e33 at a load of 73 |
+| CLIENT-12 | The tested native module came from `cargo build --workspace`, which enables Tokio's feature `signal`. `cargo tree -p tiermem-python` shows that the package alone does not. | Not run with a module that maturin built |
+| SERVER-12 | See below. | Open |
+| SPACE-16 | See below. | Open |
+
+## SERVER-12
+
+`access/overlapping_range_reads_block_node` failed in 1 of 1 runs on 2bcef0ed, 2 of 6 on f6f89e33, and 1 of 3 on the release f5579644.
+Three to eight of 40 commits of another tenant failed with an error, 15 s or more after the deadline of the reads.
+
+In one failed run, the leader got a quarter of a core, and a stack dump had all four workers in `RangeScanner::scan_part`. The inner frames match
+`dirty_keys::merge_keys`, which compares every sorted run twice for each key. From reading, the runs are many if a flush seals the keys
+before `index-sort` has merged them, because that thread merges only the active keys. A heap in `merge_keys` would bound that cost; it was not tried.
+Why the expired reads were still running was not traced.
+
+## SPACE-16
+
+`storage/compaction_fills_disk_with_metadata` failed in 4 of 4 runs on f6f89e33 and f7b8069a, and in 1 of 4 on f5579644.
+
+The script was known to fail in [one of three runs](attempt-space-18-compaction-beside-full-disk.md), probably through SPACE-18. The release was an optimized
+build and the others were not, so these runs neither show nor exclude a regression. A comparison needs the same profile for both.
