@@ -29,6 +29,11 @@ acknowledged sync, so it can fall inside a rotation or a rewrite, and tears each
 
 In the first run, seed 3 had no power loss with an unsynced batch, and seed 20 had two. `log_audit.rs` therefore also recovers
 copies of logs that are in a write. The planted bug `skipped-log-sync` shows that the check can fail.
+It found one real bug: `bug-torn-log-rewrite.md`.
+
+The files of 8 KiB in seeded runs rotate, and thus sync, after each large batch, so only unit tests have several large batches in one
+file. The engine caches one block for each thread by file number, offset and length, and all simulated nodes share that thread. A
+collision would be a false alarm; none was seen.
 
 Not covered: lost or reordered changes of the directory, ENOSPC and failed syncs inside the engine, the scrub, and the threads of
 `EngineLog` with the races between its writer and its purge.

@@ -25,6 +25,9 @@ pub(super) type SyncFunction = Arc<dyn Fn(&File) -> io::Result<()> + Send + Sync
 pub(super) struct LogFile {
     sync_file: SyncFunction,
     file: Arc<File>,
+    /// A purge appends several batches to such a file without a sync, and the recovery verifies the entries
+    /// of only the last one. Each write is therefore synced, so that no earlier batch can be torn.
+    is_rewrite_file: bool,
     recovery: Arc<Mutex<Option<Recovery>>>,
 }
 
@@ -41,9 +44,14 @@ pub(super) fn convert_sync_error(error: io::Error) -> io::Error {
 }
 
 impl LogFile {
-    pub fn new(file: File, is_recovering: bool, sync_file: SyncFunction) -> Self {
+    pub fn new(
+        file: File,
+        is_rewrite_file: bool,
+        is_recovering: bool,
+        sync_file: SyncFunction,
+    ) -> Self {
         let recovery = Mutex::new(is_recovering.then(Recovery::default));
-        Self { sync_file, file: Arc::new(file), recovery: Arc::new(recovery) }
+        Self { sync_file, is_rewrite_file, file: Arc::new(file), recovery: Arc::new(recovery) }
     }
 
     /// Returns the first error of a read during the recovery, which the engine may have ignored.
@@ -130,6 +138,10 @@ impl Write for FileCursor {
                 _ => error,
             })?
         };
+        if self.handle.is_rewrite_file {
+            // As in the engine's own syncs, a failure panics, so that the engine is not used again.
+            self.handle.sync().unwrap_or_else(|error| panic!("{error}"));
+        }
         self.offset += length as u64;
         Ok(length)
     }

@@ -66,7 +66,8 @@ impl LogFileSystem {
     fn open_file(&self, path: &Path, options: &OpenOptions) -> io::Result<LogFile> {
         let file = open_with_free_descriptors(|| self.reserve.run_write(|| options.open(path)))?;
         let mut recovery = self.recovery.lock();
-        let file = LogFile::new(file, recovery.is_some(), self.sync_file.clone());
+        let is_rewrite_file = path.extension().is_some_and(|extension| extension == "rewrite");
+        let file = LogFile::new(file, is_rewrite_file, recovery.is_some(), self.sync_file.clone());
         if let Some(recovery) = &mut *recovery {
             recovery.unopened_paths.remove(path);
             recovery.files.push(file.clone());

@@ -11,6 +11,9 @@
 //! raft-engine also takes any damage in its last file for a torn write, and drops the remainder.
 //! So batches are numbered, and a marker file has the number of a batch that was synced. The
 //! marker needs no sync itself: it is a lower bound.
+//!
+//! Its recovery verifies the entries of only the last batch of a file. So a batch with entries is
+//! synced before the next one is written.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -263,6 +266,7 @@ impl EngineWriter {
     /// Writes `writes` atomically. After an error nothing has changed.
     pub fn write(&mut self, writes: Vec<(ShardId, LogWrite)>, sync: bool) -> Result<(), Error> {
         let mut builder = BatchBuilder::default();
+        let has_entries = writes.iter().any(|(_, write)| matches!(write, LogWrite::Append(_)));
         let mut changed_groups = BTreeMap::new();
         for (shard, write) in writes {
             let state = changed_groups
@@ -272,7 +276,7 @@ impl EngineWriter {
         }
         let purge_lock = builder.excludes_purge.then(|| self.purge_lock.clone());
         let _guard = purge_lock.as_ref().map(|lock| lock.lock());
-        self.commit(builder.batch, sync || builder.requires_sync)?;
+        self.commit(builder.batch, sync || builder.requires_sync, has_entries)?;
         self.groups.extend(changed_groups);
         Ok(())
     }
@@ -283,10 +287,10 @@ impl EngineWriter {
         super::engine_purge::rewrite_files(&self.engine)
     }
 
-    fn commit(&mut self, mut batch: LogBatch, sync: bool) -> Result<(), Error> {
+    fn commit(&mut self, mut batch: LogBatch, sync: bool, has_entries: bool) -> Result<(), Error> {
         let batch_number = self.batch_number + 1;
         batch.put(NODE_GROUP, BATCH_NUMBER_KEY.into(), codec::encode(&batch_number))?;
-        self.engine.write(&mut batch, sync && !is_planted(Bug::SkippedLogSync))?;
+        self.engine.write(&mut batch, (sync || has_entries) && !is_planted(Bug::SkippedLogSync))?;
         self.batch_number = batch_number;
         if sync
             && let Err(error) = self.sync_marker.write_all_at(&encode_sync_marker(batch_number), 0)

@@ -61,10 +61,10 @@ impl MemoryLog {
         Self { max_sync_latency, state: Mutex::new(state) }
     }
 
-    /// Makes this empty log and its copies also run the real engine, on files below `parent`.
-    pub fn with_engine(mut self, parent: ParentDirectory) -> Self {
+    /// Makes this empty log and its copies also run the real engine, on files of `file_bytes` below `parent`.
+    pub fn with_engine(mut self, parent: ParentDirectory, file_bytes: u64) -> Self {
         self.state.get_mut().engine =
-            check_engine_result(SimulatedEngine::open(parent, Vec::new()));
+            check_engine_result(SimulatedEngine::open(parent, file_bytes, Vec::new()));
         self
     }
 

@@ -24,8 +24,6 @@ use super::engine_files::Engine;
 use super::engine_store::{EngineWriter, open_engine, read_logs};
 use super::{LogWrite, StoredLog};
 
-/// Small, so that a run of seconds rotates, rewrites and reuses files.
-const FILE_BYTES: u64 = 8 << 10;
 const SECTOR_BYTES: usize = 512;
 /// Stands for the interval of the purge thread.
 const BATCHES_PER_PURGE: u64 = 32;
@@ -46,17 +44,19 @@ impl FileState {
     /// Loses the unsynced changes, keeps them, or keeps some sectors and some length.
     fn simulate_power_loss(&self, random: &mut SmallRng) -> Bytes {
         let Self { durable, current } = self;
-        match random.random_range(0..4) {
+        let sector_loss_rate = match random.random_range(0..5) {
             0 => return durable.clone(),
             1 => return current.clone(),
-            _ => {}
-        }
+            2 => 0.5,
+            _ => 0.05,
+        };
         let lengths = durable.len().min(current.len())..=durable.len().max(current.len());
         let lengths = [durable.len(), current.len(), random.random_range(lengths)];
         let mut content = durable.to_vec();
         content.resize(lengths[random.random_range(0..lengths.len())], 0);
         for (old, new) in content.chunks_mut(SECTOR_BYTES).zip(current.chunks(SECTOR_BYTES)) {
-            let length = if random.random() { old.len().min(new.len()) } else { 0 };
+            let length =
+                if random.random_bool(sector_loss_rate) { 0 } else { old.len().min(new.len()) };
             old[..length].copy_from_slice(&new[..length]);
         }
         content.into()
@@ -117,11 +117,16 @@ pub(super) struct SimulatedEngine {
     pending_operations: Vec<Vec<DirectoryState>>,
     device: Arc<Mutex<Device>>,
     parent: ParentDirectory,
+    file_bytes: u64,
 }
 
 impl SimulatedEngine {
     /// Runs the recovery on a new directory with `files`.
-    pub fn open(parent: ParentDirectory, files: Vec<(OsString, Bytes)>) -> Result<Self> {
+    pub fn open(
+        parent: ParentDirectory,
+        file_bytes: u64,
+        files: Vec<(OsString, Bytes)>,
+    ) -> Result<Self> {
         static DIRECTORY_COUNT: AtomicU64 = AtomicU64::new(0);
         let name = DIRECTORY_COUNT.fetch_add(1, Ordering::Relaxed).to_string();
         let directory = (*parent).as_ref().join(name);
@@ -138,10 +143,11 @@ impl SimulatedEngine {
         let synced_device = device.clone();
         let sync_file = Arc::new(move |file: &File| synced_device.lock().sync_file(file));
         let engine =
-            Arc::new(open_engine(&path, FILE_BYTES, &Arc::default(), &Arc::default(), sync_file)?);
+            Arc::new(open_engine(&path, file_bytes, &Arc::default(), &Arc::default(), sync_file)?);
         let writer = EngineWriter::open(engine.clone())?;
         let pending_operations = Vec::new();
-        let mut log = Self { engine, writer, batch_count: 0, pending_operations, device, parent };
+        let mut log =
+            Self { engine, writer, batch_count: 0, pending_operations, device, parent, file_bytes };
         log.write_batch(Vec::new(), true)?;
         Ok(log)
     }
@@ -192,6 +198,6 @@ impl SimulatedEngine {
             let name_hash = u64::from(codec::compute_checksum(name.as_encoded_bytes()));
             (name, file.simulate_power_loss(&mut SmallRng::seed_from_u64(seed ^ name_hash)))
         });
-        Self::open(self.parent.clone(), files.collect())
+        Self::open(self.parent.clone(), self.file_bytes, files.collect())
     }
 }

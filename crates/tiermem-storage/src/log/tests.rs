@@ -119,10 +119,11 @@ fn generate_write(random: &mut SmallRng, model: &MemoryLog, term: u64) -> (Shard
 
 #[tokio::test(start_paused = true)]
 async fn engine_recovers_a_prefix_after_each_power_loss() {
-    for seed in 0..8 {
+    for seed in 0..16 {
         let random = &mut SmallRng::seed_from_u64(seed);
         let directory = std::sync::Arc::new(tempfile::tempdir().unwrap());
-        let mut log = MemoryLog::new(seed, Duration::from_millis(5)).with_engine(directory);
+        let mut log =
+            MemoryLog::new(seed, Duration::from_millis(5)).with_engine(directory, 8 << 10);
         for term in 1..=600 {
             let (batch, sync) = ([generate_write(random, &log, term)], random.random_bool(0.7));
             let is_purge = random.random_bool(0.005);
@@ -136,6 +137,38 @@ async fn engine_recovers_a_prefix_after_each_power_loss() {
             assert_eq!(tiermem_proto::fault::take_violation(), None, "seed={seed}, term={term}");
         }
     }
+}
+
+/// Writes three groups to one file of the engine. A purge copies each of them in its own batch.
+async fn write_large_groups(sync: bool) -> MemoryLog {
+    let directory = std::sync::Arc::new(tempfile::tempdir().unwrap());
+    let log = MemoryLog::new(1, Duration::from_millis(5)).with_engine(directory, 512 << 10);
+    let entry = Entry { index: 1, term: 1, data: vec![7; 140 << 10].into(), ..Entry::default() };
+    for shard in (1..=3).map(ShardId) {
+        log.write(&[(shard, LogWrite::Append(vec![entry.clone()]))], sync).await.unwrap();
+    }
+    log
+}
+
+fn check_power_losses(log: &MemoryLog, seed_count: u64) {
+    for seed in 0..seed_count {
+        drop(log.copy_durable_state(seed));
+        assert_eq!(tiermem_proto::fault::take_violation(), None, "seed={seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn engine_recovers_from_a_power_loss_during_a_large_purge() {
+    let log = write_large_groups(true).await;
+    // After this purge, the entries have no copy outside the rewrite queue.
+    log.purge().await.unwrap();
+    assert!(futures::FutureExt::now_or_never(log.purge()).is_none());
+    check_power_losses(&log, 400);
+}
+
+#[tokio::test(start_paused = true)]
+async fn engine_recovers_from_a_power_loss_after_unsynced_appends() {
+    check_power_losses(&write_large_groups(false).await, 40);
 }
 
 /// Small files and rarely written groups make the engine copy entries and purge truncations.

@@ -17,6 +17,8 @@ use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::time::Instant;
 
 const MAX_SYNC_LATENCY: Duration = Duration::from_millis(4);
+/// Small, so that a run of seconds rotates, rewrites and reuses the files of the real log.
+const LOG_FILE_BYTES: u64 = 8 << 10;
 const FLUSH_LATENCY: Duration = Duration::from_millis(15);
 /// The Unix time at which every simulation starts.
 pub(super) const START_TIME_US: u64 = 1_800_000_000_000_000;
@@ -78,7 +80,7 @@ impl DiskImage {
     pub(super) fn create_empty(seed: u64, log_directory: Option<ParentDirectory>) -> Self {
         let log = MemoryLog::new(seed, MAX_SYNC_LATENCY);
         let log = Arc::new(match log_directory {
-            Some(directory) => log.with_engine(directory),
+            Some(directory) => log.with_engine(directory, LOG_FILE_BYTES),
             None => log,
         });
         Self { disk: Arc::new(MemoryDisk::new(seed)), log, index: Arc::default() }
