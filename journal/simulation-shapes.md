@@ -33,3 +33,12 @@ bug under the basic workload.
 - `reversed-batch-replies` first applied to batches of more than 8 proposals. Seed 12 reached that without a burst, so the bug
   proved nothing about bursts. It now needs 16.
 - The generator of large commits could put and delete the same name. The check of valid requests found that, first in seed 93.
+
+## Measurements
+
+Debug builds on a busy machine, one run each. Seeds 0 to 59 took 111 s of CPU time before, and 107 s after; other changes lie between
+those builds. Over 393 seeds, the mean elapsed time was 2.6 s without a rare addition, 3.0 s with bursts, 3.9 s with large values and
+9.1 s with the real log. The overall mean, 3.1 s, is 19% above the first.
+
+Those 393 seeds from 1,000, and 107 from 10,000, passed on builds before the fix in `bug-torn-log-rewrite.md`. Seeds 0 to 59 passed
+before and after it.
