@@ -8,7 +8,7 @@ A model tester ran 14 scripts at a time on 18 shared cores, at a load average of
 | First | f6f89e33, before the rules of erasure | The other 269 | 266 | 3 |
 | Second | f7b8069a, with all three | 341 of 442 | 338 | 3 (SPACE-16, CLIENT-12, BACKUP-37) |
 
-The second pass began with the sections ERASE, ARCHIVE, SPACE and COPY, and continued with BACKUP and TIME until the time ran out.
+The time ran out during the second pass, which covers all of the sections ERASE, ARCHIVE, SPACE, COPY, BACKUP and TIME.
 Link errors from a stale incremental cache had delayed its build by about 25 minutes.
 
 Of the 24 cases that users of other systems reported, 23 were to run, without the search of a daily user. All 23 passed on f6f89e33.
@@ -42,3 +42,10 @@ Why the expired reads were still running was not traced.
 
 The script was known to fail in [one of three runs](attempt-space-18-compaction-beside-full-disk.md), probably through SPACE-18. The release was an optimized
 build and the others were not, so these runs neither show nor exclude a regression. A comparison needs the same profile for both.
+
+## BACKUP-37
+
+`backup/restore_fails_with_replaced_archive_service` failed in 1 of 4 runs on f7b8069a, 0 of 1 in the first pass, and 0 of 3 on f5579644.
+`restore --accept-data-loss` exited with 0 and warned that "the restored cluster has no backup of its own". The first read then failed for 30 s with
+"the packs are spread over 2 archive services, but --archive leads to 1 of them". That is a refusal and no timeout of the set-up.
+The cause was not traced, so a regression is not excluded. The error shows that `services/count` still named the lost service.
