@@ -22,9 +22,21 @@ Each entry matches its commit, and each replacement is as strict within its rule
 - The two tests with a full archive lost the case of `take-ownership` while empty objects are refused. QUORUM-72 causes that refusal, not a rule of the plan; the manual states it.
 - `check_backup_at` passes the count at every version. Other scenarios still restore versions 5 and 6 without it.
 
-## Replaced by that tester for QUORUM-74, and not yet reviewed
+## Replaced by that tester for QUORUM-74
 
 | Old test | What it asserted | Rule | Replacement |
 |---|---|---|---|
 | `control_survivor_that_is_down_brings_its_split_into_the_map` | The loss is accepted while that survivor is down, and the group is readable. | Members of data shards must answer. | It requires a refusal, and then makes the same check. |
 | `late_survivor_does_not_wait_for_nodes_that_were_lost_by_name`, `late_survivor_waits_for_lost_names.py` | The cluster becomes healthy with a late survivor. | The same | Six nodes, so that the late survivor has only the control group; same assertion. Not run without the fix of QUORUM-53. |
+
+### Verdict of a second reviewer
+
+All three replacements are as strict as the old tests. They are in 00602211; f7b8069a only lists them.
+
+- `control_survivor_that_is_down_brings_its_split_into_the_map` keeps its faults and its final read, and adds a refusal that must name the stopped node. The rule forbids the only
+  step that it has lost, the accepted first command. It passes; it was not run against a mutation.
+- `late_survivor_does_not_wait_for_nodes_that_were_lost_by_name` passes. Without the fix of QUORUM-53 (the match by name in `merge_declarations`), it fails:
+  the control group has no leader after 60 s, and the late survivor has a voter that the other survivor does not know.
+- `late_survivor_waits_for_lost_names.py` printed `OK` with that fix and `BUG` without it, in one run each. The cluster then waited for node-7, which had been declared lost by name.
+
+The last two no longer have a late survivor with a data replica. That case is now refused, which the first test checks.
