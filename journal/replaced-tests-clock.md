@@ -29,3 +29,17 @@ T2 and T3 justify the changes, also the weaker fault. I found no missing entry.
 |---|---|---|---|
 | `shard_matches_the_model` | The effect of `SetInitialOffset` at any position | It is a field of an append, and no release wrote it elsewhere. | The same test and seed, in which some appends have an `initial_offset` |
 | `ttl_of_an_imported_group_counts_from_the_import` | The effect of `RestartTtl` | The decoder converts it. | The same assertions with `ttl_start_time`; `recorded_entries_keep_their_effect_in_every_encoding` has entries with `RestartTtl`. |
+
+## Verdict of an independent reviewer on the tagged commit entry
+
+Both replacements are as strict for the entries that f5579644 writes, and for `RestartTtl` as the last operation. I read the test changes of e0eb7539,
+`compat.rs`, the recorder in e41e4986 and the writer in f5579644. I ran none of these tests, and did not read the writer of format 3.
+
+- `shard_matches_the_model`: f5579644 writes `SetInitialOffset` only directly before its append. The model still checks the offset. The same seed
+  now yields another sequence, because the generator draws other values.
+- `ttl_of_an_imported_group_counts_from_the_import` alone is weaker, because it no longer decodes `RestartTtl`. The recorded log closes that gap: the recorder
+  appends it to a commit of format 3 with probability 0.5, with a time on either side of the write time, and the test compares all rows with those of f5579644.
+- The table omits three conversions, whose assertions are unchanged: `initial_offset_above_the_limit_of_format_4_needs_cluster_version_5`,
+  `clamp_lowers_future_ttl_starts_except_those_of_later_commits`, and `commit_at` in `ttl_stamps.rs`.
+- It also omits that `build_commit` now always encodes a TTL start. A commit without one is covered by the recorded log.
+- No test names the two errors of `upgrade_operations` for a misplaced operation.
