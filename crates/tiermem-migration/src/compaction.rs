@@ -15,25 +15,29 @@ use tokio::time::Instant;
 use crate::attempt::Remainder;
 use crate::engine::{Engine, STEP_GROUP_COUNT, TICK};
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
+use crate::queue::GroupQueue;
 
 /// A move does not finish while a lost copy has no source, and erasure must not wait for that.
 const MOVE_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Engine {
-    pub(crate) async fn compact_segments(&self) -> Result<TaskReport> {
+    pub(crate) async fn compact_queued_files(
+        &self,
+        queue: &GroupQueue<BTreeSet<FileId>>,
+    ) -> Result<TaskReport> {
         // The requests of one round share attempts.
         tokio::time::sleep(TICK).await;
         let has_space = || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
         if self.should_defer_compaction() && has_space() {
             return Ok(TaskReport::DONE.run_after(Duration::ZERO));
         }
-        let requests: BTreeMap<_, _> = self.compactions.take_all().into_iter().collect();
+        let requests: BTreeMap<_, _> = queue.take_all().into_iter().collect();
         for group in self.compact_files(&requests, Purpose::SegmentCompaction).await?.deferred {
             // After a failed upload, erasure repeats its requests for packs, and sends fewer at once if
             // the archive is full. A group that is only busy stays queued, because it may rarely be idle.
             let can_upload = !self.upload_backoff.is_active();
             for file in requests[&group].iter().filter(|file| can_upload || file.pack().is_none()) {
-                self.compactions.update(group.clone(), |files| files.extend([file]));
+                queue.update(group.clone(), |files| files.extend([file]));
             }
         }
         Ok(TaskReport::DONE)

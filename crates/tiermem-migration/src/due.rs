@@ -232,6 +232,7 @@ impl Engine {
         for (_, group) in &due {
             running.remove(group);
         }
-        Ok((due.len() + running.len() + self.compactions.count_groups()) as u64)
+        let queued_count = self.compactions.count_groups() + self.pack_rewrites.count_groups();
+        Ok((due.len() + running.len() + queued_count) as u64)
     }
 }

@@ -82,6 +82,8 @@ pub(crate) struct Engine {
     pub dram_promotions: GroupQueue<AgingTime>,
     /// The sparse segments that each group must leave.
     pub compactions: GroupQueue<BTreeSet<FileId>>,
+    /// The packs that each group must leave for an erasure.
+    pub pack_rewrites: GroupQueue<BTreeSet<FileId>>,
     /// Groups whose warm copy a repair may have dropped.
     pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
     /// Locked while reservations of DRAM are checked or changed.
@@ -126,6 +128,7 @@ impl Engine {
             restorations: GroupQueue::new(&trigger, Task::Restoration),
             dram_promotions: GroupQueue::new(&trigger, Task::DramPromotion),
             compactions: GroupQueue::new(&trigger, Task::SegmentCompaction),
+            pack_rewrites: GroupQueue::new(&trigger, Task::PackRewrite),
             repaired_groups: Mutex::default(),
             dram_targets: tokio::sync::Mutex::default(),
             has_packs: AtomicBool::new(false),

@@ -79,11 +79,15 @@ impl Leadership {
         result.unwrap_or_else(|| Err(Error::not_leader(None)))
     }
 
-    /// A holder asks to move the live payloads of `groups` out of its sparse segment `file`, into
-    /// a new segment on the same node. It repeats the request while references remain.
+    /// Queues the move of the live payloads of `groups` out of `file`, into a new pack or a new
+    /// segment on the same node. The caller repeats the request while references remain.
     pub fn compact(&self, file: FileId, groups: Vec<GroupKey>) {
+        let queue = match file {
+            FileId::Segment(_) => &self.engine.compactions,
+            FileId::Pack(_) => &self.engine.pack_rewrites,
+        };
         for group in groups {
-            self.engine.compactions.update(group, |files| files.extend([file]));
+            queue.update(group, |files| files.extend([file]));
         }
     }
 

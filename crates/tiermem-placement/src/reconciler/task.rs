@@ -39,8 +39,11 @@ pub enum Task {
     Restoration,
     /// Uploads and demotes early while the holders are nearly full.
     Eviction,
-    /// Empties the files that holders and erasure have named.
+    /// Empties the segments that holders and erasure have named.
     SegmentCompaction,
+    /// Empties the packs that erasure has named. It is separate from `SegmentCompaction`, so that a slow
+    /// upload does not delay the segments of other groups.
+    PackRewrite,
     /// Keeps the groups with a DRAM target in DRAM.
     DramTargets,
     /// Copies the overrides of a namespace that begins in an earlier shard.

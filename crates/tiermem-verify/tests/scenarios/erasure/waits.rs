@@ -126,3 +126,36 @@ fn blocked_replica_move_does_not_stop_the_erasure_of_segments() -> Result<()> {
         erase_group(scenario, 0).await
     })
 }
+
+/// The groups 0 and 1 share only a pack, and the groups 2 and 3 share their segments.
+#[test]
+fn slow_pack_rewrite_does_not_delay_the_erasure_of_other_segments() -> Result<()> {
+    run_script_once(create_options(), async |scenario| {
+        tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(1))?;
+        sleep_seconds(10).await;
+        scenario.move_group(0, Tier::Archive).await?;
+        scenario.move_group(1, Tier::Archive).await?;
+        scenario.delete_group(0).await?;
+        let rewrite_breakpoint = scenario.breakpoints.set("SegmentCompaction.before_begin");
+        poll_erasure(scenario).await;
+        let rewrite_hit = rewrite_breakpoint.wait_for_hit().await?;
+
+        // A node pass waits for the attempts that are open, so the rewrite begins after that step.
+        tokio::try_join!(biased; scenario.write_turn(2), scenario.write_turn(3))?;
+        sleep_seconds(20).await;
+        ensure!(find_group(scenario, 2).await?.contains(&"segments"), "no segment has group 2");
+        scenario.delete_group(2).await?;
+        let service = scenario.get_service(0)?;
+        service.erase(2).await?;
+        sleep_seconds(3).await;
+        let upload_breakpoint = scenario.breakpoints.set("Upload.before_put");
+        drop(rewrite_hit);
+        let upload_hit = upload_breakpoint.wait_for_hit().await?;
+
+        sleep_seconds(60).await;
+        let (kinds, pending) = (find_group(scenario, 2).await?, service.erase(2).await?.pending);
+        ensure!(!kinds.contains(&"segments"), "a segment has group 2; pending={pending:?}");
+        drop(upload_hit);
+        wait_for_absence(scenario, 2, 120).await
+    })
+}
