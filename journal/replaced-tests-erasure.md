@@ -11,3 +11,12 @@
 The three entries match their diffs, the replacements are as strict, and the commits weaken no unlisted test.
 `slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group` covers less than its name says: the other group has only
 a value of 5 bytes. With larger values in a shared segment, the export delays the erasure, and can fail (ERASE-34).
+
+## A test that the change of ERASE-12 had missed
+
+| Old test | What it asserted | Rule | Replacement |
+|---|---|---|---|
+| `erase_reports_a_prefix_that_only_a_boundary_keeps` | Both calls exit with 0, and only the second names the prefix. | ERASE-12 | The same test expects exit code 0 of the first call, and 1 of the second. |
+
+Verdict of an independent reviewer, who read the diff and `erase.rs` but did not run the test: it is as strict. Both exit codes are exact, and the assertion
+on the message is unchanged. That message follows only a complete erasure, so a timeout with the same exit code cannot pass.
