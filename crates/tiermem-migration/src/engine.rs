@@ -95,6 +95,7 @@ pub(crate) struct Engine {
     pub trigger: Arc<TaskTrigger>,
     pub task_states: TaskStates,
     pub inactivity_times: InactivityTimes,
+    pub pending_moves: crate::moves::PendingMoves,
     /// The latest repair has found a file that is damaged or on a failed node.
     pub is_restoring_redundancy: AtomicBool,
     /// The damaged files with live payloads, as of the last view.
@@ -136,6 +137,7 @@ impl Engine {
             trigger,
             task_states: TaskStates::default(),
             inactivity_times: InactivityTimes::default(),
+            pending_moves: Default::default(),
             is_restoring_redundancy: AtomicBool::new(true),
             damaged_files: Mutex::default(),
         }

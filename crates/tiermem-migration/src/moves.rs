@@ -1,7 +1,10 @@
 //! Explicit moves. They fence automatic migrations, and are exempt from damping.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tiermem_placement::Job;
 use tiermem_placement::dram::{FULL_LOAD_ROW_COUNT, select_all_payloads};
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
@@ -14,6 +17,36 @@ use crate::engine::Engine;
 const MAX_FAILURE_COUNT: u32 = 5;
 /// The pause while a repair or another move has the group. It grows with each failure.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The call of a client that waits for a migration.
+struct PendingMove {
+    group: GroupKey,
+    tier: DurableTier,
+    request_time: AgingTime,
+    is_complete: AtomicBool,
+}
+
+/// The running calls of one shard. A group has one migration at a time, so a migration completes
+/// all calls for its group and tier that precede its plan. Otherwise each would repeat it.
+#[derive(Default)]
+pub(crate) struct PendingMoves(Mutex<Vec<Weak<PendingMove>>>);
+
+impl PendingMoves {
+    /// The call is pending until the result is dropped.
+    fn register_call(&self, call: PendingMove) -> Arc<PendingMove> {
+        let (call, mut calls) = (Arc::new(call), self.0.lock());
+        calls.retain(|call| call.strong_count() > 0);
+        calls.push(Arc::downgrade(&call));
+        call
+    }
+
+    /// Lists the pending calls with the group and the tier of `call`, including itself.
+    fn list_equal_calls(&self, call: &PendingMove) -> Vec<Arc<PendingMove>> {
+        let calls = self.0.lock();
+        let pending = calls.iter().filter_map(Weak::upgrade);
+        pending.filter(|other| other.tier == call.tier && other.group == call.group).collect()
+    }
+}
 
 /// Refuses a move to a slower tier than an object of the group is pinned to.
 fn check_pins(group: &GroupKey, record: &GroupRecord, tier: Tier) -> Result<()> {
@@ -42,8 +75,17 @@ impl Engine {
         let request_time = self.member.get_aging_time();
         let durable_tier =
             if tier == Tier::Archive { DurableTier::Archive } else { DurableTier::Nvme };
+        let call = self.pending_moves.register_call(PendingMove {
+            group: group.clone(),
+            tier: durable_tier,
+            request_time,
+            is_complete: false.into(),
+        });
         let mut failure_count = 0;
-        loop {
+        while !call.is_complete.load(Ordering::Acquire) {
+            let served_calls = self.pending_moves.list_equal_calls(&call);
+            let request_time =
+                served_calls.iter().map(|call| call.request_time).fold(request_time, Ord::max);
             let job = {
                 let rows = self.shard.take_snapshot().rows;
                 let record = self
@@ -63,6 +105,9 @@ impl Engine {
             };
             let remainder = self.run_batch(vec![job]).await;
             if remainder.is_empty() {
+                for served_call in served_calls {
+                    served_call.is_complete.store(true, Ordering::Release);
+                }
                 break;
             }
             failure_count += remainder.failed_count as u32;
