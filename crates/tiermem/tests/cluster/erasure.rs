@@ -371,7 +371,7 @@ async fn erase_reports_a_prefix_that_only_a_boundary_keeps() {
     for (address, is_expected) in [("users/carol-1", false), ("users/carol-3", true)] {
         let output = command_line.run(&["erase", address, "--max-wait=120s"], b"").await;
         let diagnostics = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success(), "{diagnostics}");
+        assert_eq!(output.status.code(), Some(is_expected.into()), "{diagnostics}");
         assert_eq!(diagnostics.contains("keeps \"carol-\""), is_expected, "{diagnostics}");
     }
 }
