@@ -216,6 +216,7 @@ impl BatchBuilder {
                 Some((_, last)) if index > last => self.clear_entries(group, state),
                 Some((first, last)) if index > first => {
                     state.span = Some((index, last));
+                    self.requires_sync = true;
                     self.batch.add_command(group, Command::Compact { index });
                     self.batch.put(group, FIRST_INDEX_KEY.into(), codec::encode(&index))
                 }
