@@ -48,8 +48,10 @@ Not covered: lost or reordered changes of the directory, ENOSPC and failed syncs
 - A file sequence number in each checksum if files are reused, and a way to tell damage to a synced batch from a torn tail.
 - The contract of `LogStore`. Keep `MemoryLog` as its model, and delete `simulated_engine.rs`.
 
-## Open: a truncation can become durable in part
+## A truncation could become durable in part
 
 Seed 20012 recovered a log that began at index 143, while it began at 91 in the synced batches and at 345 in the written ones. By
 reading the code, the periodic purge had released files because of a truncation that was not synced yet. A node truncates only entries
 that its index has flushed, so it needs none of them, but the result is no prefix of the batches.
+
+A batch with a truncation is now synced. The cost of that sync was not measured.
