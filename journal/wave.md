@@ -347,3 +347,25 @@ it was the first run on that disk. The cause is not known, and the run counts.
 
 The ratio of run 4 understates the effect of the scheduler, because its quiet p99 was the highest of the four. Its median recall
 rose from 1.5 to 3.9 ms, and its commit p99 from 25 to 94 ms.
+
+## A reduced wave, before format 5
+
+**All three runs of a reduced wave miss the cost gate, so their ratios do not count as a pass.** The command is `wave --wave-size 4GB
+--wave-percent 60 --groups 10000 --rate 2000 --warmup 10 --quiet 20 --reclamation-timeout 30`, which allows half the default time
+for that gate. It ran on an idle 32-vCPU AMD EPYC VM with one virtio disk, with five nodes and the archive service on 8 vCPUs.
+No run had an error or a wrong answer.
+
+| Figure | Median (range) | Target |
+|---|---|---|
+| Recall p99 before the wave; after it | 5.4 ms (3.5 to 5.9); 4.5 ms (3.7 to 4.6) | |
+| Recall p99 in the wave | 3.4 ms (3.2 to 5.1) | |
+| Ratio | 0.98 (0.86 to 1.11) | 1.2 |
+| Worst window | 1.31 (1.21 to 2.13) | 1.5; missed in one run |
+| Month-old p99 in the wave, of 61 to 95 reads | 6.8 ms (6.3 to 7.0) | 10 ms |
+| Commit p99 in the wave | 12 ms (11 to 21) | |
+| MB/s | 168 (161 to 176) | 139 |
+| Objects/s | 1,017 (993 to 1,063) | 833 |
+| Cost ratio 30 s after the last upload | 1.167 (1.161 to 1.169) | 1.15; missed |
+| Cost of three NVMe copies over that of the year of history | 6.7 (6.3 to 7.0) | 5 |
+
+The load takes about 5.3 vCPUs even in the quiet periods. The quiet p99 varies more than the wave changes it, so one ratio says little.
