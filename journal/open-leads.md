@@ -7,8 +7,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | ERASE | A pass waits for the backups of every relative that has just split, and a node that restarts repeats its pass. Promotions and moves preempt the rewrite of a pack without a limit. See [the measurements](erasure-duration.md). |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
-| SERVER | On a saturated machine, the script of SERVER-12 fails in about one of three runs, also on f5579644: reads over unflushed tombstones outlast their deadline. See [the stack dump](tester-scripts.md#server-12). |
-| BACKUP | In one of four runs of the script of BACKUP-37, reads failed for at least 30 s after a successful `restore --accept-data-loss` with a replaced archive service. See [the output](tester-scripts.md#backup-37). |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions and the probe; see [ERASE-31](bug-erase-31-new-process-hides-versions.md). |
 | QUORUM | An accepted loss of the control group does not wait for a `down` node that has become a member of a data shard only in entries that no answering voter has applied. That node may have an unknown split, as in QUORUM-74. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |

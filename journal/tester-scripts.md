@@ -49,3 +49,40 @@ build and the others were not, so these runs neither show nor exclude a regressi
 `restore --accept-data-loss` exited with 0 and warned that "the restored cluster has no backup of its own". The first read then failed for 30 s with
 "the packs are spread over 2 archive services, but --archive leads to 1 of them". That is a refusal and no timeout of the set-up.
 The cause was not traced, so a regression is not excluded. The error shows that `services/count` still named the lost service.
+
+## Follow-up by a second model tester
+
+Both main and f5579644 used the development profile here. CLIENT-12 passed in 1 of 1 runs with a module that maturin built.
+The remaining failure of the script of SERVER-12 is now SERVER-16; it was not run again.
+
+### The failure of the script of BACKUP-37 is BACKUP-54, and no regression
+
+The unchanged script passed 3 of 3 runs on each build. A variant, under more load, read all 80 groups before and after `archive take-ownership`.
+
+| Build | Runs with failed reads | Groups that failed in those runs |
+|---|---|---|
+| main | 7 of 12 | 1 to 17 |
+| f5579644 | 6 of 12 | 3 to 15 |
+
+With `--accept-data-loss`, `read_shard_backups` checks the manifest and the row objects, and the load skips its check of the packs. So a backup is selected
+if those objects are on the surviving service, even if its packs are not. The [fix of BACKUP-37](bug-backup-37-replaced-archive-service.md) names that cost.
+A read then gets `NotFound`, which `confirm_absence` replaces with the error about the services, because `services/count` still names the lost one.
+After `archive take-ownership`, the same number of reads failed with another `UnavailableError`. All other reads returned a committed value.
+The locations of the packs were inferred from the code, and not inspected.
+
+The class is promise: the operator has accepted the loss, docs/backup.md says that the restore continues without missing payloads, and no answer is wrong.
+
+### Review of "Serve concurrent moves of a group with one migration"
+
+This review only read the code. It found no call that succeeds without a migration of its own data to its durable tier.
+The served calls are listed before the snapshot and before `BeginMigration`, so the plan includes every commit that preceded them, and a deposed leader completes none.
+A deferred or failed job completes no call. Each call checks the pins and the DRAM capacity in its first iteration, and sets or clears the DRAM hold itself.
+
+That last step is not atomic with the migration. A served move to DRAM can wake after a concurrent move to the archive has finished, and then holds an archived group in DRAM.
+A served move to the archive can likewise clear the hold of a concurrent move to DRAM, so that both succeed and the group is on NVMe.
+The race existed before, but its window now includes one pause of the loop, 20 to 320 ms. It affects only the placement, and was not reproduced.
+
+### The script of SPACE-16 fails on both builds
+
+It failed in 3 of 3 runs on main and in 3 of 3 on f5579644, with 11 and 9 of 15 disks below 16 MiB, at a load average of up to about 70.
+It already runs under the open SPACE-18, so it has no new ID. It also remains under SPACE-16, where it can fail `pytest regressions --fixed`.

@@ -49,7 +49,11 @@ def check_restore(is_control: bool) -> bool:
             print(f"restore exited with {result.returncode}: {result.stderr.strip()}")
             if result.returncode == 0:
                 client = tiermem.Client(cluster.endpoints, timeout=30)
-                return not all(client.group(name, "chat").get("state") for name in NAMESPACES)
+                try:
+                    return not all(client.group(name, "chat").get("state") for name in NAMESPACES)
+                except tiermem.UnavailableError as error:
+                    print(f"a read after the restore failed: {error}")
+                    return True
         return True
 
 
