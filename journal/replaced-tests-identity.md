@@ -24,3 +24,11 @@ and that the unit test `detect_copy_returns_expected_decision` lost that name wh
 | PLACEMENT-12 | With tiers of 32 MiB, nine seeds had spreads of 5 to 12 points, around the bound of 10. | One seed, with tiers of 16 MiB and 500 files. Eight seeds had 28 to 39 points. The bound and the passing test at 32 MiB are unchanged. No other helper has reviewed this change. |
 
 f6f89e33 is justified, because the quota is approximate. It did let any error about `thread-deleted` count, also one of the quota, so the script now requires "the source lacks it". It passed once with that.
+
+## Review of the change to PLACEMENT-12 in 8624aef7
+
+Accepted, by a helper who did not write it. The passing test has the same seeds, capacities, file count and bounds, and `small_capacity_mib - 4` equals the former 28.
+The expected failure keeps the bound of 10 points and its panic message, so a refused commit or another error cannot satisfy it. It no longer searches 36 seeds for a marginal failure.
+
+One case is lost: no test requires 10 points at 32 MiB, which the README still lists; the passing test allows 14. A fix of PLACEMENT-12 must therefore also lower that bound to 10,
+over the former 36 seeds. The spreads of the other seven seeds were not measured again.

@@ -13,8 +13,9 @@ pub struct DirectoryIdentity {
     pub may_be_copy: bool,
     /// These are not the files with which the node was last a member at its registered address.
     pub has_copied_files: bool,
-    /// The directory had no state when the process started, so it is no copy at any address.
-    pub is_empty: bool,
+    /// The directory had no peer addresses when the process started. A node first stores them when
+    /// its map has its own address.
+    pub is_unregistered: bool,
     /// The endpoint from which an operator has moved the node, as `--moved-from` states it.
     pub moved_from: Option<String>,
 }

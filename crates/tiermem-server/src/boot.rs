@@ -203,7 +203,8 @@ impl Host {
 }
 
 /// Keeps the peer addresses outside the index, so that a node without seeds finds its cluster
-/// after it has lost its metadata.
+/// after it has lost its metadata. They also mark the directory of a member, which counts as a copy at
+/// an unregistered address, so the first write waits until the map has the address in `info`.
 async fn store_peer_addresses(
     service: Arc<NodeService>,
     directory: std::sync::Weak<DataDirectory>,
@@ -213,11 +214,16 @@ async fn store_peer_addresses(
     loop {
         if let (Ok(map), Some(directory)) = (service.get_map(), directory.upgrade()) {
             let is_registered = map.nodes.values().any(|node| node.info == info);
+            let has_address = (map.find_node(&info.name))
+                .is_some_and(|id| map.nodes[&id].info.peer_address == info.peer_address);
             let nodes = map.nodes.into_values();
             let addresses: Vec<_> = nodes.map(|node| node.info.peer_address).collect();
             if addresses != stored_addresses {
                 let written = addresses.clone();
                 let store = move || {
+                    if !has_address && directory.read_peer_addresses().is_empty() {
+                        return Ok(());
+                    }
                     if is_registered {
                         record_member_files(&directory)?;
                     }

@@ -40,8 +40,7 @@ pub(crate) fn read_directory_identity(directory: &DataDirectory) -> io::Result<D
         attributes: codec::encode(&(path.as_os_str().as_bytes(), inode, birth_time, device_ids)),
         may_be_copy: !is_original,
         has_copied_files,
-        is_empty: directory.read_peer_addresses().is_empty()
-            && !fs::read_dir(&index_path).is_ok_and(|mut entries| entries.next().is_some()),
+        is_unregistered: directory.read_peer_addresses().is_empty(),
         moved_from: None,
     })
 }

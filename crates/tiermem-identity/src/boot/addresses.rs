@@ -14,7 +14,7 @@ use crate::{ArchiveOwnership, DirectoryIdentity, NodeHistory};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum AddressChange {
-    /// The node has its registered address, or an empty directory.
+    /// The node has its registered address, or a directory that has never been a member elsewhere.
     None,
     Confirmed,
     Unconfirmed,
@@ -22,13 +22,18 @@ pub(super) enum AddressChange {
 
 impl AddressChange {
     /// `previous` is the stored registration, if it has another peer address. `moved_from` confirms one
-    /// move only, so a copied command line has no effect.
-    pub fn classify_move(directory: &DirectoryIdentity, previous: Option<Registration>) -> Self {
+    /// move only, so a copied command line has no effect. `has_other_fingerprint` reveals a copy whose
+    /// peer addresses were deleted.
+    pub fn classify_move(
+        directory: &DirectoryIdentity,
+        previous: Option<Registration>,
+        has_other_fingerprint: bool,
+    ) -> Self {
         match previous {
             Some(previous) if directory.moved_from.as_deref() == Some(previous.endpoint) => {
                 Self::Confirmed
             }
-            Some(_) if !directory.is_empty => Self::Unconfirmed,
+            Some(_) if !directory.is_unregistered || has_other_fingerprint => Self::Unconfirmed,
             _ => Self::None,
         }
     }

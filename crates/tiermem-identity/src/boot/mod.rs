@@ -117,7 +117,11 @@ impl BootIdentity {
             is_confirmed: has_fingerprint.unwrap_or(has_address && !directory.may_be_copy),
             may_be_copy: directory.may_be_copy || previous.is_some(),
             has_stored_fingerprint: stored.fingerprint.is_some(),
-            address_change: AddressChange::classify_move(directory, previous),
+            address_change: AddressChange::classify_move(
+                directory,
+                previous,
+                has_fingerprint == Some(false),
+            ),
             initial_generation: generation,
             initial_start: stored.ownership.starts.get_position(),
             has_new_history: false,

@@ -21,7 +21,7 @@ fn create_boot(change: Change, ownership: &ArchiveOwnership) -> BootIdentity {
         Restart | NewAddress => {}
         CopiedFiles => (directory.attributes, directory.has_copied_files) = (vec![1], true),
         MovedFrom(endpoint) => directory.moved_from = Some(endpoint.to_owned()),
-        EmptyAtNewAddress => directory.is_empty = true,
+        EmptyAtNewAddress => directory.is_unregistered = true,
     }
     let registration = Some(Registration { endpoint: "old", peer_address: "old" });
     let stored =

@@ -88,6 +88,18 @@ async fn copied_directory_replaces_a_stopped_node_only_with_moved_from() {
     expect_admission(ServerOptions { data_directory, moved_from: None, ..member }, &client).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copied_directory_without_peer_addresses_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut nodes, client) = start_cluster(root.path()).await;
+    let mut original = nodes.pop().unwrap().stop().await;
+    original.seed_endpoints = nodes.iter().map(TestNode::get_endpoint).collect();
+    original.moved_from = Some(original.listen_address.to_string());
+    let copy = copy_directory(&expect_admission(original, &client).await, "copy");
+    std::fs::remove_file(copy.data_directory.join("peers")).unwrap();
+    expect_refusal(copy, &nodes[0]).await;
+}
+
 async fn forward_connections(listener: tokio::net::TcpListener, target: std::net::SocketAddr) {
     while let Ok((mut inbound, _)) = listener.accept().await {
         tokio::spawn(async move {
