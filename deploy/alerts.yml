@@ -1,4 +1,4 @@
-# Prometheus alert rules for tiermem. They expect the scrape job `tiermem` of docs/monitoring.md.
+# Prometheus alert rules for tiermem. They expect the scrape job `tiermem` of docs/operations/monitoring.md.
 groups:
   - name: tiermem
     rules:

@@ -4,10 +4,10 @@ Model testers and the authors of the fixes reported these from reading the code,
 
 | Section | Lead |
 |---|---|
-| ERASE | A pass waits for the backups of every relative that has just split, and a node that restarts repeats its pass. Promotions and moves preempt the rewrite of a pack without a limit. See [the measurements](erasure-duration.md). |
+| ERASE | A pass waits for the backups of every relative that has just split, and a node that restarts repeats its pass. Promotions and moves preempt the rewrite of a pack without a limit. See [the measurements](design/erasure-duration.md). |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
-| ERASE | ERASE-15 may remain if the bucket refuses both calls about versions and the probe; see [ERASE-31](bug-erase-31-new-process-hides-versions.md). |
+| ERASE | ERASE-15 may remain if the bucket refuses both calls about versions and the probe; see [ERASE-31](bugs/erase-31-new-process-hides-versions.md). |
 | QUORUM | An accepted loss of the control group does not wait for a `down` node that has become a member of a data shard only in entries that no answering voter has applied. That node may have an unknown split, as in QUORUM-74. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
 | CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |

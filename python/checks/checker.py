@@ -194,7 +194,7 @@ def check_holds(events: list[Event]) -> str | None:
         elif event.operation in ("commit", "download"):
             held_tier = None
         elif event.operation == "stat" and not event.error:
-            # docs/placement.md exempts a hold in DRAM, and one on NVMe that is 95% full.
+            # docs/reference/placement.md exempts a hold in DRAM, and one on NVMe that is 95% full.
             is_exempt = held_tier == "nvme" and any(
                 period.start_time < event.end_time and move_time < period.end_time
                 for period in full_periods

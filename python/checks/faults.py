@@ -1,4 +1,4 @@
-"""The faults. Each starts at a healthy status and stays within docs/guarantees.md."""
+"""The faults. Each starts at a healthy status and stays within docs/reference/guarantees.md."""
 
 import contextlib
 import errno

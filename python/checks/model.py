@@ -1,4 +1,4 @@
-"""The sequential specification of one group, written from docs/api.md."""
+"""The sequential specification of one group, written from docs/reference/api.md."""
 
 from dataclasses import dataclass, field
 

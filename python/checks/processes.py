@@ -26,7 +26,7 @@ cluster = {{ failure_timeout = "3s", log_retention = "256 KiB" }}
 
 
 class LivenessError(Exception):
-    """The cluster did not make the progress that docs/guarantees.md states."""
+    """The cluster did not make the progress that docs/reference/guarantees.md states."""
 
 
 def wait_until(description: str, condition: Callable[[], object]) -> None:

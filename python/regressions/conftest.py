@@ -19,9 +19,9 @@ def pytest_addoption(parser):
 
 
 def read_open_bug_ids():
-    """Returns the IDs under "Known issues" in the README."""
-    readme = (CHECKOUT / "README.md").read_text()
-    return set(re.findall(r"^\| ([A-Z]+-\d+) \|", readme, re.MULTILINE))
+    """Returns the IDs in the table of known issues."""
+    page = (CHECKOUT / "docs/reference/known-issues.md").read_text()
+    return set(re.findall(r"^\| ([A-Z]+-\d+) \|", page, re.MULTILINE))
 
 
 def pytest_generate_tests(metafunc):

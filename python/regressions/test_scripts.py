@@ -41,8 +41,8 @@ def test_script(script, is_fixed, is_deterministic, checkout, release_environmen
     if is_fixed:
         assert exit_code == 0
     elif exit_code == 1:
-        pytest.xfail("a known issue in README.md")
+        pytest.xfail("listed in docs/reference/known-issues.md")
     elif is_deterministic:
-        pytest.fail(f"exit code {exit_code}, expected 1; if the bug is fixed, update README.md")
+        pytest.fail(f"exit code {exit_code}, expected 1; if it is fixed, update the known issues")
     else:
         pytest.skip(f"{script.name} depends on timing, and exited with {exit_code} instead of 1")

@@ -1,4 +1,4 @@
-"""A client that grpcio-tools generates from the .proto files, used as docs/api.md describes."""
+"""A client that grpcio-tools generates from the .proto files; see docs/reference/api.md."""
 
 import importlib
 import itertools
@@ -40,8 +40,10 @@ def generated(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamesp
 
 
 def run_example(marker: str, endpoint: str) -> dict[str, Any]:
-    """Run the example of docs/api.md that contains `marker`, and return its variables."""
-    examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/api.md").read_text(), re.S)
+    """Run the example of docs/reference/api.md that contains `marker`, and return its variables."""
+    examples = re.findall(
+        r"```python\n(.*?)```", (REPOSITORY / "docs/reference/api.md").read_text(), re.S
+    )
     (example,) = (example for example in examples if marker in example)
     assert DOCUMENTED_ENDPOINT in example
     variables: dict[str, Any] = {"grpc": grpc}

@@ -101,6 +101,6 @@ def test_turn_of_a_slow_clock_is_not_hidden(client, namespace, is_fork, is_impor
 
 
 def test_imported_branches_of_format_1_are_ordered_by_id(client, namespace):
-    """A limit in docs/guarantees.md: the thread equals one whose turn b came last."""
+    """A limit in docs/reference/guarantees.md: the thread equals one whose turn b came last."""
     write_skewed_thread(client, namespace, is_fork=True, is_imported=True)
     assert read_questions(create_chat(TiermemSaver(client, namespace=namespace))) == "ab"

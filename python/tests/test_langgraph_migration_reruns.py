@@ -426,7 +426,9 @@ def test_source_has_no_trace_of_a_run_that_only_answered(backend):
 
 
 @only_sqlite
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit in docs/guarantees.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a limit in docs/reference/guarantees.md"
+)
 def test_deletion_of_a_migrated_run_restores_the_interrupt_that_it_answered(backend, saver):
     source = create_form(backend.saver)
     source.invoke({"notes": []}, CONFIG)

@@ -23,7 +23,8 @@ enum Task {
     Check,
     /// Run every Rust and Python test.
     Test,
-    /// Run the scripts of all fixed bugs in parallel. It needs root; see docs/guarantees.md.
+    /// Run the scripts of all fixed bugs in parallel. It needs root; see
+    /// docs/reference/guarantees.md.
     Regressions {
         /// Passed to pytest.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -35,7 +36,8 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         pytest_arguments: Vec<String>,
     },
-    /// Run the S3 contract, the demo and a chaos run against SeaweedFS; see docs/archive.md.
+    /// Run the S3 contract, the demo and a chaos run against SeaweedFS; see
+    /// docs/operations/archive.md.
     TestS3 {
         /// Passed to pytest.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
@@ -47,13 +49,13 @@ enum Task {
     Fuzz(fuzz::Options),
     /// Run rustfmt, clippy, ruff and mypy without changing any source file.
     Lint,
-    /// Compare the LangGraph checkpointer with the PostgreSQL saver; see docs/frameworks.md.
+    /// Compare the LangGraph checkpointer with the PostgreSQL saver; see docs/guide/frameworks.md.
     BenchLanggraph {
         /// Passed to python/benchmarks/langgraph_savers.py.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         script_arguments: Vec<String>,
     },
-    /// Measure the recall, size and maintenance of LangGraph data; see docs/frameworks.md.
+    /// Measure the recall, size and maintenance of LangGraph data; see docs/guide/frameworks.md.
     BenchAdapters {
         /// Passed to python/benchmarks/adapter_costs.py.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]

@@ -3,7 +3,7 @@
 //! Admitted work shares run queues, sockets and the disk in arrival order. A small call is
 //! fast only if little other work has been admitted, whatever its own position in a queue was.
 //! Bulk work is therefore throttled by the latency of small calls. Small calls are not throttled,
-//! because that starved the busiest tenant in any slowdown; see `journal/admission.md`.
+//! because that starved the busiest tenant in any slowdown; see `journal/design/admission.md`.
 
 use tokio::time::Instant;
 

@@ -1,5 +1,5 @@
 //! The admission control of a node: it decides when work may use the CPU, the disk, memory or the
-//! archive. `journal/admission.md` has the reasons and the measurements.
+//! archive. `journal/design/admission.md` has the reasons and the measurements.
 //!
 //! | Module | Job |
 //! |---|---|

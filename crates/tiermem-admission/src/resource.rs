@@ -54,7 +54,7 @@ pub enum Resource {
     /// The bytes that background work has requested from the archive.
     BackgroundArchiveReads,
     /// The running GETs of reads and promotions. Each has at least one connection, and a slow archive
-    /// would otherwise spend its time on handshakes. See `journal/archive-overload.md`.
+    /// would otherwise spend its time on handshakes. See `journal/design/archive-overload.md`.
     ArchiveRequests,
     /// The same for other GETs and for DELETEs.
     BackgroundArchiveRequests,

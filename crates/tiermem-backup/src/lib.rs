@@ -2,8 +2,8 @@
 //!
 //! The leader of each shard backs up its own rows, and the payloads without an archive copy. The
 //! control leader backs up the cluster map. A group lies in one shard, so shards need no common
-//! point in time. `tiermem_shard::backup` has the committed record, and `journal/backups.md` the
-//! reasons for the design.
+//! point in time. `tiermem_shard::backup` has the committed record, and `journal/design/backups.md`
+//! the reasons for the design.
 //!
 //! Invariants:
 //! - A manifest is written after every object that it names.

@@ -3,7 +3,7 @@
 //!
 //! A refusal costs the node the transfer of the request, so each one lowers the limit by one. It
 //! rises by one after as many answers as it allows, which moves the limits of all clients toward
-//! an equal share. See journal/overload.md.
+//! an equal share. See journal/design/overload.md.
 //!
 //! Invariant: a call waits only while the limit is reached.
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// The mechanisms against oscillation and scans. All are on by default. Switching one off gains
 /// the cheapest placement at each instant, at the price of hundreds of moves a day for a group.
-/// Do so only to measure that price; see `journal/oscillation.md`.
+/// Do so only to measure that price; see `journal/design/oscillation.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DampingConfig {

@@ -179,7 +179,8 @@ pub struct PolicyConfig {
     #[serde(with = "humantime_serde")]
     pub upload_delay: Duration,
     /// Local copies of an uploaded payload: 1, or 2 in distinct zones. With 2, its reads stay on
-    /// NVMe while one node is down, and its rent rises by 78%. See `journal/warm-copy-count.md`.
+    /// NVMe while one node is down, and its rent rises by 78%. See
+    /// `journal/design/warm-copy-count.md`.
     pub warm_copy_count: u8,
     /// Aging seconds for each wall-clock second, for demos and benchmarks.
     pub time_scale: f64,

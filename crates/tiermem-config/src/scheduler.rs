@@ -17,10 +17,10 @@ pub enum SchedulerMode {
     Feedback,
     /// At `scheduler.rate`. It gains a predictable load on the disk. It is not the default because
     /// it cannot use spare bandwidth or adapt to a slower disk. Select it where the disk has a
-    /// bandwidth quota; see `journal/wave.md`.
+    /// bandwidth quota; see `journal/design/wave.md`.
     Fixed,
     /// Not at all. It gains the shortest migrations. It is not the default because recall p99 rises
-    /// severalfold. Select it only to measure that; see `journal/wave.md`.
+    /// severalfold. Select it only to measure that; see `journal/design/wave.md`.
     Off,
 }
 

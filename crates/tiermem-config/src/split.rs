@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 /// When the leader of a shard splits it. Lower limits spread data and load sooner, and cost more
-/// Raft groups. See `journal/splits.md`.
+/// Raft groups. See `journal/design/splits.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SplitConfig {

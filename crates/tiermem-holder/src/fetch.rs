@@ -23,7 +23,7 @@ use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
 
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A responsive holder almost always answers before the archive would, so a read from it is hedged
-/// to the archive only after this time; see `journal/recall.md`.
+/// to the archive only after this time; see `journal/design/recall.md`.
 const ARCHIVE_HEDGE_DELAY: Duration = Duration::from_secs(2);
 
 /// Reads extents of the segments of the recipient. The reply has a result for each segment.

@@ -2,7 +2,7 @@
 //!
 //! A cluster draws a new history ID when it recognizes itself as a copy. A node in an earlier
 //! history is either a lagging member of that copy, or a member of the original, whose Raft logs
-//! have other entries at the same indexes. See `journal/archive-ownership.md`.
+//! have other entries at the same indexes. See `journal/design/archive-ownership.md`.
 
 use serde::{Deserialize, Serialize};
 

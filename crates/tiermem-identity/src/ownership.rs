@@ -3,7 +3,7 @@
 //! A copy of the data directories has the cluster ID of its original, and refers to the same packs.
 //! Each running cluster therefore keeps a claim, an object with a random ID, in the archive, and
 //! replaces it after each start. A claim that the cluster map does not list belongs to another
-//! history of the cluster. See `journal/archive-ownership.md`.
+//! history of the cluster. See `journal/design/archive-ownership.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 

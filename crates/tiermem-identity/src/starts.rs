@@ -3,7 +3,7 @@
 //! A copy of the data directories begins with a start of all its nodes, whether or not it recognizes
 //! itself as a copy. Each such start gets a random ID, so a directory that has run in a copy knows a
 //! start that the original does not. Invariant: one or two nodes never bring a confirmed start to the
-//! nodes that lack it. See `journal/cluster-copies.md`.
+//! nodes that lack it. See `journal/design/cluster-copies.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,8 @@
 //! The registry through which a subsystem of a node reports a condition that needs an operator.
 //!
 //! The node includes the registered warnings in its `NodeStatus`, from which `tiermem status`, the
-//! dashboard and the metrics derive the health of the cluster. docs/monitoring.md lists the codes.
+//! dashboard and the metrics derive the health of the cluster. docs/operations/monitoring.md lists
+//! the codes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -35,7 +35,7 @@ pub(crate) const PAGE_LENGTH: usize = 128;
 /// The groups that a paced task evaluates in one step.
 pub(crate) const STEP_GROUP_COUNT: usize = 8;
 /// The charge for the index work of one uploaded payload, on all replicas. The default
-/// `scheduler.rate` then permits 1,700 a second. See `journal/wave.md`.
+/// `scheduler.rate` then permits 1,700 a second. See `journal/design/wave.md`.
 const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
 /// It is lower, because compaction must keep up with the commits that overwrite small payloads.
 const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;

@@ -2,7 +2,7 @@
 //!
 //! With ample space, compaction only saves cost. With little space, it frees just what is missing,
 //! from the sparsest segments: a rewrite of a dense segment frees almost nothing, and takes the disk
-//! time that the others need. See `journal/space-pressure.md`.
+//! time that the others need. See `journal/design/space-pressure.md`.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const SPARSE_GARBAGE_RATIO: f64 = 0.5;
 /// A rewrite adds padding, so a smaller gain may be none.
 const MIN_GAIN_BYTES: u64 = 32 << 10;
 /// Moving a payload costs index work on all replicas, so each must free this much, unless the
-/// segment is sparse or space is short. See `journal/wave.md`.
+/// segment is sparse or space is short. See `journal/design/wave.md`.
 const MIN_GAIN_BYTES_PER_PAYLOAD: u64 = 4 << 10;
 /// Space is short while less than this share of the capacity is available to commits.
 const MIN_AVAILABLE_RATIO: f64 = 0.25;

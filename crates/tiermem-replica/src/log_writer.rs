@@ -18,7 +18,8 @@ use crate::input::Input;
 
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 /// Every few flushes cause a rewrite of the first level, however few rows they have. An index
-/// from `LARGE_INDEX_BYTES` is therefore flushed less often; see `journal/turn-throughput.md`.
+/// from `LARGE_INDEX_BYTES` is therefore flushed less often; see
+/// `journal/design/turn-throughput.md`.
 const LARGE_INDEX_INTERVAL_COUNT: u32 = 3;
 const LARGE_INDEX_BYTES: u64 = 16 << 20;
 /// Entries stay in memory until a flush, so the next interval ends with one above this size.

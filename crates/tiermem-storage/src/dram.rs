@@ -122,7 +122,7 @@ impl DramTier {
     /// Adds copies and makes the group the most recently used. It evicts other groups as needed.
     /// A group that exceeds its share of the budget loses its own least recently used copies. In a
     /// nearly full tier, a growing group loses those that it no longer uses, such as old trace
-    /// records, which would otherwise evict whole groups. See `journal/turn-throughput.md`.
+    /// records, which would otherwise evict whole groups. See `journal/design/turn-throughput.md`.
     pub fn insert(&self, group: &GroupKey, mut payloads: Vec<(PayloadId, Bytes)>, now: AgingTime) {
         let share_bytes = self.capacity_bytes / GROUP_SHARE_DIVISOR;
         payloads.retain(|(_, data)| Group::can_hold(group, data, share_bytes));

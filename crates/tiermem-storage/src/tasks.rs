@@ -60,7 +60,7 @@ impl Tasks {
     }
 
     /// As [`Self::spawn`], for work that no client waits for. On a foreground worker, each of its
-    /// polls would also keep that worker from polling the sockets. See `journal/wave.md`.
+    /// polls would also keep that worker from polling the sockets. See `journal/design/wave.md`.
     pub fn spawn_background(&self, future: impl Future<Output = ()> + Send + 'static) {
         match &self.runtimes {
             Some(runtimes) => drop(runtimes.background.spawn(self.bind(future))),

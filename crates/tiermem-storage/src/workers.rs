@@ -1,7 +1,7 @@
 //! Runs the foreground tasks of a process on one thread, or on a pool while that thread is too busy.
 //!
 //! A request passes through several tasks. On a pool, most of these steps wake another thread, which
-//! costs a quarter of the CPU time at usual loads. See `journal/worker-threads.md`.
+//! costs a quarter of the CPU time at usual loads. See `journal/design/worker-threads.md`.
 //!
 //! A task moves between two polls. Its timers wake it from either runtime, and its sockets follow it.
 
@@ -126,7 +126,8 @@ pub struct Workers {
 
 impl Workers {
     /// Bounds the concurrent file operations of a runtime. Each thread holds about 4 MB of allocator pages and
-    /// buffers, and under steady load none is idle long enough to exit. See `journal/scale.md`.
+    /// buffers, and under steady load none is idle long enough to exit. See
+    /// `journal/design/scale.md`.
     pub const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
     /// Takes the current runtime, which should have one thread, as the primary one. With a

@@ -1,7 +1,7 @@
 //! The memory allocator of the process: mimalloc for small blocks, and the system's for large ones.
 //!
 //! mimalloc keeps pages of up to 4 MiB for each size class and thread. With payload buffers of all
-//! sizes on dozens of I/O threads, a node grew to over 3 GB. See `journal/wave.md`.
+//! sizes on dozens of I/O threads, a node grew to over 3 GB. See `journal/design/wave.md`.
 
 #![allow(unsafe_code)]
 

@@ -1,6 +1,6 @@
 """A node receives any number of large `Commit` messages at once, before admission and quotas apply.
 
-Promise: A9 and docs/api.md (`call_memory` bounds the memory of large commits at 384 MiB); overload
+Promise: A9 and docs/reference/api.md (`call_memory` bounds the memory of large commits at 384 MiB); overload
 must not crash a node.
 Trigger: a tenant with a quota of 1 MiB and 1 request per second sends 45 concurrent commits of 60
 MiB on one connection. `--control` sends them one after another.

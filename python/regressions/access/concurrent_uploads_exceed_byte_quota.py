@@ -1,6 +1,6 @@
 """Uploads in progress do not count against `--max-bytes`, so a tenant stores many times its quota.
 
-Promise: S5. docs/security.md allows an excess of what the tenant writes in about one second.
+Promise: S5. docs/operations/security.md allows an excess of what the tenant writes in about one second.
 Trigger: a tenant with a quota of 4 MiB opens 40 `CommitStream` calls at the leader. It sends about
 3 MiB on each, one stream every 0.5 s (6 MiB/s in total). It ends them all while the followers stall
 for 0.25 s, so that all pass the check before the first is applied. The script makes up to four

@@ -1,6 +1,6 @@
 """A shard without recent writes applies a request ID that is older than the deduplication window.
 
-Promise: A4 and docs/api.md ("An ID that is older than the deduplication window is never applied.
+Promise: A4 and docs/reference/api.md ("An ID that is older than the deduplication window is never applied.
 Its outcome stays unknown, so read the group to find out."), and B3 (no duplicate records).
 Trigger: with a window of 3 s, an append is delayed for 15 s. Meanwhile its caller follows the
 manual: it reads the trace after the window, finds no record, and appends it with a new ID. The

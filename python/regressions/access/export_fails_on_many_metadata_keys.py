@@ -1,6 +1,6 @@
 """A group whose objects have many short metadata keys cannot be exported.
 
-Promise: A2 (4 KiB of metadata is valid), X5, and docs/api.md (`ExportGroup` streams a group of any
+Promise: A2 (4 KiB of metadata is valid), X5, and docs/reference/api.md (`ExportGroup` streams a group of any
 size).
 Trigger: 1,000 objects, each with 4,095 bytes of metadata in 2,112 keys. `--control` uses one key
 with the same bytes.

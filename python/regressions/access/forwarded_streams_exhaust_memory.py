@@ -1,6 +1,6 @@
 """A node that forwards streams buffers their data without any admission.
 
-Promise: A9 and docs/api.md (`call_memory` and `stream_buffers` bound the memory of streams), C1
+Promise: A9 and docs/reference/api.md (`call_memory` and `stream_buffers` bound the memory of streams), C1
 (any node forwards); overload must not crash a node.
 Trigger: a plain gRPC client runs 20 concurrent `CommitStream` uploads of 60 MiB through a node that
 does not lead the shard. All have sent their data before any ends; the script then cancels them.

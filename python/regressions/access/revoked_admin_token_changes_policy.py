@@ -1,6 +1,6 @@
 """A revoked admin token changes the cluster policy through a node that missed the revocation.
 
-Promise: S3 and docs/security.md. Such a node accepts the token only for its own shards and for the
+Promise: S3 and docs/operations/security.md. Such a node accepts the token only for its own shards and for the
 status; "every other operator call first fetches the current map".
 Trigger: node-5 is paused with SIGSTOP while `token revoke` runs. After that command has returned,
 the holder of the token sends `UpdatePolicy` to node-5, which then resumes. `--control` does not

@@ -1,7 +1,7 @@
 """An upload that stays open keeps the deleted data of another tenant on disk beyond
 `erasure.deadline`.
 
-Promise: E1 (deleted data leaves all files within `erasure.deadline`). docs/erasure.md lists no
+Promise: E1 (deleted data leaves all files within `erasure.deadline`). docs/operations/erasure.md lists no
 exception for uploads.
 Trigger: a tenant sends 2 MiB on a `CommitStream`, and then one byte every 10 s, which renews the
 hold on its segments. Another tenant deletes a value that lies in the same segments. The deadline is

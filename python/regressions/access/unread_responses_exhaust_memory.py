@@ -1,6 +1,6 @@
 """Read responses that a slow client has not received are outside the memory admission of the node.
 
-Promise: A9 and docs/api.md (`call_memory` bounds the memory of large reads at 384 MiB, and a node
+Promise: A9 and docs/reference/api.md (`call_memory` bounds the memory of large reads at 384 MiB, and a node
 ends a download that is not read for 60 s); overload must not crash a node.
 Trigger: one client opens 700 `ReadStream` calls for one 4 MiB object, one after another, and does
 not read them. `--unary` instead makes 50 `Read` calls for a 60 MiB object through a link of 1 MB/s.

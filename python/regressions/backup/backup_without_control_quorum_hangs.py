@@ -1,4 +1,4 @@
-"""docs/backup.md: "If a shard is unavailable, it backs up the others, and then fails. With `admin.token`, the same
+"""docs/operations/backup.md: "If a shard is unavailable, it backs up the others, and then fails. With `admin.token`, the same
 holds for the control group."
 
 Trigger: a tenant is created. Before the backup of that change, three of ten nodes fail, all members of the control

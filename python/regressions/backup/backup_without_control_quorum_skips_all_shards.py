@@ -1,4 +1,4 @@
-"""docs/backup.md: "If a shard is unavailable, it backs up the others, and then fails". The backup of a shard waits for
+"""docs/operations/backup.md: "If a shard is unavailable, it backs up the others, and then fails". The backup of a shard waits for
 the control group only after a restart of its leader's node, a split, or a change of tenants, tokens or policy.
 
 Trigger: three of ten nodes fail, all members of the control group. Each data shard keeps its quorum. Clients commit,

@@ -1,4 +1,4 @@
-"""docs/backup.md: `--accept-data-loss` "starts a shard without a backup empty, takes an earlier backup if the newest
+"""docs/operations/backup.md: `--accept-data-loss` "starts a shard without a backup empty, takes an earlier backup if the newest
 is damaged or lacks its rows".
 
 Trigger: one of two shards has a full backup and an incremental one. One bit of the rows in the full backup is flipped.

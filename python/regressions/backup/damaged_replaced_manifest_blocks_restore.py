@@ -8,7 +8,7 @@ With --control, no byte is changed.
 
 from _deployment import run_scenario, start_deployment
 
-# See "Backups" in docs/formats.md.
+# See "Backups" in docs/internals/formats.md.
 MANIFEST_SUFFIX = f"-{3 << 29}.pack"
 
 

@@ -1,6 +1,6 @@
 """`backup.enabled=false` deletes the current backup of an idle shard at once, not after the retention.
 
-Promise: docs/configuration.md ("those of the shards are deleted after the retention") and X3 (`--at` works within it).
+Promise: docs/reference/configuration.md ("those of the shards are deleted after the retention") and X3 (`--at` works within it).
 Trigger (plain use): the shards have been unchanged for longer than `backup.retention` when backups are turned off.
 Expected: `restore --at` with a time 8 s ago, when backups were on and `current`, succeeds; the retention is 20 s.
 Control: the backups are new when they are turned off.

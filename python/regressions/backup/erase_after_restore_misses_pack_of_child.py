@@ -1,4 +1,4 @@
-"""Promises E1 and E2. docs/erasure.md: "A restored cluster counts the writes that it has not restored
+"""Promises E1 and E2. docs/operations/erasure.md: "A restored cluster counts the writes that it has not restored
 as deleted, so they leave the archive too."
 
 Trigger: after a backup, two groups are uploaded in one pack, and the shard is split between them.

@@ -1,4 +1,4 @@
-"""Promise X1: each write is in a backup within `backup.max_age`. docs/backup.md lets a backup wait for
+"""Promise X1: each write is in a backup within `backup.max_age`. docs/operations/backup.md lets a backup wait for
 the control group only after a restart of its leader's node, a split, or a change of tenants, tokens or policy.
 
 Trigger: three of ten nodes fail, all members of the control group. Each data shard keeps its quorum, and

@@ -1,4 +1,4 @@
-"""Promises X5 and X6. docs/export.md: if a namespace of the target has overrides, "it keeps its
+"""Promises X5 and X6. docs/operations/export.md: if a namespace of the target has overrides, "it keeps its
 overrides, with a warning".
 
 Trigger: a namespace without overrides is exported. A wrong TTL on the namespace then deletes its

@@ -1,6 +1,6 @@
 """`import` puts the exported TTL on a group that another client has taken over, and that TTL deletes its commit.
 
-Promise: X6, P6 and docs/export.md: "If another client commits to an incomplete group, import leaves the group as it is".
+Promise: X6, P6 and docs/operations/export.md: "If another client commits to an incomplete group, import leaves the group as it is".
 Trigger (plain use): while a default import sets the object targets of a group, a client commits to that group and sets
 a TTL of one day. The import then sets the exported TTL without a condition, and only afterwards notices the commit.
 Expected: the group keeps the TTL of one day, and the commit.

@@ -1,4 +1,4 @@
-"""Promises X5 and X6: a complete export can be imported. docs/export.md: if the cluster has no space
+"""Promises X5 and X6: a complete export can be imported. docs/operations/export.md: if the cluster has no space
 for a pin, import continues without it, and exits with 1.
 
 Trigger: a namespace is pinned to DRAM, and one of its groups then grows beyond a fifth of

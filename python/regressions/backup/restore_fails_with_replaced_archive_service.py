@@ -1,4 +1,4 @@
-"""docs/backup.md: `--accept-data-loss` "takes an earlier backup if the newest is damaged, and continues if [...] an
+"""docs/operations/backup.md: `--accept-data-loss` "takes an earlier backup if the newest is damaged, and continues if [...] an
 empty archive service replaces a lost one". The error of `restore` names the same remedy.
 
 Trigger: the first archive service has a complete backup. A second one is appended, and two more backups follow. All

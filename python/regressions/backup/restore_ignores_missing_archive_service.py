@@ -1,4 +1,4 @@
-"""Promises X1 and X2, and docs/archive.md: a listing counts only while `--archive` leads to every
+"""Promises X1 and X2, and docs/operations/archive.md: a listing counts only while `--archive` leads to every
 service that the cluster has used.
 
 Trigger: a second archive service is appended, and gets the newest backup of a shard. All nodes are lost.

@@ -1,6 +1,6 @@
 """A request ID that is older than the deduplication window is applied.
 
-Promise: A4. A retry later than the window gets REQUEST_EXPIRED. docs/api.md: "An ID that is older
+Promise: A4. A retry later than the window gets REQUEST_EXPIRED. docs/reference/api.md: "An ID that is older
 than the deduplication window is never applied. Its outcome stays unknown, so read the group to find
 out."
 

@@ -1,6 +1,6 @@
 """A node panics and exits if its disk becomes full while an erasure pass rewrites the Raft log.
 
-Promise: docs/guarantees.md. If a disk is full, "the node takes no payloads and acknowledges no
+Promise: docs/reference/guarantees.md. If a disk is full, "the node takes no payloads and acknowledges no
 entries until there is space".
 
 Trigger: with default settings, `tiermem erase` starts a pass; each node also runs three a day by

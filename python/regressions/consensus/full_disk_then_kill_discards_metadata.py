@@ -2,7 +2,7 @@
 data.
 
 Promise: B1 and G4. Any number of machines may crash together, and no acknowledged write is lost. A
-full disk only pauses a node "until there is space" (docs/guarantees.md).
+full disk only pauses a node "until there is space" (docs/reference/guarantees.md).
 
 Trigger: with default settings and under commits of 200 kB, another file fills the file system of
 each node for some seconds, and is then deleted. The cluster becomes healthy and accepts further

@@ -1,6 +1,6 @@
 """A jump of one machine that reaches only two peers starts TTLs in the future, although all nodes run.
 
-Promise: K1 and P6; docs/clocks.md ("No TTL ends early or late because of them").
+Promise: K1 and P6; docs/operations/clocks.md ("No TTL ends early or late because of them").
 
 Trigger: all five nodes run, and namespaces have a TTL of 5 s. While clients create groups, both clocks
 of node-1 jump forward by an hour. node-1 cannot reach node-4 and node-5 until the last commit.

@@ -1,6 +1,6 @@
 """A deletion under a jumped leader makes `status` report an overdue erasure after some seconds.
 
-Promise: docs/clocks.md. Two wrong clocks only delay TTLs and the retention of backups.
+Promise: docs/operations/clocks.md. Two wrong clocks only delay TTLs and the retention of backups.
 
 Trigger: two of five nodes are down, and both clocks of the leader jump forward by two days. A group is
 deleted. The two nodes then start, so the leader returns to the correct time.

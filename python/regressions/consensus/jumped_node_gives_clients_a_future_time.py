@@ -1,6 +1,6 @@
 """A node whose clocks have jumped reports its time as verified, so a sweep deletes items early.
 
-Promise: K1 and F4; docs/clocks.md (the time of one node "can only delay a deletion").
+Promise: K1 and F4; docs/operations/clocks.md (the time of one node "can only delay a deletion").
 
 Trigger: a store item has a TTL of 10 minutes. Two of five nodes are down, and the wall clock of node-2
 is a day ahead. Both clocks of node-1 jump forward by an hour. A worker with a correct clock connects to

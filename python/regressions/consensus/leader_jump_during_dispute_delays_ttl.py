@@ -1,6 +1,6 @@
 """A jump of the leader's clocks ends its wait for a dispute, so it starts TTLs in the future.
 
-Promise: docs/placement.md. A TTL starts when the clocks agree again, or after a wait as long as their
+Promise: docs/reference/placement.md. A TTL starts when the clocks agree again, or after a wait as long as their
 difference.
 
 Trigger: two of five nodes are down, and a follower is 60 s ahead. A group with a TTL of 5 s is

@@ -1,6 +1,6 @@
 """One machine whose clocks jump forward makes the leaders on correct machines start TTLs in the future.
 
-Promise: K1 and P6; docs/clocks.md ("No TTL ends early or late because of them").
+Promise: K1 and P6; docs/operations/clocks.md ("No TTL ends early or late because of them").
 
 Trigger: all five nodes run, and namespaces have a TTL of 5 s. While clients create groups, both clocks
 of node-1 jump forward by an hour.

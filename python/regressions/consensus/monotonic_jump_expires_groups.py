@@ -1,6 +1,6 @@
 """One machine whose clocks jump forward deletes groups long before the end of their TTL.
 
-Promise: K1 and P6; docs/clocks.md (two machines may have "arbitrarily wrong clocks: ahead, behind or
+Promise: K1 and P6; docs/operations/clocks.md (two machines may have "arbitrarily wrong clocks: ahead, behind or
 jumping").
 
 Trigger: namespaces have a TTL of 10 minutes. The clock source of node-1 jumps forward by an hour, as

@@ -1,6 +1,6 @@
 """Two nodes with jumped clocks confirm their time while they reach only one other node.
 
-Promise: K1; docs/clocks.md ("Up to two machines may have arbitrarily wrong clocks [...] No TTL ends early").
+Promise: K1; docs/operations/clocks.md ("Up to two machines may have arbitrarily wrong clocks [...] No TTL ends early").
 
 Trigger: an item has a TTL of 10 minutes. One of five nodes is down, and both clocks of node-3 and node-4
 jump forward by an hour. Then node-2 is down for 12 s. A worker with a correct clock, whose first

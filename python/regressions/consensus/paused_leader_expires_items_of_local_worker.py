@@ -1,6 +1,6 @@
 """A worker that resumes together with the leader of its group puts an item that has already expired.
 
-Promise: K1; docs/frameworks.md (the TTL of an item follows the time of the cluster).
+Promise: K1; docs/guide/frameworks.md (the TTL of an item follows the time of the cluster).
 
 Trigger: all five nodes run. One machine hosts the leader of the shard and a worker, and is paused for 8 s
 with both its clocks. The first endpoint of the worker is another node. The worker puts an item with a TTL

@@ -1,6 +1,6 @@
 """A worker counts the clock of its own machine twice, and its `get` expires the item of another worker.
 
-Promise: K1; docs/clocks.md ("Up to two machines may have arbitrarily wrong clocks [...] No TTL ends early").
+Promise: K1; docs/operations/clocks.md ("Up to two machines may have arbitrarily wrong clocks [...] No TTL ends early").
 
 Trigger: one of five nodes is down. The machines of node-1 and node-2 are paused for 15 s with both their
 clocks. 12 s after the resume, a worker with a correct clock puts an item with a TTL of 12 s. A worker on

@@ -1,6 +1,6 @@
 """Restarted nodes adopt the time of two machines whose clocks have jumped, and groups expire early.
 
-Promise: K1 and P6; docs/clocks.md (two machines may have "arbitrarily wrong clocks").
+Promise: K1 and P6; docs/operations/clocks.md (two machines may have "arbitrarily wrong clocks").
 
 Trigger: namespaces have a TTL of 10 minutes. One of five nodes is down. Both clocks of node-1 and node-2
 jump forward by an hour. node-3 and node-4, whose clocks are correct, restart one after the other.

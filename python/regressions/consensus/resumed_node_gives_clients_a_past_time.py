@@ -1,7 +1,7 @@
 """A node whose machine has just resumed reports its outdated time as confirmed, so the store writes
 items that have already expired.
 
-Promise: K1 and F4; docs/frameworks.md (the TTL of an item follows the time of the cluster).
+Promise: K1 and F4; docs/guide/frameworks.md (the TTL of an item follows the time of the cluster).
 
 Trigger: the machine of node-1 is suspended for 35 s. Only its monotonic clock stops, so all wall clocks
 stay correct. Right after it has resumed, a worker connects to it. Once the cluster is healthy, that

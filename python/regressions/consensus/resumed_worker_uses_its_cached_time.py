@@ -1,6 +1,6 @@
 """A worker whose machine was paused extrapolates its cached cluster time, and puts expired items.
 
-Promise: K1 and F4; docs/frameworks.md (the TTL of an item follows the time of the cluster).
+Promise: K1 and F4; docs/guide/frameworks.md (the TTL of an item follows the time of the cluster).
 
 Trigger: all five nodes run with correct clocks. A worker puts an item. Its machine is then paused for
 15 s with both its clocks. 5 s after the resume, it puts an item with a TTL of 12 s.

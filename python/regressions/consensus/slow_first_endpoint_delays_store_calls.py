@@ -1,6 +1,6 @@
 """Each store call with a TTL waits for the first endpoint, even after its eviction as a slow node.
 
-Promise: O10; docs/slow-nodes.md ("requests no longer wait for it").
+Promise: O10; docs/operations/slow-nodes.md ("requests no longer wait for it").
 
 Trigger: all clocks are correct. node-1, the first endpoint of the client, gets CPU time for only 10 ms of
 every 210 ms. `status` shows `node_slow`, and the node has passed on its leaderships.

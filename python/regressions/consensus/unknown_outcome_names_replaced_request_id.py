@@ -1,6 +1,6 @@
 """After `new_request_id`, OUTCOME_UNKNOWN has the replaced ID of the header, so the documented retry appends twice.
 
-Promise: A4, B3 and docs/api.md: "Retry with the request ID of the error."
+Promise: A4, B3 and docs/reference/api.md: "Retry with the request ID of the error."
 Trigger: a plain gRPC client replaces the ID of a `CommitStream`, as memory.proto describes. The followers are paused
 before `end`, until the leader answers OUTCOME_UNKNOWN. The client retries with the ID of that error.
 Expected: the trace has the record once.

@@ -1,6 +1,6 @@
 """A worker counts the clock of its own machine twice, and its reads omit live items.
 
-Promise: K1; docs/clocks.md ("Up to two machines may have arbitrarily wrong clocks").
+Promise: K1; docs/operations/clocks.md ("Up to two machines may have arbitrarily wrong clocks").
 
 Trigger: a worker with a correct clock puts an item with a TTL of 10 minutes. One of five nodes is down. Both
 clocks of node-1 and node-2 jump forward by an hour. 12 s later, a worker on the machine of node-1 reads.

@@ -1,6 +1,6 @@
 """A worker counts the clock of its own machine twice, and its sweep deletes live items of all workers.
 
-Promise: K1; docs/frameworks.md ("the clock of a client may be wrong").
+Promise: K1; docs/guide/frameworks.md ("the clock of a client may be wrong").
 
 Trigger: a worker with a correct clock puts items with a TTL of 10 minutes. One of five nodes is down. Both
 clocks of node-1 and node-2 jump forward by an hour. 12 s later, a worker on the machine of node-1 sweeps.

@@ -1,6 +1,6 @@
 """A worker that resumes together with its node puts store items that have already expired.
 
-Promise: K1; docs/frameworks.md (the TTL of an item follows the time of the cluster); TIME-11.
+Promise: K1; docs/guide/frameworks.md (the TTL of an item follows the time of the cluster); TIME-11.
 
 Trigger: all five nodes run. One machine hosts node-1 and a worker, and is paused for 8 s with both its
 clocks. The worker starts 20 puts with a TTL of 6 s right after the resume, one after the other.

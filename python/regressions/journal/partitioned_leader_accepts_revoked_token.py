@@ -1,7 +1,7 @@
 """After `token revoke` has succeeded, the token still reads and overwrites data on the other side
 of a partition.
 
-Promise: S3, with the exception L26 (docs/security.md).
+Promise: S3, with the exception L26 (docs/operations/security.md).
 
 Trigger: iptables cuts three of seven nodes off from the others. They are a quorum of a data shard,
 but not of the control group. The token is revoked on the larger side, and then used on the smaller

@@ -1,6 +1,6 @@
 """After a split, the dashboard shows a healthy cluster as "Unavailable".
 
-Promise: M2, and docs/monitoring.md ("`tiermem status` and the dashboard show the same health").
+Promise: M2, and docs/operations/monitoring.md ("`tiermem status` and the dashboard show the same health").
 
 Trigger: a shard splits. There is no fault, and the settings are the defaults.
 

@@ -1,7 +1,7 @@
 """`status` is healthy while two voters have full disks, so the documented rolling restart stops the
 shards.
 
-Promise: M1 (`healthy` only with five active voters), O3, and docs/monitoring.md ("Replication is
+Promise: M1 (`healthy` only with five active voters), O3, and docs/operations/monitoring.md ("Replication is
 complete, so a node may be restarted").
 
 Trigger: other files fill the disks of two of five nodes. The operator sees `"healthy": true` and

@@ -1,7 +1,7 @@
 """Without commits, `status` stays healthy while two disks hang, so the documented rolling restart stops
 the shards.
 
-Promise: M1, O3 and docs/monitoring.md ("Replication is complete, so a node may be restarted").
+Promise: M1, O3 and docs/operations/monitoring.md ("Replication is complete, so a node may be restarted").
 
 Trigger: fsync hangs on two of five nodes while no client commits. After 15 s, the operator sees
 `"healthy": true` and restarts a third node with SIGTERM.

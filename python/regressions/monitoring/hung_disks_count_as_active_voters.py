@@ -1,7 +1,7 @@
 """`status` is healthy while voters can store no entry, so the documented rolling restart stops
 every shard.
 
-Promise: M1 (`healthy` only with five active voters) and docs/monitoring.md ("Replication is
+Promise: M1 (`healthy` only with five active voters) and docs/operations/monitoring.md ("Replication is
 complete, so a node may be restarted").
 
 Trigger: fsync hangs on two of five nodes for longer than `cluster.failure_timeout`. The operator

@@ -1,7 +1,7 @@
 """No alert fires when all nodes have restarted with empty disks, so that the cluster no longer
 exists.
 
-Promise: M5 (alerts fire for leaderless shards and for conditions) and docs/monitoring.md ("every
+Promise: M5 (alerts fire for leaderless shards and for conditions) and docs/operations/monitoring.md ("every
 condition of a node").
 
 Trigger: all nodes restart with empty directories, as after a stop of machines with ephemeral disks.

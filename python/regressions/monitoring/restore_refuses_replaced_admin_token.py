@@ -3,8 +3,8 @@ init`.
 
 Promise: X2 (`restore` rebuilds a cluster from the bucket) and S8.
 
-Trigger: `admin.token` is replaced as docs/security.md describes. Later the disks of all nodes are
-lost, and the operator follows docs/backup.md with the current credentials.
+Trigger: `admin.token` is replaced as docs/operations/security.md describes. Later the disks of all nodes are
+lost, and the operator follows docs/operations/backup.md with the current credentials.
 
 Expected: the restore succeeds, or its error names `admin.token`.
 

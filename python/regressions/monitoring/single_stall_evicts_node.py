@@ -1,6 +1,6 @@
 """One stalled fsync evicts a node as slow, after the stall has ended.
 
-Promise: O10 (a single stall evicts no node; docs/slow-nodes.md).
+Promise: O10 (a single stall evicts no node; docs/operations/slow-nodes.md).
 
 Trigger: the disk of one node stalls once for 2.5 s under a light load. The settings are the
 defaults.

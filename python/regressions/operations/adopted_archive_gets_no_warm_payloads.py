@@ -1,6 +1,6 @@
 """After `take-ownership` of an emptied archive, the cluster is healthy, but warm payloads keep one copy.
 
-Promises: docs/archive.md (the cluster then "uploads the payloads that have a local copy again") and B1.
+Promises: docs/operations/archive.md (the cluster then "uploads the payloads that have a local copy again") and B1.
 
 Trigger: with `backup.enabled = false`, the archive loses its disk, and the operator runs `tiermem archive take-ownership`.
 The cluster reports that it is healthy 30 s later, and then one node loses its disk.

@@ -1,6 +1,6 @@
 """An outdated copy of the archive is accepted after a clone has run on it, and the real archive is then refused.
 
-Promises: B1 (a write survives any migration), and "An outdated copy of the archive is refused" in docs/archive.md.
+Promises: B1 (a write survives any migration), and "An outdated copy of the archive is refused" in docs/operations/archive.md.
 
 Trigger: the operator copies the archive, and runs `restore --clone` on that copy, to keep the drill away from
 the real archive. The clone raises the sequence number of the copy above that of the source. The source changes

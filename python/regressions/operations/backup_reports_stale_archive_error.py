@@ -1,7 +1,7 @@
 """`tiermem backup` fails with "shard 0 has no reachable leader" after a short outage of a slow archive.
 
-Promises: "The archive may be slow" (docs/guarantees.md), and "backs up every shard now, and waits; --max-wait 10m
-limits that" (docs/backup.md).
+Promises: "The archive may be slow" (docs/reference/guarantees.md), and "backs up every shard now, and waits; --max-wait 10m
+limits that" (docs/operations/backup.md).
 
 Trigger: two services have 2 s of latency. During the command they answer 503 for OUTAGE_S, which is below `--timeout`.
 

@@ -1,7 +1,7 @@
 """`tiermem backup` fails after 10 s with "no reply" on a slow archive, whatever `--max-wait` is.
 
-Promises: "The archive may be slow" (docs/guarantees.md), and "backs up every shard now, and waits; --max-wait 10m
-limits that" (docs/backup.md).
+Promises: "The archive may be slow" (docs/reference/guarantees.md), and "backs up every shard now, and waits; --max-wait 10m
+limits that" (docs/operations/backup.md).
 
 Trigger: each request to the ARCHIVE_COUNT services takes LATENCY_MS to 100 ms more.
 

@@ -1,6 +1,6 @@
 """The only claim moves to a service without its volume, and the intact archive is refused from then on.
 
-Promises: X1 (a write is in a backup within `backup.max_age`), E1, and docs/archive.md: the archive is unavailable only
+Promises: X1 (a write is in a backup within `backup.max_age`), E1, and docs/operations/archive.md: the archive is unavailable only
 while a volume is missing, and `take-ownership` is for contents that "are lost for good".
 
 Trigger: of two archive services, the one without the claim restarts before its volume is mounted. The control leader

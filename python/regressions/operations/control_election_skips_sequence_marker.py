@@ -1,6 +1,6 @@
 """A move during an election of the control leader waits for no marker, so an outdated copy is accepted.
 
-Promises: B1, and docs/archive.md: "the control leader writes a sequence marker before a pack becomes the only copy
+Promises: B1, and docs/operations/archive.md: "the control leader writes a sequence marker before a pack becomes the only copy
 of a payload", except without a control quorum or on a service that refuses writes.
 
 Trigger: the operator copies the idle archive. The control leader is killed, and a group moves to the archive at

@@ -1,6 +1,6 @@
 """`node declare-lost` bars three members of a shard without `--accept-data-loss`.
 
-Promise (O5; docs/cli.md): "If more than two members of a shard are then lost or empty, it needs
+Promise (O5; docs/reference/cli.md): "If more than two members of a shard are then lost or empty, it needs
 --accept-data-loss." Only that option may drop acknowledged writes (L7).
 
 Triggers, all with default settings:

@@ -1,6 +1,6 @@
 """While only the control leader cannot reach the archive, demotions drop last local copies without a marker.
 
-Promises: B1, and docs/archive.md: "the control leader writes a sequence marker before a pack becomes the only copy
+Promises: B1, and docs/operations/archive.md: "the control leader writes a sequence marker before a pack becomes the only copy
 of a payload", except without a control quorum or on a service that refuses writes.
 
 Trigger: the TCP proxy between the control leader and the archive closes all connections. The operator copies the

@@ -1,6 +1,6 @@
 """With two slow archive services, `erase` repeats one step without end, as in ARCHIVE-25.
 
-Promises: E1 and E2, and "The archive may be slow" (docs/guarantees.md).
+Promises: E1 and E2, and "The archive may be slow" (docs/reference/guarantees.md).
 
 Trigger: both services answer each request after LATENCY. A cold group with a backup is deleted and erased.
 

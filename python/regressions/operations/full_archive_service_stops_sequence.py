@@ -1,6 +1,6 @@
 """While one of two archive services is full, an outdated copy of the other one is accepted.
 
-Promises: B1 (a write survives any migration), and docs/archive.md: "An outdated copy of the archive, such as the
+Promises: B1 (a write survives any migration), and docs/operations/archive.md: "An outdated copy of the archive, such as the
 directory beneath a mount point, is refused", "within about 10 s of each change".
 
 Trigger: service 1 answers each upload with 507. The operator copies the directory of service 2, which then

@@ -1,6 +1,6 @@
 """After the objects of two archive services have been copied to one, no node starts, not even for a restore.
 
-Promise: docs/archive.md, "When you move the archive, copy all objects below `PREFIX/CLUSTER/`", and X2 (restore).
+Promise: docs/operations/archive.md, "When you move the archive, copy all objects below `PREFIX/CLUSTER/`", and X2 (restore).
 
 Trigger, without a fault: the cluster stops, all objects of its two services are copied to one new service, and the
 nodes start with that one. Then empty nodes restore the cluster from it.

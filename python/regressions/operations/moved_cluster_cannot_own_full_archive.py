@@ -1,6 +1,6 @@
 """A moved cluster cannot take the ownership of a full archive, so it can never delete the packs that fill it.
 
-Promises: "The archive may be slow, full or unreachable" (docs/guarantees.md), and the remedies in `status`:
+Promises: "The archive may be slow, full or unreachable" (docs/reference/guarantees.md), and the remedies in `status`:
 "run `tiermem archive take-ownership`" and "raise the capacity of the archive, or delete data".
 
 Trigger: the packs exceed the capacity of the archive. The operator stops the cluster, moves its directories,

@@ -1,6 +1,6 @@
 """A service on an outdated copy of the archive is accepted, so a moved group is lost and `erased` leaves a value.
 
-Promises: B1 (a write survives any migration), E2, and "The wrong archive" in docs/archive.md.
+Promises: B1 (a write survives any migration), E2, and "The wrong archive" in docs/operations/archive.md.
 
 Trigger: the operator has copied the directory of the archive service to a new volume, and mounted that over it. Later
 the service restarts before the volume is mounted, and serves the old directory, whose claim has long been replaced

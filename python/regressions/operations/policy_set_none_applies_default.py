@@ -1,7 +1,7 @@
 """`tiermem policy set KEY=none` is accepted for every key, and silently stores the built-in
 default.
 
-Promise (O9): an invalid value changes nothing. docs/configuration.md defines `none` only as the
+Promise (O9): an invalid value changes nothing. docs/reference/configuration.md defines `none` only as the
 removal of a target.
 
 Trigger: the files set `archive.durable = false` and `policy.recall_window = "365d"`, and the

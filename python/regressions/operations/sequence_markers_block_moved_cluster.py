@@ -1,7 +1,7 @@
 """The sequence markers of a moved cluster accumulate until their listing times out, which blocks the archive.
 
-Promises: "Reads, commits and moves work as usual" in a copy (docs/operations.md), and "The archive may be
-slow" (docs/guarantees.md).
+Promises: "Reads, commits and moves work as usual" in a copy (docs/operations/cluster.md), and "The archive may be
+slow" (docs/reference/guarantees.md).
 
 Trigger: a cluster with two archive services is moved, and runs without `take-ownership`. It deletes no markers,
 and writes up to 34,560 a day. Instead of waiting, this script writes the markers of ADVANCE_COUNT advances

@@ -1,7 +1,7 @@
 """After all five members of a shard were down for a minute, the shard never replaces a voter again.
 
 Promises: O4 (the replicas of a failed node are replaced after `cluster.failure_timeout`), O1 (moves
-end); docs/guarantees.md: "Any number of machines may crash or lose power together".
+end); docs/reference/guarantees.md: "Any number of machines may crash or lose power together".
 
 Trigger: in a cluster of ten, the five members of one shard lose power for longer than
 `cluster.failure_timeout` (here 5 s, only to shorten the run), and return with intact disks. Later,

@@ -1,6 +1,6 @@
 """`tiermem up` turns authentication and TLS off when it reopens a cluster without `--credentials`.
 
-Promises: docs/cli.md says "When `up` reopens a directory, omitted options keep their previous
+Promises: docs/reference/cli.md says "When `up` reopens a directory, omitted options keep their previous
 values"; S1 (with credentials, every call needs a token).
 
 Trigger: `tiermem up --credentials DIR`, a stop, and `tiermem up` on the same data directory.

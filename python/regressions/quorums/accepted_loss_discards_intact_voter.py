@@ -1,6 +1,6 @@
 """`--accept-data-loss` rolls back a shard that has lost only two voters, and discards its intact, current voter.
 
-Promise: B1, and docs/architecture.md: "`--accept-data-loss` applies only to the groups that need it at that moment".
+Promise: B1, and docs/internals/architecture.md: "`--accept-data-loss` applies only to the groups that need it at that moment".
 
 Trigger, with default settings:
 1. Two voters of a shard stop. The shard splits, and a drain gives each half another new voter.

@@ -1,6 +1,6 @@
 """A loss that two outdated nodes accept rolls back a running majority whose nodes are `down` in their map.
 
-Promise: B1, and docs/cli.md: "If no reachable voter has the newest state of a shard, every node counts as its voter".
+Promise: B1, and docs/reference/cli.md: "If no reachable voter has the newest state of a shard, every node counts as its voter".
 
 Trigger, with a short `failure_timeout`:
 1. Three of eight nodes stop, and become `down`. A partition then isolates two of the five voters.

@@ -1,6 +1,6 @@
 """A shard never resumes after `--accept-data-loss` if the configuration of its survivors has no lost node.
 
-Promise: O5, and docs/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
+Promise: O5, and docs/reference/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
 
 Trigger, on five nodes and three that join later, with `cluster.failure_timeout` above the duration of the test:
 1. Two voters stop. The other three are drained, and keep running.

@@ -1,6 +1,6 @@
 """After `--accept-data-loss` in the control group, the cluster treats itself as a copy and writes no backups.
 
-Promise: O5, and docs/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
+Promise: O5, and docs/reference/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
 
 Trigger, with default settings: two of five nodes stop. Five seconds later, the other three are destroyed. The two
 restart, the three are declared lost with --accept-data-loss, and three replacements join. No directory is copied.

@@ -1,6 +1,6 @@
 """`declare-lost` bars the only three current voters of a shard without `--accept-data-loss`.
 
-Promise: O5, and docs/cli.md: "It needs `--accept-data-loss` if more than two voters of a shard are then lost or empty".
+Promise: O5, and docs/reference/cli.md: "It needs `--accept-data-loss` if more than two voters of a shard are then lost or empty".
 
 Trigger, with default settings:
 1. Two voters of a shard stop. It splits, so that the child gets other voters than the control group. A third voter

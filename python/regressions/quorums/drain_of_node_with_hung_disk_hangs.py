@@ -1,6 +1,6 @@
 """`node drain` never returns for a node whose disk hangs, although all its replicas have been replaced.
 
-Promise: O2; docs/slow-nodes.md ("check its disk, or drain it").
+Promise: O2; docs/operations/slow-nodes.md ("check its disk, or drain it").
 
 Trigger: fsync hangs on one of six nodes, and the operator drains it. The script needs a C compiler.
 

@@ -1,6 +1,6 @@
 """`upgrade finalize` stops the shards that have resumed after `--accept-data-loss` at cluster version 4.
 
-Promise: O5, and docs/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
+Promise: O5, and docs/reference/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
 
 Trigger, with default settings: five nodes of the released build (TIERMEM_RELEASED_BINARY) are upgraded one by one.
 Three are destroyed and declared lost with --accept-data-loss, and the values are readable again. The operator runs

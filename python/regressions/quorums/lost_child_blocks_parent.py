@@ -1,6 +1,6 @@
 """A parent that has lost only two voters never resumes if its lagging voters cannot download the child.
 
-Promise: O5, and docs/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
+Promise: O5, and docs/reference/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
 
 Trigger:
 1. Two voters of a shard stop. The shard splits, and nodes join, so that the rebalancing moves replicas.

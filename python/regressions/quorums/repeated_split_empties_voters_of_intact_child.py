@@ -1,6 +1,6 @@
 """A child that has lost only two voters stays down after its parent has resumed from before the split.
 
-Promise: O5, and docs/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
+Promise: O5, and docs/reference/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
 
 Trigger, with default settings:
 1. Two voters of a shard stop. The shard splits twice, and a drain gives the three parts different voters.

@@ -1,6 +1,6 @@
 """Before `upgrade finalize`, a restarted Python process cannot retry a commit whose `deletes` is a set.
 
-Promise: A4, and docs/api.md: "a retry must have the same content, streamed or not, with its names in any order".
+Promise: A4, and docs/reference/api.md: "a retry must have the same content, streamed or not, with its names in any order".
 
 Trigger: five nodes of the released build (TIERMEM_RELEASED_BINARY) are upgraded. Two processes with different hash
 seeds run the same call with one request ID.

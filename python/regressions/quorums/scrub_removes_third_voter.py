@@ -1,6 +1,6 @@
 """The metadata scrub discards a replica while two other voters are down, which stops the shard.
 
-Promise: docs/guarantees.md: "A node sets its metadata aside only while all voters of its shards are
+Promise: docs/reference/guarantees.md: "A node sets its metadata aside only while all voters of its shards are
 active, so a scrub never costs a shard its quorum." Also G2.
 
 Trigger: two followers of an idle cluster are killed. One second later, a byte in an old record of

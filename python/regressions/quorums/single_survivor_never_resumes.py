@@ -1,6 +1,6 @@
 """A shard with one surviving voter never resumes, even with `--accept-data-loss`.
 
-Promise: O5, and docs/guarantees.md: if more than two members of a shard are lost, "`declare-lost
+Promise: O5, and docs/reference/guarantees.md: if more than two members of a shard are lost, "`declare-lost
 --accept-data-loss` resumes it with what the others have".
 
 Trigger, with default settings: in a cluster of ten nodes, four voters of one data shard are

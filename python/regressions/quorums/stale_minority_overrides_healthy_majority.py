@@ -1,6 +1,6 @@
 """A loss that two outdated nodes accept rolls back a healthy shard that has lost no voter.
 
-Promise: B1, and docs/architecture.md: "`--accept-data-loss` applies only to the groups that need it at that moment".
+Promise: B1, and docs/internals/architecture.md: "`--accept-data-loss` applies only to the groups that need it at that moment".
 
 Trigger, with default settings:
 1. A partition isolates two of five nodes. Three nodes join. The other three of the first five are drained, and

@@ -1,7 +1,7 @@
 """A split child resumes with old data after three disks were wiped, without `--accept-data-loss`.
 
-Promise: O5, B2 and docs/guarantees.md: if "more than two members of a shard are lost or empty",
-"the shard stays down". journal/splits.md: "three wiped disks still need `--accept-data-loss`".
+Promise: O5, B2 and docs/reference/guarantees.md: if "more than two members of a shard are lost or empty",
+"the shard stays down". journal/design/splits.md: "three wiped disks still need `--accept-data-loss`".
 
 Trigger, with default settings, five nodes and no partition: node-1 stops, a shard splits, node-2
 stops, and a value is overwritten. The disks of the other three nodes are wiped. All nodes start,

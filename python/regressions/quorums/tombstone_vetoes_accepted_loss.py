@@ -1,6 +1,6 @@
 """The tombstone of a removed replica prevents `--accept-data-loss` from resuming a shard.
 
-Promise: O5, and docs/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the
+Promise: O5, and docs/reference/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the
 others have".
 
 Trigger, with default settings, on ten nodes:

@@ -1,6 +1,6 @@
 """An aborted accepted loss suspends a serving cluster if its coordinator fails before the named nodes return.
 
-This is a limit in docs/guarantees.md. The command reports an unknown outcome, and tells the operator to keep the named
+This is a limit in docs/reference/guarantees.md. The command reports an unknown outcome, and tells the operator to keep the named
 nodes stopped.
 
 Trigger, with five nodes and default settings:

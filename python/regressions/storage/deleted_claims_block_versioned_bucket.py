@@ -1,6 +1,6 @@
 """In a versioned bucket, the delete markers of replaced claims accumulate until the listing of the claims times out.
 
-Promise: docs/archive.md, which supports versioning and asks for no lifecycle rule.
+Promise: docs/operations/archive.md, which supports versioning and asks for no lifecycle rule.
 
 Trigger: a cluster replaces its claim every five minutes. Each DELETE leaves a noncurrent version and a delete marker,
 which every later listing has to skip. The script lets the cluster replace a claim. Only if that leaves a

@@ -1,6 +1,6 @@
 """If versioning is suspended, each deleted claim and sequence marker leaves a delete marker, as in ARCHIVE-24.
 
-Promise: docs/archive.md: "If versioning is enabled or suspended [...] The versions of deleted claims and sequence
+Promise: docs/operations/archive.md: "If versioning is enabled or suspended [...] The versions of deleted claims and sequence
 markers are deleted too, if the bucket permits that."
 
 Trigger: the versioning of the bucket is suspended. Groups move to the archive, and the claim is replaced.

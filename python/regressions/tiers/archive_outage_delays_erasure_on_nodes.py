@@ -1,6 +1,6 @@
 """While the archive is down, cold trimmed payloads keep other deleted data on the nodes past the deadline.
 
-Promise: docs/erasure.md, "Nodes and the archive are erased independently" and "Other data is erased meanwhile".
+Promise: docs/operations/erasure.md, "Nodes and the archive are erased independently" and "Other data is erased meanwhile".
 Trigger: groups in the archive have a trimmed record, the archive stops answering, and a group that has never been
 in the archive is deleted. With --control, the archive stops too, but no record is trimmed.
 Expected: no node has the deleted value after `erasure.deadline`.

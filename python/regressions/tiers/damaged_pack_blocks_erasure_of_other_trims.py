@@ -1,6 +1,6 @@
 """One damaged pack keeps the trimmed records of intact groups in the archive.
 
-Promise: E1, and docs/erasure.md, "Other data is erased meanwhile".
+Promise: E1, and docs/operations/erasure.md, "Other data is erased meanwhile".
 Trigger: a pack with the payloads of 100 trimmed traces is corrupt. A later group of the same shard has a trimmed
 record in an intact pack. With --control, the pack is corrupt too, but only one of its traces is trimmed.
 Expected: no file has the trimmed record of the intact group after TIMEOUT_S.

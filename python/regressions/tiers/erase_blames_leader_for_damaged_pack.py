@@ -1,6 +1,6 @@
 """`erase` reports a shard without a leader if a trimmed payload is in a damaged pack.
 
-Promise: E2, and docs/erasure.md: the cause follows `cannot rewrite a payload with trimmed records`.
+Promise: E2, and docs/operations/erasure.md: the cause follows `cannot rewrite a payload with trimmed records`.
 Trigger: the pack of a trimmed trace is corrupt, and all nodes run. With --control, the pack is intact.
 Expected: no message of `erase` gives the leadership as the cause of the failed rewrite.
 """

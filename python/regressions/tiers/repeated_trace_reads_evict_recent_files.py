@@ -1,6 +1,6 @@
 """Repeated reads of one trace make garbage evict recent files of other users to the archive.
 
-Promises: B6 and P1 (a file stays on NVMe for 62 idle days), and docs/placement.md ("garbage sends no
+Promises: B6 and P1 (a file stays on NVMe for 62 idle days), and docs/reference/placement.md ("garbage sends no
 group to the archive").
 
 Trigger: One user stores files. Another appends to a trace, and writes temporary blobs that it soon

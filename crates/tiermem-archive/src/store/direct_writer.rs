@@ -1,7 +1,7 @@
 //! Writes a new file sequentially, past the page cache.
 //!
 //! Buffered writes cost several times the CPU time, and their fsync would queue a whole object at
-//! once, ahead of the reads of the nodes that share the disk. See `journal/wave.md`.
+//! once, ahead of the reads of the nodes that share the disk. See `journal/design/wave.md`.
 
 use std::fs::File;
 use std::io::{self, Write};

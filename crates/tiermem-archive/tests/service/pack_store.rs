@@ -212,7 +212,7 @@ async fn closed_port_is_unavailable() {
     assert_unavailable(TestPack::new(0, 1, 10).upload(&packs).await, "Connection refused");
 }
 
-/// Prints the figures of `journal/archive-requests.md`.
+/// Prints the figures of `journal/design/archive-requests.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement; run it with --ignored --nocapture"]
 async fn measure_read_latency() {

@@ -27,7 +27,7 @@ impl Router {
     /// any node has answered. The seed is random, so that no node forwards for all new clients.
     pub fn open_first_route(self: &Arc<Self>) -> Option<Route> {
         // This many seeds may be all nodes. Probing them together then connects to the leader, which
-        // takes one round trip less than forwarding; see `journal/first-call.md`.
+        // takes one round trip less than forwarding; see `journal/design/first-call.md`.
         if self.seed_count >= VOTER_COUNT {
             return None;
         }

@@ -2,7 +2,7 @@
 //!
 //! raft-rs counts only messages, and takes every heartbeat response as permission to send or repeat
 //! one more. Each read causes such a response, so a follower on a slow link would be sent 1 MiB for
-//! each read; see `journal/queue-bounds.md`. Invariants:
+//! each read; see `journal/design/queue-bounds.md`. Invariants:
 //!
 //! - At most about [`WINDOW_BYTES`] of entries, or two larger entries, are unacknowledged.
 //! - Entries are sent again only after a response to an append. A loss is found by empty appends.

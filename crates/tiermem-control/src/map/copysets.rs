@@ -3,7 +3,7 @@
 //! A replica set is a pattern of offsets on a ring of the nodes, rotated to its preferred leader, so
 //! all nodes get equally many replicas. The distances within the patterns differ as far as the zones
 //! allow. A node then shares each of its shards with other peers, and its repair reads from up to 40
-//! nodes, where consecutive offsets would give 8. See `journal/parallel-repair.md`.
+//! nodes, where consecutive offsets would give 8. See `journal/design/parallel-repair.md`.
 
 use std::collections::BTreeMap;
 

@@ -2,7 +2,7 @@
 //!
 //! An inline commit takes one round and one fsync on each voter, but its bytes are written to five
 //! logs and then to three segments. No guarantee depends on this decision. See
-//! `journal/one-round-commit.md` for the measurements behind the limits.
+//! `journal/design/one-round-commit.md` for the measurements behind the limits.
 
 use std::time::{Duration, Instant};
 

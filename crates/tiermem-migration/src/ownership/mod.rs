@@ -6,7 +6,7 @@
 //!   selected that pack, shows no other history, and the cluster is not a copy.
 //!
 //! The control leader sends all requests for claims, so their number does not grow with the
-//! cluster. See `journal/archive-ownership.md`.
+//! cluster. See `journal/design/archive-ownership.md`.
 
 mod adoption;
 mod claims;

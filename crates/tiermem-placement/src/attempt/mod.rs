@@ -29,10 +29,10 @@ use crate::{Context, Job};
 /// The size of a full pack, and of a full batch of jobs.
 pub const PACK_BYTES: u64 = 16 << 20;
 /// The changes at which an entry takes no further group. Every replica applies an entry in one
-/// step, during which it confirms no read; see `journal/wave.md`.
+/// step, during which it confirms no read; see `journal/design/wave.md`.
 const ENTRY_CHANGE_COUNT: usize = 12;
 /// The same while copies on a lost node are replaced. An attempt commits one entry at a time, so this
-/// count bounds the repair of small payloads; see `journal/parallel-repair.md`.
+/// count bounds the repair of small payloads; see `journal/design/parallel-repair.md`.
 const LOSS_ENTRY_CHANGE_COUNT: usize = 96;
 /// The most changes of one group in an entry.
 const GROUP_CHANGE_COUNT: usize = 1024;

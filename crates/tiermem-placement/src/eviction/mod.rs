@@ -3,7 +3,7 @@
 //! Each leader decides alone, but all see about the same utilization. The steps that hurt nobody
 //! therefore start at lower levels, or discount what they will free. A shard with only month-old
 //! files then evicts none while another shard can still upload, or evict the data of a scan.
-//! `journal/space-pressure.md` has the measurements.
+//! `journal/design/space-pressure.md` has the measurements.
 
 mod selection;
 

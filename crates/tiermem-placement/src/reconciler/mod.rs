@@ -3,7 +3,7 @@
 //! A [`Task`] compares the desired with the actual state of one shard, does the work that it finds,
 //! and returns a [`TaskReport`]. The [`TaskQueue`] starts it again after an [`Event`] to which it
 //! subscribes, at the deadline in its report, or after a backoff. A shard without work therefore
-//! costs no CPU time. See `journal/reconciler.md`.
+//! costs no CPU time. See `journal/design/reconciler.md`.
 
 mod observation;
 mod queue;

@@ -2,7 +2,7 @@
 //!
 //! Groups become due one at a time, so a shard would write a pack for each, and its PUT requests would
 //! cost more than 1% of its storage. After a burst of small packs, a shard therefore writes one in each
-//! twelfth of `policy.upload_delay`. See `journal/archive-bill.md`.
+//! twelfth of `policy.upload_delay`. See `journal/design/archive-bill.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Cluster versions. Each names the rows, log commands and peer messages that nodes may write.
 //!
 //! A build supports a range of versions, and writes only what the active one allows. See
-//! docs/formats.md.
+//! docs/internals/formats.md.
 
 use std::fmt;
 

@@ -1,4 +1,5 @@
-//! Converts a sample into the Prometheus text format. docs/monitoring.md lists the metrics.
+//! Converts a sample into the Prometheus text format. docs/operations/monitoring.md lists the
+//! metrics.
 
 use std::collections::BTreeSet;
 
@@ -304,7 +305,7 @@ mod tests {
         let text = encode_metrics(&sample, &RequestMetrics::default(), &Admission::default());
         assert_eq!(text.matches(r#"condition{code="disk_full",kind="warning"} 1"#).count(), 1);
         assert!(text.contains(r#"zone="a\"} 1\nb\\""#), "{text}");
-        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/monitoring.md");
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operations/monitoring.md");
         let manual = std::fs::read_to_string(path).unwrap();
         for line in text.lines().filter_map(|line| line.strip_prefix("# TYPE tiermem_")) {
             let name = line.split(' ').next().unwrap();

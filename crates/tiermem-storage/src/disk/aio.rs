@@ -2,7 +2,7 @@
 //!
 //! The calling task submits a request with `RWF_NOWAIT`, so the kernel declines one that would wait
 //! for a lock, for the allocation of blocks or for the queue of the device. The caller then repeats
-//! it on a blocking thread. `journal/disk-path.md` has the comparison with io_uring.
+//! it on a blocking thread. `journal/design/disk-path.md` has the comparison with io_uring.
 //!
 //! Invariant: `Context::requests` owns the buffer of a request until the kernel has completed it,
 //! also if the future of its caller is dropped.

@@ -3,7 +3,7 @@
 //! The archive is overloaded if a PUT attempt fails with a transient error, such as 503 `SlowDown`,
 //! or if reads are much slower than the fastest recent one. That halves the number of concurrent
 //! uploads, which then grows back with time. Below one, it is the fraction of the time in which an
-//! upload runs. See `journal/archive-overload.md`.
+//! upload runs. See `journal/design/archive-overload.md`.
 //!
 //! Invariant: the limit and the pause are bounded, so uploads finish on an archive that stays slow.
 

@@ -1,7 +1,7 @@
 //! Sends the body of an upload at the rate of the I/O scheduler.
 //!
 //! `object_store` writes a body as fast as the socket accepts it. A pack would then occupy a worker
-//! thread, the network and the archive's disk in one burst. See `journal/wave.md`.
+//! thread, the network and the archive's disk in one burst. See `journal/design/wave.md`.
 
 use std::fmt;
 use std::sync::Arc;

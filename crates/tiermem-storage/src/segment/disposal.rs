@@ -1,7 +1,7 @@
 //! Frees the blocks of a large file in small, paced steps.
 //!
 //! On a file system with `discard`, the deletion of a whole segment stalls the disk for 10 to 20 ms,
-//! and that of many for much longer. See `journal/wave.md`.
+//! and that of many for much longer. See `journal/design/wave.md`.
 //!
 //! Invariants:
 //! - A file shrinks only after its name as a spare is durable. A start deletes all such files.

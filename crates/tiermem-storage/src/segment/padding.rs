@@ -1,7 +1,7 @@
 //! Decides how many zeros follow a batch, so that the next batches overwrite allocated blocks.
 //!
 //! The sync of an append also writes the metadata of the file, which costs more than a small batch.
-//! Zeros double the written bytes, so large batches get none. See `journal/disk-path.md`.
+//! Zeros double the written bytes, so large batches get none. See `journal/design/disk-path.md`.
 //! Recovery treats zeros as it treats the stale content of a reused file, and closing the segment
 //! removes them.
 

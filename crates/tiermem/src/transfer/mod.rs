@@ -1,4 +1,5 @@
-//! `export` and `import`. `docs/export.md` describes the format, and `journal/export.md` the design.
+//! `export` and `import`. `docs/operations/export.md` describes the format, and
+//! `journal/design/export.md` the design.
 
 mod data_file;
 mod export;

@@ -82,7 +82,7 @@ async fn operator_splits_shards_with_groups_in_every_tier() {
     wait_until("each group is counted once", count_groups, |count| *count == 24).await;
 }
 
-/// Prints the figures of `journal/splits.md`.
+/// Prints the figures of `journal/design/splits.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "a measurement, which takes minutes"]
 async fn measure_latency_during_a_split() {

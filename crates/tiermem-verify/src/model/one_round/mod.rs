@@ -1,5 +1,5 @@
 //! An abstract model of a commit whose payload travels with its Raft entry. The product does not
-//! implement it; `journal/one-round-commit.md` describes both protocols and the results.
+//! implement it; `journal/design/one-round-commit.md` describes both protocols and the results.
 //!
 //! The abstractions:
 //! - Any append may be delayed for ever, which covers lazy voters and hedges at any time.

@@ -1,5 +1,5 @@
-//! Cases in which no node can tell a copy from its original. `docs/guarantees.md` states them as limits
-//! of the fault model, and the tests with `should_panic` show what each limit costs.
+//! Cases in which no node can tell a copy from its original. `docs/reference/guarantees.md` states
+//! them as limits of the fault model, and the tests with `should_panic` show what each limit costs.
 
 use super::*;
 

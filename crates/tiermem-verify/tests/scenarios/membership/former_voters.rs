@@ -36,7 +36,7 @@ fn former_voters_with_one_rolled_back_disk_and_one_lost_node_form_no_quorum() ->
     check_isolated_former_voters(Layout::ControlGroup, &[2], 1)
 }
 
-/// Three such disks exceed the fault model of docs/guarantees.md.
+/// Three such disks exceed the fault model of docs/reference/guarantees.md.
 #[test]
 #[should_panic(expected = "audit: shard 0 applied index")]
 fn former_voters_with_three_rolled_back_disks_form_no_quorum() {

@@ -1,5 +1,6 @@
 //! Counts the archive requests of one shard at its share of the target load, and projects them to 300
-//! nodes with 2,000 shards and 3 billion objects. `--nocapture` prints the table of `docs/scaling.md`.
+//! nodes with 2,000 shards and 3 billion objects. `--nocapture` prints the table of
+//! `docs/reference/scaling.md`.
 
 use std::time::Duration;
 
@@ -164,7 +165,7 @@ fn requests_without_backups_cost_at_most_one_percent_of_the_storage() -> Result<
 }
 
 #[test]
-#[ignore = "prints the row for backups in docs/scaling.md, and takes minutes"]
+#[ignore = "prints the row for backups in docs/reference/scaling.md, and takes minutes"]
 fn measure_requests_of_backups() -> Result<()> {
     let count_writes = |has_backups| {
         let [busy, _] = measure_traffic(has_backups, Duration::ZERO)?;

@@ -87,7 +87,7 @@ fn measure_repair_rate(
 }
 
 #[test]
-#[ignore = "prints the table in journal/parallel-repair.md, and takes minutes"]
+#[ignore = "prints the table in journal/design/parallel-repair.md, and takes minutes"]
 fn measure_repair_rates() -> Result<()> {
     for node_count in [6, 12, 25, 50] {
         let fresh = measure_repair_rate(node_count, 64, Duration::ZERO)?;

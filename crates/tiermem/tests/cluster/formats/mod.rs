@@ -1,4 +1,5 @@
-//! Opens the data directories that released versions wrote. `docs/formats.md` has the rules.
+//! Opens the data directories that released versions wrote. `docs/internals/formats.md` has the
+//! rules.
 //!
 //! A fixture is the directory of a local cluster, with its credentials and `expected.json`. Its
 //! configuration stops the aging clock and never expires a request ID, and its TTLs last a century,

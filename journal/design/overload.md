@@ -1,0 +1,72 @@
+# Overload, tenants and the slowest calls
+
+The slots of a node that this page describes have since been replaced; see [admission.md](admission.md).
+
+## Problem
+
+A node sheds calls beyond 512 slots, but the only overload run had one client. Its 256 calls in flight never filled a
+node, so shedding had not run under load. The target: at twice the saturation rate, goodput stays above 80% of the peak.
+
+All runs used five 2-vCPU VMs with TLS, and eight `tiermem-bench scale` generators with a timeout of 10 s on two more.
+`scale` runs the turn of `turn`, and aligns and merges several processes. The network was a tunnel, and the host took up
+to a fifth of the CPU time of a VM, unevenly. The node process got about 0.9 of the 2 vCPUs. Each figure is one run.
+
+The first run collapsed: 3,950 turns/s at 4,000 offered, and 1,400 to 2,100 at 8,000. Each node refused about 12,000 calls
+a second. A refused commit has already carried its 14 KiB over the network, and the client sent the next waiting call at once.
+
+## Changes in the client
+
+1. **An adaptive limit.** Each refusal lowers the calls in flight by one. The limit rises by one after as many answers as
+   it allows, so small limits grow faster and clients approach equal shares. A fixed rate of increase was rejected by
+   reasoning: all limits would then drift at random.
+2. **A queue for commits, served twice as often as that of reads.** With one queue, both calls of a turn waited for up to
+   9 s, and the recall was wasted if the commit then expired. Strict priority would starve the reads of a bulk writer.
+3. **Fewer checks of queued calls.** Each of up to 8,192 waiting calls checked its route every 25 ms. The interval is now
+   an eighth of its wait.
+
+At 11,000 turns/s offered, on one cluster in the order "all", then top to bottom, with switches that were not committed:
+
+| Client | Turns/s | Of the best | Commit p99 | Refusals of a node in a run |
+|---|---|---|---|---|
+| No change, 30 s | 3,390 | 59% | 9.7 s | 300,000 |
+| 1 alone | 4,350 | 76% | 9.7 s | 2,300 |
+| 2 alone | 3,160 | 56% | 9.7 s | 310,000 |
+| 3 alone | 2,870 | 50% | 9.7 s | 320,000 |
+| All, 60 s | 5,700 | 100% | 0.7 s | 2,200 |
+
+Changes 2 and 3 gain nothing alone, since the retries dominate. Together they add 31% to change 1; I did not separate
+them there, so the gain of 3 is not shown. The cluster held more data in each later run. An earlier pair at 8,000
+offered, in the opposite order, gave 2,640 turns/s without the changes and 5,190 with them.
+
+I first took 4,000 turns/s for the saturation rate. It was only where the retries began. The goodput at 11,000 is the
+highest rate of any run (4,690 at 5,000 offered, 5,220 at 6,000), probably because full queues make larger batches. There was no
+closed-loop run to confirm the peak. The generators dropped 3,200 turns/s at their own limit, so the clients saw about 7,800.
+
+The slots of the node are unchanged. A plain gRPC client has none of these changes, and can still cause the collapse.
+
+## Memory
+
+The largest node had 1.03 GiB after 60 s of overload, and 1.36 GiB after the four runs that followed. Without overload,
+at 3,500 turns/s, it had 0.9 GiB after 150 s. So queued calls do not add to it visibly, but no run was long enough to show where the growth ends.
+
+## Tenants
+
+The light tenant completed its 100 turns/s without an error, also beside the collapse of the old client. Its recall p99
+rose from 23 ms to 410 ms, the same as beside 5,000 turns/s. An admitted call waits in the same log, disk and socket
+queues as all others. Isolating latency would need fewer slots or a scheduler for each of these queues; neither was tried.
+
+## Stalls above 1 s
+
+`docs/reference/benchmarks.md` has the table.
+
+- **4 s without a fault, at 3,500 turns/s.** One node used a tenth more CPU time and wrote a fifth more for 15 s, which looks
+  like an index compaction. Its VM had no idle time, so it shed 1,500 calls, whose retries were slow. Throughput did not drop.
+  In the 120 s before, the slowest call took 754 ms.
+- **Timeouts after a kill at that rate.** The sampled errors name one of the slowest VMs as overloaded, and continued for the
+  15 s that the run lasted after the snapshots. Goodput fell by 6%. This is missing capacity on one node, and is not fixed. Afterwards one of the
+  eight final reads timed out, so that slice was verified only by its recalls.
+- **Two generators got no reply for 10 s during a preload**, while six others finished. That is why the second kill run
+  had 1,875 turns/s instead of 2,500. Forty further starts did not repeat it. By reading the code I found that only streams counted as
+  activity of a connection. A probe behind megabytes of commits can thus time out after 500 ms, and the client then sends all of
+  them again on a new connection. A test with a proxy of 2 MB/s fails without the fix, which counts every answer. That this
+  caused the two failures is likely but not proven, and the runs above precede the fix.
