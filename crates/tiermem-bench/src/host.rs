@@ -108,8 +108,31 @@ pub fn read_process_written_bytes(pid: u32) -> Option<u64> {
 
 /// Reads the bytes that all processes and the file system have written to the device of `path`.
 pub fn read_device_written_bytes(path: &Path) -> Option<u64> {
+    Some(read_device_counters(path)?.written_bytes)
+}
+
+/// The requests that a block device has completed since the boot.
+#[derive(Clone, Copy, Debug)]
+pub struct DeviceCounters {
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    pub discarded_bytes: u64,
+    /// Reads, writes and discards.
+    pub request_count: u64,
+    pub flush_count: u64,
+}
+
+/// Reads the counters of the device of `path`.
+pub fn read_device_counters(path: &Path) -> Option<DeviceCounters> {
     let stat = fs::read_to_string(find_block_device(path)?.join("stat")).ok()?;
-    Some(stat.split_whitespace().nth(6)?.parse::<u64>().ok()? * SECTOR_BYTES)
+    let parse_field = |index| stat.split_whitespace().nth(index)?.parse::<u64>().ok();
+    Some(DeviceCounters {
+        read_bytes: parse_field(2)? * SECTOR_BYTES,
+        written_bytes: parse_field(6)? * SECTOR_BYTES,
+        discarded_bytes: parse_field(13)? * SECTOR_BYTES,
+        request_count: parse_field(0)? + parse_field(4)? + parse_field(11)?,
+        flush_count: parse_field(15)?,
+    })
 }
 
 fn find_block_device(path: &Path) -> Option<PathBuf> {

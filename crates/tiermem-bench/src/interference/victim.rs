@@ -98,6 +98,7 @@ impl Victim {
             turn_rate,
             cohort_files: Vec::new(),
             month_old_files: self.month_old_groups.iter().map(|group| (group.clone(), 0)).collect(),
+            reserved_file_count: Default::default(),
             month_old_rate,
         }
     }

@@ -6,6 +6,7 @@
 
 pub(crate) mod churn;
 pub(crate) mod dataset;
+mod io;
 mod monitor;
 mod plan;
 pub(crate) mod probes;
@@ -15,6 +16,7 @@ pub(crate) mod traffic;
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -157,6 +159,8 @@ struct Run<'a> {
     seed: u64,
     plan: Plan,
     workload: Arc<Workload<TiermemStore>>,
+    /// The month-old files for the last period, which a long wave must not use up.
+    reserved_file_count: Arc<AtomicUsize>,
     creation_time: Instant,
 }
 
@@ -175,6 +179,7 @@ impl<'a> Run<'a> {
             seed,
             plan: Plan::new(arguments, client, seed, &mut SmallRng::seed_from_u64(!seed)),
             workload: Workload::new(TiermemStore::new(client, group_count), seed, group_count)?,
+            reserved_file_count: Arc::default(),
             creation_time: Instant::now(),
         })
     }
@@ -184,7 +189,9 @@ impl<'a> Run<'a> {
     }
 
     fn create_monitor(&self) -> Monitor<'_> {
-        Monitor::new(&self.cluster.client, self.workload.get_store())
+        let mut monitor = Monitor::new(&self.cluster.client, self.workload.get_store());
+        monitor.data_directory = self.cluster.local.as_ref().map(|local| local.data_directory());
+        monitor
     }
 
     async fn measure_wave(&self) -> Result<WaveReport> {
@@ -202,11 +209,15 @@ impl<'a> Run<'a> {
             + 2 * arguments.quiet
             + arguments.compute_gate_duration()
             + RECOVERY_DURATION * u32::from(arguments.kill_node);
+        let month_old_rate = month_old_files.len() as f64 / expected_duration.as_secs_f64();
+        let quiet_file_count = (month_old_rate * arguments.quiet.as_secs_f64()) as usize;
+        self.reserved_file_count.store(quiet_file_count, Ordering::Relaxed);
         let traffic = Traffic {
             workload: workload.clone(),
             turn_rate,
             cohort_files: plan.list_cohort_files(),
-            month_old_rate: month_old_files.len() as f64 / expected_duration.as_secs_f64(),
+            month_old_rate,
+            reserved_file_count: self.reserved_file_count.clone(),
             month_old_files,
         };
 
@@ -297,6 +308,7 @@ impl<'a> Run<'a> {
         let deadline = wave_end.time + arguments.reclamation_timeout;
         let reclamation_end = monitor.sample_until(deadline, is_reclaimed).await?;
         self.print_progress("measuring the quiet period after the wave");
+        self.reserved_file_count.store(0, Ordering::Relaxed);
         let quiet_end =
             monitor.sample_until(reclamation_end.time + arguments.quiet, |_| false).await?;
         Ok(Milestones { quiet_start, wave_start, kill_time, wave_end, reclamation_end, quiet_end })
@@ -365,6 +377,8 @@ impl<'a> Run<'a> {
             scheduler: config.scheduler.mode,
             wave_p99_ratio: wave.recall.p99_ms / quiet_p99_ms,
             max_window_p99_ratio: window_p99_ratios.iter().copied().fold(0.0, f64::max),
+            wave_commit_p99_ratio: wave.commit.p99_ms
+                / quiet.commit.p99_ms.min(quiet_after.commit.p99_ms),
             month_old_p99_ms: wave.month_old.p99_ms,
             demotion_bytes_per_second,
             demotion_objects_per_second,

@@ -1,5 +1,6 @@
 //! Samples the placement of the data, and compares its cost with the ideal placement's.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,8 @@ use tiermem_config::{PolicyConfig, Prices};
 use tiermem_proto::api::TierStatus;
 
 use super::dataset::{FileGroup, count_bytes};
+use super::io::ArchiveCounters;
+use crate::host::{DeviceCounters, read_device_counters};
 use crate::turn::TiermemStore;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,6 +25,10 @@ pub struct Sample {
     /// The recalls of turns so far, and those whose group was not in DRAM.
     #[serde(skip)]
     pub recall_counts: (u64, u64),
+    #[serde(skip)]
+    pub device: Option<DeviceCounters>,
+    #[serde(skip)]
+    pub archive: ArchiveCounters,
     pub node_count: usize,
     pub reachable_count: usize,
     /// Payload bytes by state, without further copies.
@@ -87,12 +94,14 @@ impl Sample {
 pub struct Monitor<'a> {
     client: &'a Client,
     store: &'a TiermemStore,
+    /// The samples have the counters of its block device.
+    pub data_directory: Option<&'a Path>,
     pub samples: Vec<Sample>,
 }
 
 impl<'a> Monitor<'a> {
     pub fn new(client: &'a Client, store: &'a TiermemStore) -> Self {
-        Self { client, store, samples: Vec::new() }
+        Self { client, store, data_directory: None, samples: Vec::new() }
     }
 
     pub async fn take_sample(&mut self) -> Result<Sample> {
@@ -101,6 +110,8 @@ impl<'a> Monitor<'a> {
         let sample = Sample {
             time: Instant::now(),
             recall_counts: self.store.get_recall_counts(),
+            device: self.data_directory.and_then(read_device_counters),
+            archive: ArchiveCounters::sum_nodes(&status),
             node_count: status.nodes.len(),
             reachable_count: status.nodes.iter().filter(|node| node.reachable).count(),
             fresh_bytes: status.fresh_bytes,
@@ -163,6 +174,8 @@ mod tests {
             let sample = Sample {
                 time: Instant::now(),
                 recall_counts: (0, 0),
+                device: None,
+                archive: ArchiveCounters::default(),
                 node_count: 5,
                 reachable_count: 5,
                 fresh_bytes,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tiermem_config::SchedulerMode;
 
+use super::io::{ArchiveCounters, DeviceTraffic};
 use super::monitor::Sample;
 use super::probes::Subject;
 use super::traffic::{Operation, OperationKind};
@@ -81,23 +82,30 @@ impl History {
             month_old_read_count: month_old_reads.count(),
             disk_recall_fraction: disk_recall_count as f64 / recall_count.max(1) as f64,
             node_cpu_cores: cpu_time_us as f64 / 1e6 / duration_s,
+            device: DeviceTraffic::compute(start, end),
+            archive: ArchiveCounters::compute_increase(start, end),
         }
     }
 
     /// One point for each `TIMELINE_STEP` of `samples`, with times relative to `origin`.
     pub fn build_timeline(&self, samples: &[Sample], origin: Instant) -> Vec<TimelinePoint> {
-        let (mut points, mut start_time) = (Vec::new(), samples[0].time);
+        let (mut points, mut start) = (Vec::new(), &samples[0]);
         for sample in samples {
-            if sample.time - start_time >= TIMELINE_STEP {
-                let recall = self.summarize_latency(OperationKind::Recall, start_time..sample.time);
+            if sample.time - start.time >= TIMELINE_STEP {
+                let [recall, commit] = [OperationKind::Recall, OperationKind::Commit]
+                    .map(|kind| self.summarize_latency(kind, start.time..sample.time));
                 let time_s = sample.time.saturating_duration_since(origin).as_secs_f64()
                     - origin.saturating_duration_since(sample.time).as_secs_f64();
                 points.push(TimelinePoint {
                     time_s,
+                    recall_p50_ms: recall.p50_ms,
                     recall_p99_ms: recall.p99_ms,
+                    commit_p50_ms: commit.p50_ms,
+                    commit_p99_ms: commit.p99_ms,
+                    device: DeviceTraffic::compute(start, sample),
                     sample: *sample,
                 });
-                start_time = sample.time;
+                start = sample;
             }
         }
         points
@@ -141,6 +149,8 @@ pub struct PeriodReport {
     pub month_old_read_count: usize,
     pub disk_recall_fraction: f64,
     pub node_cpu_cores: f64,
+    pub device: Option<DeviceTraffic>,
+    pub archive: Option<ArchiveCounters>,
     pub tcp_comparisons: Vec<TcpComparison>,
 }
 
@@ -170,7 +180,11 @@ impl fmt::Display for TcpComparison {
 #[derive(Debug, Serialize)]
 pub struct TimelinePoint {
     time_s: f64,
+    recall_p50_ms: f64,
     recall_p99_ms: f64,
+    commit_p50_ms: f64,
+    commit_p99_ms: f64,
+    device: Option<DeviceTraffic>,
     #[serde(flatten)]
     sample: Sample,
 }
@@ -196,6 +210,7 @@ pub struct WaveReport {
     pub scheduler: SchedulerMode,
     pub wave_p99_ratio: f64,
     pub max_window_p99_ratio: f64,
+    pub wave_commit_p99_ratio: f64,
     pub month_old_p99_ms: f64,
     pub demotion_bytes_per_second: f64,
     pub demotion_objects_per_second: f64,
@@ -238,21 +253,31 @@ impl fmt::Display for WaveReport {
         for (name, period) in
             [("quiet", &self.quiet), ("wave", &self.wave), ("quiet", &self.quiet_after)]
         {
+            let month_old = match period.month_old_read_count {
+                0 => "no month-old read".to_owned(),
+                count => format!("month-old p99 {:.2} ms of {count}", period.month_old.p99_ms),
+            };
             writeln!(
                 formatter,
                 "{name:<5} {:5.1} s: recall p50 {:.2} ms, p99 {:.2} ms, {:.0}% from disk; \
-                 commit p99 {:.2} ms; month-old p99 {:.2} ms",
+                 commit p50 {:.2} ms, p99 {:.2} ms; {month_old}",
                 period.duration_s,
                 period.recall.p50_ms,
                 period.recall.p99_ms,
                 period.disk_recall_fraction * 100.0,
-                period.commit.p99_ms,
-                period.month_old.p99_ms
+                period.commit.p50_ms,
+                period.commit.p99_ms
             )?;
+            period.device.iter().try_for_each(|traffic| writeln!(formatter, "  {traffic}"))?;
             period.tcp_comparisons.iter().try_for_each(|row| writeln!(formatter, "  {row}"))?;
         }
         let (ratio, window_ratio) = (self.wave_p99_ratio, self.max_window_p99_ratio);
-        writeln!(formatter, "recall p99 ratio: {ratio:.2}; worst 10 s window: {window_ratio:.2}")?;
+        writeln!(
+            formatter,
+            "recall p99 ratio: {ratio:.2}; worst 10 s window: {window_ratio:.2}; commit p99 ratio: {:.2}",
+            self.wave_commit_p99_ratio
+        )?;
+        self.wave.archive.iter().try_for_each(|counters| writeln!(formatter, "{counters}"))?;
         writeln!(
             formatter,
             "gates {}: {:.0} MB/s, {:.0} objects/s, cost ratio {:.3} after {:.0} s of reclamation",

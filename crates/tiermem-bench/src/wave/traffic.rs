@@ -1,6 +1,7 @@
 //! The open-loop traffic of the benchmark. Every latency starts at the scheduled time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -52,6 +53,8 @@ pub struct Traffic {
     pub cohort_files: Vec<FileReference>,
     /// Each is read at most once, and is the first read of its group.
     pub month_old_files: Vec<FileReference>,
+    /// The number of `month_old_files` that are kept for a later period.
+    pub reserved_file_count: Arc<AtomicUsize>,
     pub month_old_rate: f64,
 }
 
@@ -76,7 +79,10 @@ impl Traffic {
                 let (workload, log) = (self.workload.clone(), dispatcher_log.clone());
                 let selector = rng.random_range(0.0..total_rate);
                 let file = if selector < self.month_old_rate {
-                    self.month_old_files.pop().map(|file| (OperationKind::MonthOldRead, file))
+                    let is_available = self.month_old_files.len()
+                        > self.reserved_file_count.load(Ordering::Relaxed);
+                    let file = self.month_old_files.pop_if(|_| is_available);
+                    file.map(|file| (OperationKind::MonthOldRead, file))
                 } else {
                     let file = self.cohort_files.choose(&mut rng).filter(|_| selector < file_rate);
                     file.map(|file| (OperationKind::Recall, file.clone()))
