@@ -1,4 +1,4 @@
-# ADAPTER-92: an outdated cache (partly fixed)
+# ADAPTER-92: an outdated cache
 
 In f5579644: A compaction that reads from the cache of a session class can delete another writer's item, if the cache differs from the stored items or the class hides its session.
 
@@ -7,3 +7,21 @@ A delegating class whose reads and deletion both miss the session cannot be refu
 
 A cache that is filled by a read through the compaction session is now refused at that read (`test_read_that_fills_a_cache_with_deferred_writes_is_refused`, seen to fail for automatic
 compactions). [No rule can close the rest](../design/session-undetectable-compaction.md).
+
+## Deferred deletions
+
+The argument in that entry assumes that a class may flush a user's reset. Giving that up closes the bug for session classes, by one rule:
+a class may delete only within its own `clear_session` or `pop_item`, where the caller is known. The checks also run when a method is called, and not only
+when it is awaited, because a class can store the coroutine.
+
+| Option | Result |
+|---|---|
+| Refuse only while the compaction session is on the heap | Rejected. A program that creates it for one `Runner.run` has dropped it before its flush. |
+| Refuse every `clear_session` without an option | Rejected. It breaks the `Session` protocol for all programs, and those that set the option keep the loss. |
+| Refuse a class's deletion outside those two methods | **Chosen.** It also refuses a flush of a real reset, and a trim within `add_items`; both can use `replace_items`. |
+
+The two expected failures now pass, and `test_flush_of_a_finished_compaction_is_refused` is new. The first has a stricter assertion, and the second expects the refusal.
+`test_rollbacks_of_overlapping_refusals_repeat_no_item` got a second class, so that its refusal still arrives in another task.
+
+Not covered: code outside any session class, such as a free function or another process, that calls `clear_session` for a compaction. That is the plain call
+with which an application deletes a session, and f5579644 could not tell it apart across processes either.

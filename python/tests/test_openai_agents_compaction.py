@@ -6,7 +6,9 @@ renames a method that the session looks for among its callers.
 
 import asyncio
 import gc
+import inspect
 from contextlib import closing, suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
@@ -293,9 +295,6 @@ def create_write_back_cache(scenario, deferred_calls):
     return session_type(scenario.open_session, defer_writes)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="ADAPTER-92: no call arrives during the compaction"
-)
 def test_cache_with_deferred_writes_keeps_a_concurrent_item(client, namespace):
     scenario, deferred_calls = Scenario(client, namespace, "plain", is_automatic=False), []
     session = create_write_back_cache(scenario, deferred_calls)
@@ -305,12 +304,69 @@ def test_cache_with_deferred_writes_keeps_a_concurrent_item(client, namespace):
         )
     for call in deferred_calls:
         asyncio.run(call)
-    assert ITEM in scenario.read_items()
+    assert scenario.read_items() == [*HISTORY, ITEM]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="ADAPTER-92: no call arrives during the compaction"
-)
+class WriteBackSession:
+    """Records its writes, and calls the stored session only in `flush_writes`."""
+
+    session_id, session_settings = "chat", None
+
+    def __init__(self, stored_session):
+        self.stored_session, self.items, self.writes = stored_session, list(HISTORY), []
+
+    async def get_items(self, limit=None):
+        return list(self.items)
+
+    async def add_items(self, items):
+        self.items += items
+        self.writes.append(("add_items", items))
+
+    async def pop_item(self):
+        self.writes.append(("pop_item",))
+        return self.items.pop() if self.items else None
+
+    async def clear_session(self):
+        self.items = []
+        self.writes.append(("clear_session",))
+
+    async def flush_writes(self):
+        for name, *arguments in self.writes:
+            await getattr(self.stored_session, name)(*arguments)
+
+
+@pytest.mark.parametrize("mixins", [[], [classes.PoppingClearMixin]], ids=["clear", "pops"])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_flush_of_a_finished_compaction_is_refused(
+    client, namespace, is_automatic, mixins, is_nested
+):
+    scenario = Scenario(client, namespace, "plain", is_automatic)
+    stored_session = scenario.open_session()
+    if is_nested:
+        stored_session = DelegatingSession(scenario.open_session, DISPATCHERS["inline"])
+    session = combine_classes(*mixins, WriteBackSession)(stored_session)
+    asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
+    gc.collect()
+    with pytest.raises(CompactionRefusedError, match="in flush_writes"):
+        asyncio.run(session.flush_writes())
+    assert scenario.read_items()[:4] == [*HISTORY, ITEM]
+
+
+@pytest.mark.parametrize("dispatcher", DISPATCHERS)
+def test_delegating_class_deletes_within_its_own_methods(client, namespace, dispatcher):
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    session = DelegatingSession(scenario.open_session, DISPATCHERS[dispatcher])
+    assert asyncio.run(session.pop_item()) == HISTORY[-1]
+    asyncio.run(session.clear_session())
+    assert scenario.read_items() == []
+
+
+@pytest.mark.parametrize("name", ["add_items", "pop_item", "clear_session"])
+def test_checked_method_is_a_coroutine_function(client, name):
+    assert inspect.iscoroutinefunction(getattr(TiermemSession, name))
+    assert inspect.iscoroutinefunction(getattr(TiermemSession("chat", client), name))
+
+
 def test_queued_clear_of_a_cancelled_compaction_keeps_the_history(client, namespace):
     scenario, queued_calls = Scenario(client, namespace, "plain", is_automatic=False), []
 
@@ -323,7 +379,8 @@ def test_queued_clear_of_a_cancelled_compaction_keeps_the_history(client, namesp
     with suppress(CompactionRefusedError, asyncio.CancelledError):
         asyncio.run(scenario.compact_session(session))
     for call in queued_calls:
-        asyncio.run(call)
+        with pytest.raises(CompactionRefusedError):
+            asyncio.run(call)
     scenario.assert_history_is_intact()
 
 
@@ -345,7 +402,9 @@ def test_rollbacks_of_overlapping_refusals_repeat_no_item(client, namespace, fir
 
         session_type = combine_classes(classes.CacheMixin, DelegatingSession)
         for scenario in scenarios:
-            session = session_type(scenario.open_session, delay_refusal)
+            # The inner class calls the stored session only in the task of `delay_refusal`.
+            open_inner = partial(DelegatingSession, scenario.open_session, DISPATCHERS["inline"])
+            session = session_type(open_inner, delay_refusal)
             tasks.append(asyncio.create_task(scenario.compact_session(session)))
             resume_events.append(await refusals.get())
         for index in (first_index, 1 - first_index):

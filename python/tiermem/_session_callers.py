@@ -11,7 +11,8 @@ from __future__ import annotations
 import gc
 import inspect
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import Any, NamedTuple, TypeAlias
 
 from agents import Session
@@ -30,7 +31,8 @@ _READ_METHODS = ("get_items", "_ensure_compaction_candidates")
 _READ_ROLLBACK_METHOD = "_read_rollback_items"
 _REPLACE_METHOD = "_replace_underlying_session_items"
 
-_SESSION_METHODS = {"get_items", "add_items", "pop_item", "clear_session"}
+_DELETION_METHODS = ("pop_item", "clear_session")
+_SESSION_METHODS = ("get_items", "add_items", *_DELETION_METHODS)
 
 _Calls: TypeAlias = dict[str, dict[str, Any]]
 """The local variables of the functions of one module in a call stack, by function name."""
@@ -111,6 +113,30 @@ def check_deletion(group: GroupBase) -> None:
         raise _create_wrapper_refusal(group, wrappers[0])
 
 
+def check_deletion_call(group: GroupBase) -> None:
+    """Also refuse a clear or pop that a session class makes outside its own clear or pop.
+
+    The class may be replaying the clear of a compaction that has ended, so the caller is unknown.
+    """
+    check_deletion(group)
+    frames = list(_iterate_frames())
+    running_code_ids = {id(frame.f_code) for frame in frames}
+    for frame in frames:
+        if "self" not in frame.f_code.co_varnames + frame.f_code.co_freevars:
+            continue
+        session = frame.f_locals.get("self")
+        if not _is_delegating_session(session):
+            continue
+        methods = [inspect.unwrap(getattr(session, name, object)) for name in _DELETION_METHODS]
+        if not any(id(getattr(method, "__code__", None)) in running_code_ids for method in methods):
+            raise CompactionRefusedError(
+                f"{type(session).__name__} deletes items of session {group.name!r} in "
+                f"{frame.f_code.co_name}, outside its own clear_session and pop_item, which may be "
+                "part of a compaction that is not atomic. Delete within those methods, or call "
+                "TiermemSession.replace_items with if_version"
+            )
+
+
 def check_append(group: GroupBase) -> None:
     """Refuse an append during the rollback of a refused deletion, which would repeat the items."""
     if replacements := _refused_replacements.get((group.namespace, group.name)):
@@ -152,6 +178,15 @@ def _find_application_session(wrapper: Any) -> Any:
     return session
 
 
+def _is_delegating_session(value: Any) -> bool:
+    """Return whether `value` is an application's session that the SDK would clear to compact."""
+    return (
+        all(hasattr(type(value), name) for name in ("get_items", "add_items", "clear_session"))
+        and not all(_is_sdk_method(value, name) for name in _SESSION_METHODS)
+        and getattr(value, "_compaction_scope", None) is None
+    )
+
+
 def _is_sdk_method(session: object, name: str) -> bool:
     """Return whether a class of the SDK implements the method. `Session` only declares it."""
     owner = next((base for base in type(session).__mro__ if name in vars(base)), Session)
@@ -160,10 +195,14 @@ def _is_sdk_method(session: object, name: str) -> bool:
 
 def _find_callers(module: str) -> _Calls:
     """Return the calls of `module` in the current call stack, the outermost one for each name."""
-    calls: _Calls = {}
+    frames = (frame for frame in _iterate_frames() if frame.f_globals.get("__name__") == module)
+    return {frame.f_code.co_name: frame.f_locals for frame in frames}
+
+
+def _iterate_frames() -> Iterator[FrameType]:
+    """Yield the callers outside this module, innermost first."""
     frame = inspect.currentframe()
     while frame:
-        if frame.f_globals.get("__name__") == module:
-            calls[frame.f_code.co_name] = frame.f_locals
+        if frame.f_globals is not globals():
+            yield frame
         frame = frame.f_back
-    return calls

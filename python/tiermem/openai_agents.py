@@ -19,6 +19,7 @@ from . import _session_callers as callers
 from . import _session_items as session_items
 from ._adapter import MAX_ATTEMPT_COUNT, Namespace
 from ._arguments import create_type_error
+from ._checked_coroutine import check_on_call
 from ._client import AsyncClient, Client
 from ._errors import ConflictError
 from ._operation import Operation, run_async
@@ -97,6 +98,7 @@ class TiermemSession(SessionABC):
         tail = await run_async(session_items.read_tail(self._group, item_count))
         return _decode_items(self._item_codec, tail.items)
 
+    @check_on_call(lambda self: callers.check_append(self._group))
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
         callers.check_append(self._group)
@@ -104,10 +106,12 @@ class TiermemSession(SessionABC):
         if values := _encode_items(self._item_codec, items):
             await self._run_mutation(session_items.append_values(self._group, values))
 
+    @check_on_call(lambda self: callers.check_deletion_call(self._group))
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
         return await self._pop_item_with_validation(callers.find_pop_validator())
 
+    @check_on_call(lambda self: callers.check_deletion_call(self._group))
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
         callers.check_deletion(self._group)
