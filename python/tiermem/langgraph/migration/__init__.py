@@ -1,1 +1,1 @@
-"""The command `python -m tiermem.langgraph.migration`; see docs/guide/frameworks.md."""
+"""The command `python -m tiermem.langgraph.migration`; see docs/guide/langgraph-migration.md."""
