@@ -31,4 +31,4 @@ The unchanged builds 2bcef0ed and f6f89e33 ran as processes. In most runs, six c
 
 Not tried: a halted control replica, block-level snapshots, a bucket, TLS, wrong clocks, and a proxy that delays a PUT.
 
-**Later.** COPY-22 is fixed. The case with one rolled-back disk is now the open bug [QUORUM-76](../attempts/quorum-76-declare-lost-to-former-voters.md).
+**Later.** COPY-22 is fixed. The case with one rolled-back disk is [QUORUM-76](quorum-76-declare-lost-to-former-voters.md).

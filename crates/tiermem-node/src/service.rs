@@ -258,7 +258,7 @@ impl NodeService {
 
     /// Serves `Admin.DeclareLost`.
     pub async fn declare_lost(&self, request: &api::DeclareLostRequest) -> Result<()> {
-        cluster::declare_lost(self.get_node()?, &request.names, request.accept_data_loss).await
+        cluster::declare_lost(self.get_node()?, request).await
     }
 
     /// Serves `Admin.Erase`.

@@ -135,6 +135,9 @@ pub struct DeclareLostArguments {
     /// Continue even if more than two members of a shard are then lost or empty
     #[arg(long)]
     accept_data_loss: bool,
+    /// Continue without a control leader even if unreachable nodes may have replaced the reachable ones
+    #[arg(long)]
+    assume_no_other_quorum: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -142,8 +145,8 @@ pub struct DeclareLostArguments {
 impl DeclareLostArguments {
     /// Declares the nodes lost.
     pub async fn run(self) -> Result<()> {
-        let Self { names, accept_data_loss, connection } = self;
-        let request = DeclareLostRequest { names, accept_data_loss };
+        let Self { names, accept_data_loss, assume_no_other_quorum, connection } = self;
+        let request = DeclareLostRequest { names, accept_data_loss, assume_no_other_quorum };
         connection.create_client()?.declare_lost(request).await?;
         Ok(())
     }

@@ -15,6 +15,7 @@ use tiermem_control::{
     ClusterMap, Declaration, NodeState, ReplicaReports, ReplicaSummary, UnappliedSplit,
 };
 use tiermem_member::{Member, PreparedLoss};
+use tiermem_proto::api::DeclareLostRequest;
 use tiermem_proto::codec::Extension;
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
@@ -24,7 +25,9 @@ use tokio::time::Instant;
 
 use super::heartbeat::send_heartbeat;
 use super::prepared_losses::commit_loss;
-use super::unknown_nodes::{check_unknown_nodes, delete_join_markers, fetch_node_names};
+use super::unknown_nodes::{
+    check_unknown_nodes, delete_join_markers, fetch_node_names, require_no_other_quorum,
+};
 use crate::node::Node;
 
 /// Exceeds the duration of a request, whose node may fail before it has ended it.
@@ -224,11 +227,8 @@ pub(crate) async fn collect_replica_reports(node: &Node) -> ReplicaReports {
 }
 
 /// Tells all reachable nodes directly. The control leader records it once there is one.
-pub(crate) async fn declare_lost(
-    node: &Arc<Node>,
-    names: &[String],
-    accept_data_loss: bool,
-) -> Result<()> {
+pub(crate) async fn declare_lost(node: &Arc<Node>, command: &DeclareLostRequest) -> Result<()> {
+    let DeclareLostRequest { names, accept_data_loss, .. } = command;
     let map = node.member.get_map();
     let floors = node.member.cluster.get_map_with_lost_nodes().extension.0.commit_floors;
     let names =
@@ -246,8 +246,7 @@ pub(crate) async fn declare_lost(
         nodes: BTreeSet::from_iter(ids),
     };
     let mut reports = ReplicaReports::new();
-    let result =
-        execute_declaration(node, &request, &unknown_names, accept_data_loss, &mut reports).await;
+    let result = execute_declaration(node, &request, &unknown_names, command, &mut reports).await;
     if result.is_err() {
         let withdrawal = PrepareDeclaration { nodes: BTreeSet::new(), ..request };
         call_peers(node, reports.keys(), &withdrawal).await;
@@ -304,13 +303,15 @@ async fn execute_declaration(
     node: &Node,
     request: &PrepareDeclaration,
     unknown_names: &[&String],
-    accept_data_loss: bool,
+    command: &DeclareLostRequest,
     first_reports: &mut ReplicaReports,
 ) -> Result<()> {
     let (cluster, named) = (&node.member.cluster, &request.nodes);
-    let node_names = async { if accept_data_loss { fetch_node_names(node).await } else { None } };
-    let (node_names, collected) =
-        futures::join!(node_names, collect_first_reports(node, request, first_reports));
+    let &DeclareLostRequest { accept_data_loss, assume_no_other_quorum, .. } = command;
+    let needs_listing = accept_data_loss || !assume_no_other_quorum;
+    let listing = async { if needs_listing { fetch_node_names(node).await } else { None } };
+    let (listing, collected) =
+        futures::join!(listing, collect_first_reports(node, request, first_reports));
     let (mut lost, unapplied_splits) = collected?;
     // A later floor may be newer than all reports.
     let mut earlier_map = cluster.get_map_with_lost_nodes();
@@ -340,20 +341,21 @@ async fn execute_declaration(
         map.merge_shards(&earlier_map);
         floors = plan_floors(&earlier_map)?;
     }
-    let (node_names, claim_ids) =
-        node_names.map(|listing| (listing.names, listing.claim_ids)).unzip();
     let earlier_floor = earlier_map.extension.commit_floors.get_floor(ShardId::CONTROL);
     if let Some(loss) =
         floors.0.get_mut(&ShardId::CONTROL).and_then(|floor| floor.losses.last_mut())
         && loss.term > earlier_floor.get_resume_term()
     {
-        loss.claim_ids = claim_ids.unwrap_or_default();
+        loss.claim_ids = listing.iter().flat_map(|listing| &listing.claim_ids).copied().collect();
     }
-    if accept_data_loss
-        && floors.0.values().any(|floor| floor.is_resuming)
-        && map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS)
-    {
-        check_unknown_nodes(&earlier_map, node_names, unknown_names)?;
+    if accept_data_loss && floors.0.values().any(|floor| floor.is_resuming) {
+        // `plan_floors` has required the answers of the nodes in the map.
+        if map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS) {
+            check_unknown_nodes(&earlier_map, listing.map(|listing| listing.names), unknown_names)?;
+        }
+    } else if !assume_no_other_quorum {
+        let is_accounted_for = |id: &NodeId| named.contains(id) || first_reports.contains_key(id);
+        require_no_other_quorum(&earlier_map, listing, is_accounted_for)?;
     }
     // Only a new accepted loss stores `unknown_names`.
     if !floors.has_newer_loss(&map.extension.commit_floors)

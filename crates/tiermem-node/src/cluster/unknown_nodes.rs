@@ -1,6 +1,6 @@
 //! Finds the nodes that have joined after the last map of this node.
 //!
-//! They may be a quorum, so an accepted loss must not overlook them. They show in their heartbeats,
+//! They may be a quorum, so `declare-lost` must not overlook them. They show in their heartbeats,
 //! and in the join markers and claims on the archive.
 //!
 //! Invariant: a durable archive has the join marker of a node before the map has that node.
@@ -113,13 +113,16 @@ pub(super) struct NodeListing {
     pub names: BTreeSet<String>,
     /// The claims of this cluster. It is empty if the control leader has answered.
     pub claim_ids: BTreeSet<u64>,
+    /// Whether the control leader has answered. This node then has all committed floors.
+    pub is_from_leader: bool,
 }
 
 /// Asks the control leader, or else the archive, for the names of all nodes.
 pub(super) async fn fetch_node_names(node: &Node) -> Option<NodeListing> {
     if let Some(map) = read_committed_map(node).await {
-        let names = map.nodes.into_values().map(|node| node.info.name).collect();
-        return Some(NodeListing { names, claim_ids: BTreeSet::new() });
+        let names = map.nodes.values().map(|node| node.info.name.clone()).collect();
+        node.member.cluster.adopt_map(map);
+        return Some(NodeListing { names, claim_ids: BTreeSet::new(), is_from_leader: true });
     }
     let claims = node.migrator.ownership.list_claimed_nodes();
     // The other nodes may have activated the markers after the last map of this one.
@@ -128,7 +131,50 @@ pub(super) async fn fetch_node_names(node: &Node) -> Option<NodeListing> {
     let (claims, mut names) = tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()?;
     let claim_ids = claims.keys().copied().collect();
     names.extend(claims.into_values().flatten());
-    Some(NodeListing { names, claim_ids })
+    Some(NodeListing { names, claim_ids, is_from_leader: false })
+}
+
+/// Fails if the reachable nodes may be former voters, to which a declaration would give a quorum.
+/// `is_accounted_for` selects the nodes that are named in the command or have sent a report.
+///
+/// The control leader has the floor of each configuration that has been healthy. Without it, one
+/// voter of the last such configuration must report its state. At most two of the five have lost
+/// their data, so at most two nodes of the cluster may be unreachable.
+pub(super) fn require_no_other_quorum(
+    map: &ClusterMap,
+    listing: Option<NodeListing>,
+    is_accounted_for: impl Fn(&NodeId) -> bool,
+) -> Result<()> {
+    const OVERRIDE: &str = "if you are certain that the reachable nodes have not been replaced, \
+                            repeat with --assume-no-other-quorum";
+    let mut names = match listing {
+        Some(listing) if listing.is_from_leader => return Ok(()),
+        // An archive without a claim was emptied or is the wrong one, so it lacks the join markers too.
+        Some(listing) if !listing.claim_ids.is_empty() => listing.names,
+        _ => {
+            let cause = listing.map_or("does not answer", |_| "has no claim of this cluster");
+            return Err(Error::invalid_argument(format!(
+                "the control group has no leader and the archive {cause}, so nodes that have joined \
+                 later may have a quorum; restore access to the archive; or, {OVERRIDE}"
+            )));
+        }
+    };
+    names.retain(|name| {
+        map.find_node(name).is_none() && !map.extension.commit_floors.has_lost_name(name)
+    });
+    let unreachable = map.nodes.iter().filter(|(id, record)| {
+        !is_accounted_for(id) && !matches!(record.state, NodeState::Lost { .. })
+    });
+    names.extend(unreachable.map(|(_, record)| record.info.name.clone()));
+    if names.len() <= MAX_MISSING_VOTERS {
+        return Ok(());
+    }
+    Err(Error::invalid_argument(format!(
+        "the control group has no leader, and the nodes {:?} do not answer and may have replaced \
+         the reachable ones; start or reconnect them, or send the command to one of them, or name \
+         those that will never return in the same command; or, {OVERRIDE}",
+        Vec::from_iter(names)
+    )))
 }
 
 /// Fails unless `unknown_names` are exactly those of `node_names` that `map` lacks.

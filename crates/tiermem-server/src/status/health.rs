@@ -138,14 +138,13 @@ pub(super) fn assess_health(
     ClusterStatus { healthy, health, problems, warnings, conditions, ..Default::default() }
 }
 
-/// The command that lets the control group confirm a start without its unreachable members.
+/// The command that resumes all shards if the start waits for an unreachable member of the control
+/// group. It names every unreachable node, because `declare-lost` fails if three others are.
 fn describe_start_remedy(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Option<String> {
     let control_replicas = shards.get(&ShardId::CONTROL.0)?;
-    let is_missing = |node: &&NodeStatus| {
-        control_replicas.contains(&node.node_id) && !node.reachable && node.state != "lost"
-    };
-    let names = Vec::from_iter(nodes.iter().filter(is_missing).map(|node| node.name.clone()));
-    (!names.is_empty()).then(|| {
+    let mut missing = nodes.iter().filter(|node| !node.reachable && node.state != "lost");
+    let names = Vec::from_iter(missing.clone().map(|node| node.name.clone()));
+    missing.any(|node| control_replicas.contains(&node.node_id)).then(|| {
         format!(
             "start {}; or, for nodes that will never return, run `tiermem node declare-lost {}`",
             format_names("node", &names),
@@ -321,7 +320,7 @@ mod tests {
     }
 
     #[test]
-    fn start_hold_names_one_command_for_all_missing_control_replicas() {
+    fn start_hold_names_one_command_for_all_unreachable_nodes() {
         let mut nodes = Vec::from_iter((1..=7).map(|node_id| NodeStatus {
             node_id,
             name: format!("n{node_id}"),
@@ -330,7 +329,10 @@ mod tests {
         }));
         nodes[0].conditions.push(create_problem(START_HOLD_CODE, "cause", "remedy"));
         let status = assess_health(&nodes, &[(0, (1..=5).collect())].into(), &BTreeMap::new());
-        assert!(status.problems[0].ends_with("`tiermem node declare-lost n4 n5`"), "{status:?}");
+        assert!(
+            status.problems[0].ends_with("`tiermem node declare-lost n4 n5 n6 n7`"),
+            "{status:?}"
+        );
     }
 
     #[test]

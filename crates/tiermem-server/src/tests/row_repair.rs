@@ -162,7 +162,7 @@ async fn shard_is_repaired_after_one_of_three_halted_voters_is_lost_or_wiped() {
             nodes.push(TestNode::start(ServerOptions { seed_endpoints, ..options }).await.unwrap());
         } else {
             let request =
-                api::DeclareLostRequest { names: vec![options.name], accept_data_loss: false };
+                api::DeclareLostRequest { names: vec![options.name], ..Default::default() };
             client.declare_lost(request).await.unwrap();
         }
         client.repair_shard(shard_id, false).await.unwrap();
@@ -208,7 +208,7 @@ async fn repair_is_not_confirmed_while_the_shard_has_no_quorum() {
     let root = tempfile::tempdir().unwrap();
     let (mut nodes, client, shard_id) = halt_three_voters(root.path()).await;
     let names = vec![nodes.remove(0).stop().await.name];
-    client.declare_lost(api::DeclareLostRequest { names, accept_data_loss: false }).await.unwrap();
+    client.declare_lost(api::DeclareLostRequest { names, ..Default::default() }).await.unwrap();
     // Two active voters and a recovering one remain, which are no quorum.
     let stopped = nodes.pop().unwrap().stop().await;
     let (deadline, mut log_index) = (Instant::now() + TIMEOUT, 0);

@@ -75,12 +75,12 @@ impl Nemesis {
             self.testbed.destroyed.iter().map(|i| get_node_name(*i)).collect();
         names.retain(|name| {
             let advice = format!("declare-lost {name}`");
-            status.problems.iter().any(|problem| problem.contains(&advice))
+            status.conditions.iter().any(|condition| condition.remedy.contains(&advice))
         });
         if !names.is_empty() {
             self.log_event(format_args!("declare-lost {names:?}: {:?}", status.problems));
             self.declare_lost_count += 1;
-            let request = DeclareLostRequest { names, accept_data_loss: false };
+            let request = DeclareLostRequest { names, ..Default::default() };
             self.client.declare_lost(request).await.context("declare-lost failed")?;
         }
         Ok(())

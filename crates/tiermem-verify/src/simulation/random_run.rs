@@ -265,16 +265,30 @@ impl Cluster {
         }
     }
 
+    /// Declares one machine at a time, and then those together for which the error advises that.
     async fn declare_destroyed_machines(&self) {
-        let machines = self.list_machines();
-        for destroyed in machines.iter().filter(|machine| machine.is_destroyed()) {
-            let request =
-                api::DeclareLostRequest { names: vec![destroyed.name()], accept_data_loss: false };
-            for service in machines.iter().filter_map(|machine| machine.get_service()) {
-                if service.declare_lost(&request).await.is_ok() {
-                    break;
-                }
+        let mut refused_names = Vec::new();
+        for destroyed in self.list_machines().iter().filter(|machine| machine.is_destroyed()) {
+            let errors = self.declare_lost(vec![destroyed.name()]).await.err().unwrap_or_default();
+            if errors.iter().any(|error| error.message.contains("in the same command")) {
+                refused_names.push(destroyed.name());
             }
         }
+        if !refused_names.is_empty() {
+            let _ = self.declare_lost(refused_names).await;
+        }
+    }
+
+    /// Sends the command to each node until one accepts it. Otherwise it returns all their errors.
+    async fn declare_lost(&self, names: Vec<String>) -> Result<(), Vec<tiermem_proto::Error>> {
+        let request = api::DeclareLostRequest { names, ..Default::default() };
+        let mut errors = Vec::new();
+        for service in self.list_machines().iter().filter_map(|machine| machine.get_service()) {
+            match service.declare_lost(&request).await {
+                Ok(()) => return Ok(()),
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(errors)
     }
 }

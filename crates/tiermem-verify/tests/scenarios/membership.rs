@@ -30,7 +30,7 @@ async fn declare_lost(
     accept_data_loss: bool,
 ) -> Result<()> {
     let names = machines.iter().map(|index| scenario.cluster.get_machine(*index).name()).collect();
-    let request = api::DeclareLostRequest { names, accept_data_loss };
+    let request = api::DeclareLostRequest { names, accept_data_loss, ..Default::default() };
     Ok(scenario.get_service(via)?.declare_lost(&request).await?)
 }
 

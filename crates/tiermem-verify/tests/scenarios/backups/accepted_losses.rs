@@ -31,7 +31,8 @@ fn erasure_removes_a_dropped_shard_that_no_claim_has_recorded() -> Result<()> {
         cluster.heal();
         sleep_seconds(3).await;
         let names = lost.iter().map(|machine| cluster.get_machine(*machine).name()).collect();
-        let request = api::DeclareLostRequest { names, accept_data_loss: true };
+        let request =
+            api::DeclareLostRequest { names, accept_data_loss: true, ..Default::default() };
         scenario.get_service(survivors[0])?.declare_lost(&request).await?;
         (0..3).for_each(|_| drop(cluster.add_machine()));
         scenario.wait_until_healthy().await?;
@@ -47,7 +48,13 @@ async fn replace_three_machines(cluster: &Arc<Cluster>) -> Result<()> {
     (2..5).for_each(|machine| cluster.destroy(machine));
     let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
     let service = cluster.get_machine(0).get_service().context("machine 0 is not running")?;
-    service.declare_lost(&api::DeclareLostRequest { names, accept_data_loss: true }).await?;
+    service
+        .declare_lost(&api::DeclareLostRequest {
+            names,
+            accept_data_loss: true,
+            ..Default::default()
+        })
+        .await?;
     (0..3).for_each(|_| drop(cluster.add_machine()));
     cluster.wait_until_healthy(Duration::from_secs(60)).await
 }

@@ -56,7 +56,7 @@ pub(super) async fn drop_backed_up_group(
         cluster.accept_entry_loss();
     }
     let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
-    let request = api::DeclareLostRequest { names, accept_data_loss: true };
+    let request = api::DeclareLostRequest { names, accept_data_loss: true, ..Default::default() };
     scenario.get_service(0)?.declare_lost(&request).await?;
     (0..3).for_each(|_| drop(cluster.add_machine()));
     if has_version_4 {

@@ -215,7 +215,8 @@ fn erasure_removes_the_writes_that_an_accepted_loss_has_dropped() -> Result<()> 
             cluster.skip_deletion_audits();
             (2..5).for_each(|machine| cluster.destroy(machine));
             let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
-            let request = api::DeclareLostRequest { names, accept_data_loss: true };
+            let request =
+                api::DeclareLostRequest { names, accept_data_loss: true, ..Default::default() };
             scenario.get_service(0)?.declare_lost(&request).await?;
             (0..3).for_each(|_| drop(cluster.add_machine()));
             scenario.wait_until_healthy().await?;

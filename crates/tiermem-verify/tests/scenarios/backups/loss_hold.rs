@@ -256,7 +256,11 @@ fn shard_without_members_delays_no_erasure_of_other_shards_beyond_the_deadline()
                 .find_map(|index| scenario.get_service(index).ok())
                 .context("no node runs")?;
             service
-                .declare_lost(&api::DeclareLostRequest { names, accept_data_loss: true })
+                .declare_lost(&api::DeclareLostRequest {
+                    names,
+                    accept_data_loss: true,
+                    ..Default::default()
+                })
                 .await?;
             for object in dropped_objects {
                 packs.upload(object, Default::default()).await?;

@@ -1,6 +1,6 @@
 //! Directories and messages of a copy that reach its original, and moves that resemble them.
 
-use super::restarts::{declare_machines_lost, run_with_overlapping_shard};
+use super::restarts::run_with_overlapping_shard;
 use super::*;
 
 /// Runs `script`, which returns a stopped copy, and then starts the original with the disk that the
@@ -175,7 +175,13 @@ fn identical_snapshot_without_a_control_quorum_changes_no_shard() -> Result<()> 
             sleep_seconds(1).await;
             let initial_positions = list_positions();
             if !lost.is_empty() {
-                declare_machines_lost(&copy, running[0], lost).await?;
+                let request = api::DeclareLostRequest {
+                    names: lost.iter().map(|index| copy.get_machine(*index).name()).collect(),
+                    accept_data_loss: lost.len() > 2,
+                    assume_no_other_quorum: true,
+                };
+                let service = copy.get_machine(running[0]).get_service();
+                service.context("the node is stopped")?.declare_lost(&request).await?;
             }
             sleep_seconds(60).await;
             let (leader, positions) = (copy.find_leader(shard_id), list_positions());

@@ -105,6 +105,7 @@ pub(super) async fn declare_machines_lost(
     let request = api::DeclareLostRequest {
         names: indexes.iter().map(|index| cluster.get_machine(*index).name()).collect(),
         accept_data_loss: indexes.len() > 2,
+        ..Default::default()
     };
     let service = cluster.get_machine(caller_index).get_service().context("the node is stopped")?;
     service.declare_lost(&request).await?;

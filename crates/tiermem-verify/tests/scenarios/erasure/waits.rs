@@ -111,7 +111,7 @@ fn blocked_replica_move_does_not_stop_the_erasure_of_segments() -> Result<()> {
         let lost = scenario.list_holders(1).pop_first().context("group 1 has no warm copy")?;
         let names = vec![cluster.get_machine(lost).name()];
         cluster.destroy(lost);
-        let request = api::DeclareLostRequest { names, accept_data_loss: false };
+        let request = api::DeclareLostRequest { names, ..Default::default() };
         scenario.get_service((lost + 1) % 5)?.declare_lost(&request).await?;
         cluster.add_machine();
         sleep_seconds(10).await;

@@ -5,6 +5,7 @@ use tiermem_proto::api;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::simulation::ClusterOptions;
 
+use super::outdated_survivors::OUTAGE;
 use super::{declare_lost, ensure_unavailable, wait_for_replacement};
 use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds, wait_until};
 
@@ -304,5 +305,46 @@ fn upgrade_is_finalized_as_soon_as_the_cluster_is_healthy_after_an_accepted_loss
         scenario.wait_until_healthy().await?;
         scenario.get_service(0)?.finalize_upgrade().await?;
         scenario.write_turn(0).await
+    })
+}
+
+/// Cuts the power of all machines, and starts all but the `destroyed` ones.
+async fn cut_power(scenario: &Scenario, destroyed: &[usize]) -> Result<()> {
+    scenario.write_turns().await?;
+    scenario.cluster.power_off_all();
+    destroyed.iter().for_each(|machine| scenario.cluster.destroy(*machine));
+    scenario.cluster.heal();
+    ensure_unavailable(scenario, &[0], 5).await
+}
+
+#[test]
+fn power_cut_during_an_archive_outage_needs_an_explicit_option() -> Result<()> {
+    run_with_spares(7, async |scenario, _| {
+        cut_power(scenario, &[3, 4]).await?;
+        scenario.cluster.archive.set_faults(OUTAGE);
+        let result = declare_lost(scenario, 0, &[3, 4], false).await;
+        ensure!(format!("{result:?}").contains("--assume-no-other-quorum"), "{result:?}");
+        ensure_unavailable(scenario, &[0], 5).await?;
+        let request = api::DeclareLostRequest {
+            names: [3, 4].map(|machine| scenario.cluster.get_machine(machine).name()).into(),
+            accept_data_loss: false,
+            assume_no_other_quorum: true,
+        };
+        scenario.get_service(0)?.declare_lost(&request).await?;
+        scenario.write_turns().await
+    })
+}
+
+#[test]
+fn power_cut_needs_the_names_of_all_but_two_unreachable_nodes() -> Result<()> {
+    run_with_spares(13, async |scenario, voters| {
+        let spares = (5..13).filter(|machine| !voters.contains(machine));
+        let destroyed = Vec::from_iter([4].into_iter().chain(spares.take(3)));
+        cut_power(scenario, &destroyed).await?;
+        let result = declare_lost(scenario, 0, &destroyed[..1], false).await;
+        let name = scenario.cluster.get_machine(destroyed[3]).name();
+        ensure!(format!("{result:?}").contains(&name), "{result:?}");
+        declare_lost(scenario, 0, &destroyed[..2], false).await?;
+        scenario.write_turns().await
     })
 }

@@ -68,7 +68,7 @@ async fn join_and_lose_machine(cluster: &std::sync::Arc<Cluster>) -> Result<()> 
     sleep_seconds(5).await;
     cluster.destroy(machine.index);
     let service = cluster.get_machine(2).get_service().context("machine 2 is not running")?;
-    let request = api::DeclareLostRequest { names: vec![machine.name()], accept_data_loss: false };
+    let request = api::DeclareLostRequest { names: vec![machine.name()], ..Default::default() };
     Ok(service.declare_lost(&request).await?)
 }
 

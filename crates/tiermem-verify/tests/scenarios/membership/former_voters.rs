@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::Tier;
-use tiermem_verify::simulation::{ClusterOptions, CopyKind, SimulatedClient};
+use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions, CopyKind, SimulatedClient};
 use tiermem_verify::workload::Workload;
 
 use super::declarations::{list_voters, run_with_spares};
+use super::outdated_survivors::OUTAGE;
 use super::{declare_lost, ensure_unavailable, wait_for_replacement};
 use crate::fixture::{DATA_SHARD, run_script_with_options, sleep_seconds};
 
@@ -16,6 +17,8 @@ use crate::fixture::{DATA_SHARD, run_script_with_options, sleep_seconds};
 enum Layout {
     /// The five are also the former control group, and all of them restart.
     ControlGroup,
+    /// The same, but their successors have joined before the last state of any of them.
+    KnownSuccessors,
     /// The five are no control quorum, but the first two keep running behind the partition.
     TwoActiveVoters,
 }
@@ -49,35 +52,42 @@ fn former_voters_of_a_data_shard_with_three_rolled_back_disks_form_no_quorum() {
     check_isolated_former_voters(Layout::TwoActiveVoters, &[2, 3, 4], 0).unwrap();
 }
 
-/// Each node that is declared lost to the former voters counts as one of the three failures.
 #[test]
-#[should_panic(expected = "audit: shard 0 applied index")]
-fn former_voters_with_one_rolled_back_disk_and_two_lost_nodes_form_no_quorum() {
-    check_isolated_former_voters(Layout::ControlGroup, &[2], 2).unwrap();
+fn former_voters_with_one_rolled_back_disk_and_two_lost_nodes_form_no_quorum() -> Result<()> {
+    check_isolated_former_voters(Layout::ControlGroup, &[2], 2)?;
+    check_isolated_former_voters(Layout::KnownSuccessors, &[2], 2)
 }
 
 /// Replaces all voters, and rolls back those at `rolled_back_indexes`. Only the voters at the indexes 2
 /// to 4 have stored the end of their configuration. The last `lost_count` voters are destroyed, and
-/// declared lost to the others.
+/// the others must refuse to declare them lost.
 fn check_isolated_former_voters(
     layout: Layout,
     rolled_back_indexes: &[usize],
     lost_count: usize,
 ) -> Result<()> {
     let node_count = match layout {
-        Layout::ControlGroup => 5,
+        Layout::ControlGroup | Layout::KnownSuccessors => 5,
         Layout::TwoActiveVoters => 12,
     };
     run_with_spares(node_count, async |scenario, voters| {
         let cluster = &scenario.cluster;
+        let add_successors = || {
+            for _ in cluster.list_machines().len()..2 * voters.len() {
+                cluster.add_machine();
+            }
+        };
         scenario.write_turn(0).await?;
+        if matches!(layout, Layout::KnownSuccessors) {
+            add_successors();
+        }
         sleep_seconds(6).await;
         let images = Vec::from_iter(voters.iter().map(|machine| cluster.capture_image(*machine)));
-        for _ in node_count..2 * voters.len() {
-            cluster.add_machine();
-        }
+        add_successors();
         match layout {
-            Layout::ControlGroup => voters[..2].iter().for_each(|voter| cluster.power_off(*voter)),
+            Layout::ControlGroup | Layout::KnownSuccessors => {
+                voters[..2].iter().for_each(|voter| cluster.power_off(*voter))
+            }
             Layout::TwoActiveVoters => cluster.partition(&voters[..2]),
         }
         for (index, machine) in voters.iter().enumerate() {
@@ -98,7 +108,17 @@ fn check_isolated_former_voters(
         if !lost.is_empty() {
             lost.iter().for_each(|machine| cluster.destroy(*machine));
             ensure_unavailable(scenario, running, 5).await?;
-            declare_lost(scenario, running[0], lost, false).await?;
+            for (faults, expected) in [
+                (ArchiveFaults::default(), "may have replaced"),
+                (OUTAGE, "the archive does not answer"),
+            ] {
+                cluster.archive.set_faults(faults);
+                for accept_data_loss in [false, true] {
+                    let result = declare_lost(scenario, running[0], lost, accept_data_loss).await;
+                    ensure_unavailable(scenario, running, 5).await?;
+                    ensure!(format!("{result:?}").contains(expected), "{result:?}");
+                }
+            }
         }
         ensure_unavailable(scenario, running, 20).await
     })

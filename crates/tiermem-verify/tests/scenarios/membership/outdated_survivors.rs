@@ -17,7 +17,8 @@ use crate::fixture::{
     DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
 };
 
-const OUTAGE: ArchiveFaults = ArchiveFaults { error_rate: 1.0, hang_rate: 0.0, is_full: false };
+pub(super) const OUTAGE: ArchiveFaults =
+    ArchiveFaults { error_rate: 1.0, hang_rate: 0.0, is_full: false };
 const FULL_ARCHIVE: ArchiveFaults = ArchiveFaults { error_rate: 0.0, is_full: true, ..OUTAGE };
 
 /// Makes the archive refuse all uploads except empty ones, as the bundled service does at its capacity.
@@ -58,7 +59,13 @@ pub(super) async fn accept_loss(cluster: &Cluster) -> Result<()> {
 pub(super) async fn accept_loss_of(cluster: &Cluster, machines: Range<usize>) -> Result<()> {
     let names = machines.map(|machine| cluster.get_machine(machine).name()).collect();
     let service = cluster.get_machine(0).get_service().context("machine 0 is not running")?;
-    Ok(service.declare_lost(&api::DeclareLostRequest { names, accept_data_loss: true }).await?)
+    Ok(service
+        .declare_lost(&api::DeclareLostRequest {
+            names,
+            accept_data_loss: true,
+            ..Default::default()
+        })
+        .await?)
 }
 
 async fn ensure_refusal(cluster: &Cluster, expected: &str) -> Result<()> {

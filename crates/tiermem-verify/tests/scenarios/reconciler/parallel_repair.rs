@@ -116,7 +116,7 @@ fn fresh_copies_are_replaced_before_warm_ones() -> Result<()> {
         scenario.cluster.destroy(leader);
         sleep_seconds(2).await;
         service
-            .declare_lost(&api::DeclareLostRequest { names: vec![name], accept_data_loss: false })
+            .declare_lost(&api::DeclareLostRequest { names: vec![name], ..Default::default() })
             .await?;
         let hit = rebuild.wait_for_hit().await?;
         let counts = count_affected_payloads(scenario, node);
