@@ -138,6 +138,15 @@ impl Admission {
         }
     }
 
+    /// Rejects the next step of a call whose deadline has passed. A transport cancels such a call
+    /// only when its timer or its socket is polled, which long steps delay.
+    pub fn check_deadline(&self, resource: Resource) -> Result<(), Rejection> {
+        match get_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
+            true => Err(self.reject(resource, RejectionReason::Deadline)),
+            false => Ok(()),
+        }
+    }
+
     /// The state and the counters of the queue of `resource`.
     pub fn get_status(&self, resource: Resource) -> QueueStatus {
         let now = Instant::now();

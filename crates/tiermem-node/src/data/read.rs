@@ -225,6 +225,7 @@ impl Reader {
             } else {
                 permits.reserve_memory(plan_bytes.max(INITIAL_PLAN_BYTES)).await?;
                 step_permit = Some(self.admit_step(BULK_STEP_BYTES).await);
+                node.store.admission.check_deadline(Resource::Bulk)?;
             }
             tokio::task::yield_now().await;
         }

@@ -4,6 +4,8 @@
 //! appends its key. Keys are sorted in small runs, which a background thread merges. Each run is
 //! one contiguous buffer, so sorting and merging miss the CPU cache far less than a search tree.
 
+use std::cmp::Ordering;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -138,43 +140,109 @@ impl DirtyKeys {
     }
 
     /// Selects the keys in `[start, end)`.
-    pub fn open_cursors(&self, start: &[u8], end: &[u8]) -> impl Iterator<Item = Cursor> {
+    pub fn open_cursors(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+    ) -> impl Iterator<Item = Cursor> {
         let runs = self.list_runs(|key| start <= key && key < end);
         runs.into_iter().filter_map(move |keys| {
             let first = keys.count_below(start);
             let is_in_range = first < keys.ends.len() && keys.get(first) < end;
-            is_in_range.then(|| Cursor { positions: first..keys.count_below(end), keys })
+            is_in_range.then(|| Cursor { positions: first..keys.count_below(end), keys, direction })
         })
     }
 }
 
-/// The unread keys of one run; at least one.
+/// The unread keys of one run; at least one. The greatest cursor has the next key of the scan.
 pub(super) struct Cursor {
     keys: Arc<KeyList>,
     positions: Range<usize>,
+    direction: Direction,
 }
 
-/// Lazily merges the keys of `cursors`, without duplicates.
-pub(super) fn merge_keys(
-    mut cursors: Vec<Cursor>,
-    direction: Direction,
-) -> impl Iterator<Item = Bytes> {
+impl Cursor {
+    fn peek_key(&self) -> &[u8] {
+        #[cfg(test)]
+        tests::PEEK_COUNT.set(tests::PEEK_COUNT.get() + 1);
+        self.keys.get(match self.direction {
+            Direction::Forward => self.positions.start,
+            Direction::Reverse => self.positions.end - 1,
+        })
+    }
+
+    fn skip_key(&mut self) {
+        match self.direction {
+            Direction::Forward => self.positions.start += 1,
+            Direction::Reverse => self.positions.end -= 1,
+        }
+    }
+}
+
+impl Ord for Cursor {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let order = self.peek_key().cmp(other.peek_key());
+        if self.direction == Direction::Forward { order.reverse() } else { order }
+    }
+}
+
+impl PartialOrd for Cursor {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Cursor {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Cursor {}
+
+/// Lazily merges the keys of `cursors`, without duplicates. There are thousands of cursors if the
+/// thread that merges runs is starved, so a key must not cost a comparison with each.
+pub(super) fn merge_keys(mut cursors: BinaryHeap<Cursor>) -> impl Iterator<Item = Bytes> {
     std::iter::from_fn(move || {
-        let key = Bytes::copy_from_slice(match direction {
-            Direction::Forward => cursors.iter().map(|c| c.keys.get(c.positions.start)).min()?,
-            Direction::Reverse => cursors.iter().map(|c| c.keys.get(c.positions.end - 1)).max()?,
-        });
-        cursors.retain_mut(|Cursor { keys, positions }| {
-            match direction {
-                Direction::Forward => {
-                    positions.start += usize::from(keys.get(positions.start) == key)
-                }
-                Direction::Reverse => {
-                    positions.end -= usize::from(keys.get(positions.end - 1) == key)
-                }
+        let key = Bytes::copy_from_slice(cursors.peek()?.peek_key());
+        while let Some(mut cursor) = cursors.peek_mut().filter(|cursor| cursor.peek_key() == key) {
+            cursor.skip_key();
+            if cursor.positions.is_empty() {
+                PeekMut::pop(cursor);
             }
-            positions.start < positions.end
-        });
+        }
         Some(key)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local! {
+        pub static PEEK_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn merge_of_many_runs_takes_logarithmic_comparisons_for_each_key() {
+        const KEY_COUNT: u32 = 50_000;
+        let keys = DirtyKeys::default();
+        // Each key is added twice, and each run spans the whole range.
+        for index in 0..2 * KEY_COUNT {
+            keys.lock().add_key(&(index * 7919 % KEY_COUNT).to_be_bytes());
+        }
+        let mut expected: Vec<_> = (0..KEY_COUNT).map(|key| key.to_be_bytes().to_vec()).collect();
+        for direction in [Direction::Forward, Direction::Reverse] {
+            let cursors: BinaryHeap<_> = keys.open_cursors(&[0], &[1], direction).collect();
+            assert_eq!(cursors.len(), 391);
+            PEEK_COUNT.set(0);
+            assert!(merge_keys(cursors).eq(expected.iter()), "{direction:?}");
+            let peeks_per_key = PEEK_COUNT.get() / KEY_COUNT as usize;
+            assert!(peeks_per_key < 100, "{direction:?}: peeks_per_key={peeks_per_key}");
+            expected.reverse();
+        }
+    }
 }

@@ -89,8 +89,9 @@ impl Snapshot {
     fn scan_unflushed(&self, range: &ScanRange) -> Source<'_> {
         let View { rows, active, sealed, .. } = &*self.view;
         let generations = std::iter::once(active).chain(sealed);
-        let cursors = generations.flat_map(|keys| keys.open_cursors(&range.start, &range.end));
-        let keys = merge_keys(cursors.collect(), range.direction);
+        let cursors = generations
+            .flat_map(|keys| keys.open_cursors(&range.start, &range.end, range.direction));
+        let keys = merge_keys(cursors.collect());
         Box::new(keys.filter_map(|key| rows.export_row(key, self.sequence)).map(Ok))
     }
 }

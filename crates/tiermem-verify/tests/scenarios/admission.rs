@@ -276,3 +276,25 @@ fn large_commits_and_reads_survive_a_crash_between_their_steps() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn large_read_stops_at_its_deadline_without_a_cancellation() -> Result<()> {
+    run_payloads_first_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        service.commit(DEFAULT_TENANT, &build_commit(0, "value", Bytes::new())).await?;
+        let ranges = vec![api::RangeRead::default(); 10_000];
+        let request = api::ReadRequest { ranges, ..build_read(0) };
+        // The first bulk step of the plan waits for this permit until after the deadline.
+        let flow = FlowId::of_tenant("other");
+        let permit = service.get_admission()?.force_admit(Resource::Bulk, flow, 1 << 30);
+        let release_permit = async {
+            sleep(Duration::from_millis(200)).await;
+            drop(permit);
+        };
+        let deadline = Instant::now() + Duration::from_millis(100);
+        let read = run_with_deadline(Some(deadline), service.read(DEFAULT_TENANT, &request));
+        let error = join(read, release_permit).await.0.err().context("the read has completed")?;
+        ensure!(error.kind() == ErrorKind::Unavailable && error.message.contains("deadline"));
+        Ok(())
+    })
+}
