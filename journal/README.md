@@ -90,6 +90,7 @@ The journal records how each decision was reached, with the options that failed.
 - [S3 settings and refusals](design/s3-settings.md)
 - [Scale](design/scale.md)
 - [Scrubbing the index, the Raft log and packs](design/scrub.md)
+- [Search](design/search.md)
 - [Segment store](design/segment-store.md)
 - [A session compaction is one commit, or it is refused](design/session-atomic-compaction.md)
 - [The compaction that a session cannot detect (ADAPTER-92)](design/session-undetectable-compaction.md)

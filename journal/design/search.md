@@ -1,0 +1,62 @@
+# Search
+
+## Problem
+
+The server could not search. The LangGraph store downloaded 32 MB for a query over 20,000 vectors of 1,536 dimensions, and all
+items for a filter. A search must be a linearizable read of one snapshot, and its index must follow migration, repair, quotas,
+backups and erasure. Each of those is a source of past bugs, so the design adds no new kind of file and no new table.
+
+## Where the fields are
+
+| Option | For | Against |
+|---|---|---|
+| In the object row | No payload to fetch | Five copies of user data in the index. It is forbidden. |
+| A hidden companion object | No change of the commit path | Every deletion, condition and listing must know the pair. |
+| A payload of their own | A read of the value fetches no embedding | Twice the payload rows, and two reads for each hit |
+| **A prefix of the first payload of the value** | One row and one read. The commit path sees only more bytes. | A read of a small value also fetches its 6 kB embedding from DRAM or disk. |
+
+The prefix is a `SearchFields` message with the name of the object and the Unix time of the write. The payload row has a flag, so the
+version log also lists the searchable objects, the *documents*, in the order of their writes.
+
+## Index pages
+
+A page covers the documents in a range of slots. It has their names, times, attributes, postings and quantized vectors, as columns that are used without decoding.
+
+| Option | Result |
+|---|---|
+| Pages only in DRAM | A first search reads 20,000 payloads and 123 MB, which takes 80 ms at the disk's limit. The target is 50 ms. |
+| Stored pages with dead rows, and a rebuild by erasure | Erasure needs a new step that can fail or lag. A first search must compare every row with the index. |
+| **Stored pages that apply drops with any of their documents** | Every row of a stored page is live. Erasure sees only one more dead payload. An overwrite costs the later rewrite of a page. |
+
+The leader writes pages in the background, with an entry that changes no version. Documents without a stored page get pages of the same format in DRAM.
+
+## Keeping the pages in DRAM current
+
+BM25 needs the exact set of live documents, or scores would depend on deleted text. Checking only the hits therefore does not suffice.
+
+| Option | Cost of the first search after a write |
+|---|---|
+| Scan the objects of the group | Every row, about 15 ms for 20,000 |
+| A table of documents and one of their deletions | The changes, but two more tables in splits, backups, repairs and erasure |
+| **Counters and the last 16 removed slots in the group row** | The changes. After more removals, a scan of the slots that no stored page covers |
+
+## Vectors
+
+One byte for each dimension with the norm of the rounding error gives hard bounds of a score. Only the candidates whose upper bound reaches the results are
+rescored from their full vectors, so the result is exact. At four bits the error norm is about 0.11, above the spread of the scores, so the bounds would exclude little.
+
+An approximate search first compares one bit for each dimension, and skips a vector whose probabilistic upper bound is below the results so far.
+A graph index would need its own deletion, filter and page logic, and a scan of 3.8 MB already takes less than the network round trip of a search.
+
+## Libraries
+
+| Library | Decision |
+|---|---|
+| `simsimd` | Used for the integer dot product and the Hamming distance. It selects the instructions at run time, which needs `unsafe` code that this workspace denies. Integer results are equal on all CPUs. |
+| `tantivy` | Not used. It owns its files, threads and merges, and its statistics count deleted documents until a merge. Tokens come from `unicode-segmentation` and `unicode-normalization`. |
+| `roaring` | Not used. A page has at most 4,096 rows, which is one array container, and a posting also needs its term frequency. |
+
+## Namespaces
+
+Scores of different groups are comparable only with the same BM25 statistics, and rank fusion needs global ranks. A shard therefore ranks all its groups of a namespace together.
+If a namespace spans shards, the node collects the statistics of all of them first, and then merges their rankings.
