@@ -12,7 +12,7 @@ use tiermem_replica::Genesis;
 use tiermem_storage::StorageError;
 use tiermem_transport::CallRouter;
 
-use crate::data::{Caller, CommitUpload, DataStream};
+use crate::data::{Caller, CommitUpload, DataStream, PendingCommit};
 use crate::node::Node;
 use crate::split::split_shard;
 use crate::{cluster, data, status};
@@ -95,12 +95,12 @@ impl NodeService {
         caller: impl Into<Caller<'a>>,
         request: &api::CommitRequest,
     ) -> Result<api::CommitResponse> {
-        let mut upload = CommitUpload::begin(self.get_node()?.clone(), caller.into(), request)?;
-        upload.admit_call().await?;
+        let mut commit = PendingCommit::begin(self.get_node()?.clone(), caller.into(), request)?;
+        commit.admit_call(tiermem_proto::limits::count_operations(request)).await?;
         if is_planted(Bug::LeakedCancelledCommit) {
-            return Box::pin(crate::planted::leak_if_cancelled(upload.finish())).await;
+            return Box::pin(crate::planted::leak_if_cancelled(commit.finish(None))).await;
         }
-        upload.finish().await
+        commit.finish(None).await
     }
 
     /// Starts to serve `Memory.CommitStream`. It fails at once if this node does not lead.
@@ -109,7 +109,7 @@ impl NodeService {
         caller: impl Into<Caller<'a>>,
         header: &api::CommitRequest,
     ) -> Result<CommitUpload> {
-        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header)?.admit_stream()
+        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header)
     }
 
     /// Serves `Memory.Read`.

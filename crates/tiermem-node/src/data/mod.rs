@@ -2,20 +2,19 @@
 
 mod caller;
 mod commit;
-mod commit_permit;
 mod group;
 mod listing;
 mod name_ranges;
-mod operation_order;
 mod overrides;
 mod read;
 mod relay;
 mod subtask;
 mod ttl_start;
 mod upload;
+mod write;
 
 pub use caller::Caller;
-pub(crate) use commit::delete_namespace;
+pub(crate) use commit::PendingCommit;
 pub(crate) use group::{explain, list_groups, list_namespaces, move_group, prefetch, stat};
 pub(crate) use overrides::{get_overrides, set_overrides};
 pub use read::DataStream;
@@ -26,3 +25,4 @@ pub(crate) use read::read_inline;
 pub use read::read_small;
 pub(crate) use read::read_stream;
 pub use upload::CommitUpload;
+pub(crate) use write::delete_namespace;

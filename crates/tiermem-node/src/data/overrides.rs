@@ -13,7 +13,7 @@ use tiermem_shard::{
 };
 
 use super::caller::{Caller, TenantScope};
-use super::commit::{propose_write, resolve_failure, resolve_request_id};
+use super::write::{propose_write, resolve_failure, resolve_request_id};
 use crate::node::Node;
 use crate::quota::CommitQuota;
 

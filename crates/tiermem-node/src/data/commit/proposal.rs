@@ -1,0 +1,165 @@
+//! Proposes a commit whose payloads are durable or inline, and answers from the applied outcome.
+
+use std::time::Duration;
+
+use tiermem_admission::{FlowId, Resource};
+use tiermem_holder::{Pin, get_copy_count};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::{AgingTime, Error, Result, SegmentId, api};
+use tiermem_shard::{
+    Command, NewPayload, ObjectKind, Operation, PayloadRecord, WriteOutcome, query,
+};
+use tiermem_storage::Payload;
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+
+use super::dram_update::DramUpdate;
+use super::entry::create_commit;
+use super::values::Values;
+use super::{CommitTarget, RequestIdentity, convert_receipt};
+use crate::data::ttl_start::TtlStart;
+use crate::data::write::propose_write;
+
+const MAX_COPY_ROUNDS: usize = 3;
+/// A range deletion that takes longer waits for a quorum, and not for its scan.
+const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
+
+/// A commit that needs no further I/O before its proposal.
+pub(super) struct PreparedCommit<'a> {
+    target: &'a CommitTarget,
+    request_id: api::RequestId,
+    /// The cluster version of the shard.
+    version: ClusterVersion,
+    command: Command,
+    needs_long_scan: bool,
+    dram_update: DramUpdate,
+}
+
+impl<'a> PreparedCommit<'a> {
+    pub fn prepare(
+        target: &'a CommitTarget,
+        identity: RequestIdentity,
+        header: api::CommitRequest,
+        values: Values,
+    ) -> Result<Self> {
+        let (member, shard) = (&target.node.member, &target.shard);
+        let version = member.check_index(shard.get_cluster_version())?;
+        let (deletes_group, is_import) = (header.delete_group, header.imported.is_some());
+        let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
+        let (values, cached) = values.into_parts();
+        let (commit, now) = create_commit(target, identity, version, header, values)?;
+        let needs_long_scan = has_ranges
+            && member.check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
+        Ok(Self {
+            target,
+            request_id: identity.id,
+            version,
+            command: Command::Commit(commit),
+            needs_long_scan,
+            dram_update: DramUpdate { deletes_group, is_import, cached, now },
+        })
+    }
+
+    /// Proposes the entry again with new copies while the shard refuses some of its locations.
+    pub async fn propose(mut self) -> Result<api::CommitResponse> {
+        let CommitTarget { node, shard, .. } = self.target;
+        let (version, request_id, mut pin) = (self.version, self.request_id, None);
+        for _ in 0..MAX_COPY_ROUNDS {
+            let ttl_start =
+                TtlStart::prepare_commit(node, shard, version, request_id, &mut self.command);
+            let outcome = match ttl_start.await? {
+                Some(ttl_start) => Box::pin(ttl_start.run_proposal(self.propose_once())).await,
+                None => self.propose_once().await,
+            };
+            match outcome? {
+                WriteOutcome::Applied { receipt, .. } => {
+                    reach_failpoint(node.member.id, "Commit.before_reply").await;
+                    return Ok(convert_receipt(receipt));
+                }
+                WriteOutcome::Duplicate(receipt) => return Ok(convert_receipt(receipt)),
+                WriteOutcome::Refused(error) => return Err(error),
+                WriteOutcome::StaleLocations(stale) => {
+                    // Holders would release the unreferenced copies while the others are written.
+                    let payloads = list_payloads(&mut self.command);
+                    let locations = payloads.iter().flat_map(|payload| &payload.locations);
+                    let pin = pin.get_or_insert_with(|| Pin::new(&node.store, locations));
+                    for payload in payloads {
+                        Box::pin(replace_stale_copies(self.target, payload, &stale)).await?;
+                        pin.add(&payload.locations);
+                    }
+                    reach_failpoint(node.member.id, "Commit.after_new_copies").await;
+                }
+            }
+        }
+        Err(Error::unavailable(format!("the holders of shard {} keep changing", shard.id)))
+    }
+
+    async fn propose_once(&mut self) -> Result<WriteOutcome> {
+        let outcome = match self.needs_long_scan {
+            true => Box::pin(self.propose_long_scan()).await,
+            false => self.propose_entry().await,
+        }?;
+        if let WriteOutcome::Applied { .. } = outcome {
+            reach_failpoint(self.target.node.member.id, "Commit.after_apply").await;
+        }
+        self.dram_update.run_after_apply(self.target, &outcome);
+        Ok(outcome)
+    }
+
+    async fn propose_entry(&self) -> Result<WriteOutcome> {
+        let CommitTarget { node, shard, scope, .. } = self.target;
+        propose_write(node, shard, self.version, *scope, self.request_id, &self.command).await
+    }
+
+    /// Proposes one such entry at a time, so that other entries are applied between them.
+    async fn propose_long_scan(&self) -> Result<WriteOutcome> {
+        let CommitTarget { node, group, .. } = self.target;
+        let flow = FlowId::of_tenant(&group.decode_names()[0]);
+        let permit = node.store.admission.admit(Resource::DeletionScans, flow, 1).await?;
+        permit.run_work_with_limit(MAX_SCAN_DURATION, self.propose_entry()).await
+    }
+}
+
+fn list_payloads(command: &mut Command) -> Vec<&mut NewPayload> {
+    let Command::Commit(commit) = command else { return Vec::new() };
+    commit.operations.iter_mut().flat_map(Operation::get_payloads_mut).collect()
+}
+
+/// Copies `payload` again if a holder has restarted, left or fenced its segment since the write.
+async fn replace_stale_copies(
+    CommitTarget { node, shard, group, .. }: &CommitTarget,
+    payload: &mut NewPayload,
+    stale: &[SegmentId],
+) -> Result<()> {
+    let NewPayload { id, size, checksum, .. } = *payload;
+    let locations = payload.locations.clone();
+    payload
+        .locations
+        .retain(|copy| copy.segment().is_some_and(|segment| !stale.contains(&segment)));
+    let missing_count = get_copy_count() - payload.locations.len();
+    if missing_count == 0 {
+        return Ok(());
+    }
+    let (kind, write_time) = (ObjectKind::Blob, AgingTime::default());
+    let record = PayloadRecord {
+        id,
+        size,
+        checksum,
+        kind,
+        write_time,
+        locations,
+        extension: Default::default(),
+    };
+    let data =
+        node.store.fetch_payloads(&[(group, &record)], Priority::Foreground).await.remove(0)?;
+    let write = SegmentWrite {
+        group: group.clone(),
+        lifetime: Lifetime::Long,
+        payload: Payload { id, checksum, data },
+    };
+    let holders: Vec<_> = payload.locations.iter().filter_map(|copy| copy.holder()).collect();
+    let copies = node.store.replicate(shard, &[write], missing_count, &holders).await?;
+    payload.locations.extend(copies.into_iter().flatten());
+    Ok(())
+}
