@@ -3,7 +3,7 @@
 use stateright::{Model, Path};
 use tiermem_verify::model::cutover::{self, CutoverModel};
 use tiermem_verify::model::membership::{self, MembershipModel};
-use tiermem_verify::model::one_round::{self, OneRoundModel, Protocol};
+use tiermem_verify::model::one_round::{self, OneRoundModel};
 use tiermem_verify::model::restart::{self, RestartModel};
 use tiermem_verify::model::{Report, SearchOrder, check_model};
 
@@ -20,16 +20,6 @@ const REPLACEMENT_BOUNDS: restart::Bounds =
     restart::Bounds { entries: 2, older_disks_only: true, replacement: true, ..RESTART_BOUNDS };
 const CUTOVER_BOUNDS: cutover::Bounds =
     cutover::Bounds { attempts: 2, overwrites: 1, restarts: 0, releases: 1 };
-const ONE_ROUND_BOUNDS: one_round::Bounds = one_round::Bounds {
-    proposals: 1,
-    elections: 0,
-    delayed_payloads: 0,
-    restarts: 0,
-    power_cuts: 0,
-    losses: 0,
-    older_disks: false,
-    moves: 0,
-};
 
 fn check_restart(bounds: restart::Bounds, removed_rule: Option<restart::Rule>) -> Report {
     check_model(
@@ -148,9 +138,8 @@ fn three_older_disks_have_a_counterexample() {
 fn bounds_beyond_the_capacity_are_refused() {
     let result = RestartModel::new(restart::Bounds { elections: 4, ..RESTART_BOUNDS }, None);
     assert_eq!(result.err().unwrap().to_string(), "elections=4 exceeds 3");
-    let bounds = one_round::Bounds { proposals: 3, ..ONE_ROUND_BOUNDS };
-    let result = OneRoundModel::new(Protocol::GrantedExtents, bounds, None);
-    assert_eq!(result.err().unwrap().to_string(), "proposals=3 exceeds 2");
+    let result = OneRoundModel::new(one_round::Bounds { losses: 3, ..Default::default() }, None);
+    assert_eq!(result.err().unwrap().to_string(), "losses=3 exceeds 2");
 }
 
 #[test]
@@ -179,73 +168,53 @@ fn each_removed_cutover_rule_has_a_counterexample() {
 }
 
 #[test]
-fn both_one_round_protocols_are_safe_and_converge() {
+fn commit_in_one_round_is_safe_and_converges() {
+    let no_faults = one_round::Bounds::default();
     let bounds = [
-        one_round::Bounds { losses: 2, moves: 1, ..ONE_ROUND_BOUNDS },
-        one_round::Bounds { losses: 1, older_disks: true, ..ONE_ROUND_BOUNDS },
-        one_round::Bounds { delayed_payloads: 1, restarts: 1, ..ONE_ROUND_BOUNDS },
-        one_round::Bounds { elections: 1, power_cuts: 1, ..ONE_ROUND_BOUNDS },
+        one_round::Bounds { losses: 2, elections: 1, ..no_faults },
+        one_round::Bounds { power_cuts: 1, split: true, erasure: true, ..no_faults },
+        one_round::Bounds { full_disks: 3, ..no_faults },
+        one_round::Bounds { replacement: true, ..no_faults },
     ];
-    for protocol in [Protocol::GrantedExtents, Protocol::DeferredLocations] {
-        let models = bounds.map(|bounds| OneRoundModel::new(protocol, bounds, None).unwrap());
-        assert_safe(&models.map(|model| check_model(model, SearchOrder::DepthFirst, THREAD_COUNT)));
-    }
+    let models = bounds.map(|bounds| OneRoundModel::new(bounds, None).unwrap());
+    assert_safe(&models.map(|model| check_model(model, SearchOrder::DepthFirst, THREAD_COUNT)));
 }
 
 #[test]
 fn each_removed_one_round_rule_has_a_counterexample() {
     use one_round::{
-        Bounds, NO_WRONG_BYTES, ONLY_TORN_ENTRIES_ARE_TRUNCATED, Rule, SHARD_CONVERGES,
-        WRITE_HAS_THREE_COPIES,
+        Bounds, ERASURE_IS_FINAL, INTACT_LOG_IS_NOT_TRUNCATED, LEADER_CAN_READ, Rule,
+        SHARD_CONVERGES, WRITE_HAS_THREE_COPIES,
     };
-    let no_faults = ONE_ROUND_BOUNDS;
+    let no_faults = Bounds::default();
     let restart = Bounds { restarts: 1, ..no_faults };
-    let power_cut = Bounds { elections: 1, power_cuts: 1, delayed_payloads: 1, ..no_faults };
-    let reproposal = Bounds { proposals: 2, ..restart };
-    let restart_and_loss = Bounds { losses: 1, ..restart };
-    let common_cases = [
+    let loss = Bounds { losses: 1, ..no_faults };
+    let full_disk = Bounds { full_disks: 1, ..no_faults };
+    let cases = [
         (Rule::PayloadWithEntry, no_faults, WRITE_HAS_THREE_COPIES),
-        (Rule::AtomicCommitIndex, restart, ONLY_TORN_ENTRIES_ARE_TRUNCATED),
+        (Rule::AtomicCommitIndex, restart, INTACT_LOG_IS_NOT_TRUNCATED),
+        (Rule::AcknowledgementAfterPayload, no_faults, WRITE_HAS_THREE_COPIES),
+        (Rule::EntryRecovery, restart, WRITE_HAS_THREE_COPIES),
+        (Rule::BootTruncation, loss, WRITE_HAS_THREE_COPIES),
+        (Rule::Hedge, loss, SHARD_CONVERGES),
+        (Rule::RecoveringHolder, Bounds { power_cuts: 1, ..no_faults }, SHARD_CONVERGES),
+        (Rule::PinUntilLocated, no_faults, WRITE_HAS_THREE_COPIES),
+        (Rule::PinUntilLogged, Bounds { erasure: true, ..no_faults }, WRITE_HAS_THREE_COPIES),
+        (Rule::SearchByPayloadId, no_faults, LEADER_CAN_READ),
+        (Rule::LogFallback, Bounds { full_disks: 3, ..no_faults }, SHARD_CONVERGES),
+        (Rule::LogCopyRetention, full_disk, WRITE_HAS_THREE_COPIES),
         (
-            Rule::AcknowledgementAfterPayload,
-            Bounds { delayed_payloads: 1, ..no_faults },
+            Rule::LocateBeforeRemoval,
+            Bounds { replacement: true, ..no_faults },
             WRITE_HAS_THREE_COPIES,
         ),
-        (Rule::BootTruncation, power_cut, SHARD_CONVERGES),
-        (Rule::RecoveringSubstitute, power_cut, SHARD_CONVERGES),
-        (Rule::EntryPin, no_faults, WRITE_HAS_THREE_COPIES),
-        (Rule::SubstituteRetention, no_faults, WRITE_HAS_THREE_COPIES),
+        (Rule::LocateBeforeSplit, Bounds { split: true, ..no_faults }, LEADER_CAN_READ),
+        (Rule::ErasureAfterWrites, Bounds { erasure: true, ..full_disk }, ERASURE_IS_FINAL),
     ];
-    let deferred_cases = [(Rule::SearchByPayloadId, no_faults, SHARD_CONVERGES)];
-    let granted_cases = [
-        (Rule::ExclusiveGrant, Bounds { proposals: 2, elections: 1, ..no_faults }, NO_WRONG_BYTES),
-        (Rule::Hedge, Bounds { losses: 1, ..no_faults }, SHARD_CONVERGES),
-        (Rule::SubstituteRelocation, restart, SHARD_CONVERGES),
-        (Rule::MissingCopyReport, no_faults, SHARD_CONVERGES),
-        (Rule::VerifiedReproposal, reproposal, WRITE_HAS_THREE_COPIES),
-        (Rule::SeparateCopyAcknowledgement, reproposal, WRITE_HAS_THREE_COPIES),
-        (Rule::VerifiedRelocation, no_faults, WRITE_HAS_THREE_COPIES),
-        (Rule::VerifiedMove, Bounds { moves: 1, ..no_faults }, WRITE_HAS_THREE_COPIES),
-        (Rule::VerifiedRelease, no_faults, WRITE_HAS_THREE_COPIES),
-        (Rule::DurableReport, restart_and_loss, SHARD_CONVERGES),
-        (
-            Rule::CommitIndexAfterPayload,
-            Bounds { delayed_payloads: 1, ..restart_and_loss },
-            SHARD_CONVERGES,
-        ),
-    ];
-    for (protocol, cases) in [
-        (Protocol::GrantedExtents, &granted_cases[..]),
-        (Protocol::DeferredLocations, &deferred_cases[..]),
-    ] {
-        for (rule, bounds, expected) in common_cases.iter().chain(cases) {
-            // With one thread, the property that is violated first does not depend on scheduling.
-            let model = OneRoundModel::new(protocol, *bounds, Some(*rule)).unwrap();
-            let report = check_model(model, SearchOrder::BreadthFirst, 1);
-            assert!(
-                report.counterexamples.contains_key(expected),
-                "{protocol:?} without {rule:?}: {report:#?}"
-            );
-        }
+    for (rule, bounds, expected) in cases {
+        // With one thread, the property that is violated first does not depend on scheduling.
+        let model = OneRoundModel::new(bounds, Some(rule)).unwrap();
+        let report = check_model(model, SearchOrder::BreadthFirst, 1);
+        assert!(report.counterexamples.contains_key(expected), "without {rule:?}: {report:#?}");
     }
 }

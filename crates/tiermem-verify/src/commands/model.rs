@@ -49,13 +49,10 @@ enum ModelCommand {
         #[arg(long, value_name = "RULE", help_heading = "Variants")]
         without: Option<cutover::Rule>,
     },
-    /// Checks a design of a commit whose payload travels with its entry.
+    /// Checks a commit whose payload is attached to its entry.
     OneRound {
         #[command(flatten, next_help_heading = "Bounds")]
         bounds: one_round::Bounds,
-        /// When the locations of the payload enter the log.
-        #[arg(long, default_value = "granted-extents", help_heading = "Variants")]
-        protocol: one_round::Protocol,
         /// Removes a rule, to show the counterexample that it prevents.
         #[arg(long, value_name = "RULE", help_heading = "Variants")]
         without: Option<one_round::Rule>,
@@ -82,8 +79,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             ModelCommand::Cutover { bounds, without } => {
                 check_model(CutoverModel { bounds, removed_rule: without }, order, thread_count)
             }
-            ModelCommand::OneRound { bounds, protocol, without } => {
-                check_model(OneRoundModel::new(protocol, bounds, without)?, order, thread_count)
+            ModelCommand::OneRound { bounds, without } => {
+                check_model(OneRoundModel::new(bounds, without)?, order, thread_count)
             }
         };
         let Report { state_count, max_depth, counterexamples, unreached_properties } = report;

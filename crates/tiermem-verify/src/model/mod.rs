@@ -3,7 +3,7 @@
 //! - [`restart`]: elections, commits and reads under restarts with a current, older or empty disk.
 //! - [`membership`]: the same faults across successive replacements and a split.
 //! - [`cutover`]: migration attempts and the deletion of files, on the production state machine.
-//! - [`one_round`]: two designs of a commit whose payload travels with its entry.
+//! - [`one_round`]: a commit whose payload is attached to its entry.
 //!
 //! Each model has variants without one rule. Their counterexamples show that the check can fail.
 

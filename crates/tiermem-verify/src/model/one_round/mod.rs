@@ -1,125 +1,141 @@
-//! An abstract model of a commit whose payload travels with its Raft entry. The product does not
-//! implement it; `journal/design/one-round-commit.md` describes both protocols and the results.
+//! An abstract model of a commit whose payload is attached to its Raft entry, from the proposal until
+//! the payload has its locations. `journal/design/one-round-model.md` has the results.
 //!
 //! The abstractions:
+//! - There is one attached entry. It counts as acknowledged from the moment of its commit.
 //! - Any append may be delayed for ever, which covers lazy voters and hedges at any time.
-//! - An election is one step, and an append transfers the whole log of a running leader, which may
-//!   be deposed. The production quorum rule decides elections and commits.
-//! - An entry without a payload (`Rejoin`, report, relocation, release) commits in one step, once
-//!   all entries before it have. The cutover model checks the fences that justify this.
-//! - At most one write takes effect. It counts as acknowledged from the moment of its commit.
+//! - An election is one step, and ends the role of the previous leader. The production quorum rule
+//!   decides elections and commits.
+//! - A later entry (`Rejoin`, locations, deletion, split, release) commits in one step, while a
+//!   quorum has the attached one. The cutover model checks the fences that justify this.
 //!
-//! Progress is checked as the absence of a deadlock. Replication, repair and deletion cannot repeat
-//! for ever, so the shard must have converged whenever none of them can change the state.
+//! Progress is checked as the absence of a deadlock. No background action can repeat for ever, so the
+//! shard must have converged whenever none of them can change the state.
 
-mod copies;
-mod faults;
-mod replication;
+mod actions;
 mod rules;
 mod state;
 
+pub use actions::{Action, TornWrite};
 use anyhow::{Result, ensure};
-pub use copies::CopyAction;
-pub use faults::Fault;
-pub use replication::{LogAction, Payloads};
-pub use rules::{Protocol, Rule};
+pub use rules::Rule;
 pub use state::State;
-use state::{Entries, Leader, Location, MAX_PROPOSAL_COUNT, MAX_TERM_COUNT, Replica};
+use state::{CopyState, EntryState, Replica, Role, WriteState};
 use stateright::{Model, Property};
-use tiermem_consensus::VOTER_COUNT;
-use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_consensus::quorum::{LostNodes, MAX_MISSING_VOTERS, compute_quorum_value};
+use tiermem_consensus::{RecoveryState, VOTER_COUNT};
 use tiermem_proto::{Membership, NodeId};
 use tiermem_shard::LOCAL_COPY_COUNT;
 
 /// The name of a safety property.
 pub const WRITE_HAS_THREE_COPIES: &str = "a committed write has three copies, less the losses";
 /// The name of a safety property.
-pub const NO_WRONG_BYTES: &str = "no location names the bytes of another payload";
+pub const LEADER_CAN_READ: &str = "a leader finds a copy of an unlocated payload";
 /// The name of a safety property.
-pub const ONLY_TORN_ENTRIES_ARE_TRUNCATED: &str = "a boot truncates only from a torn entry";
+pub const INTACT_LOG_IS_NOT_TRUNCATED: &str = "a boot truncates the log only after a loss";
+/// The name of a safety property.
+pub const ERASURE_IS_FINAL: &str = "no copy appears after an erasure";
 /// The name of the progress property.
-pub const SHARD_CONVERGES: &str = "the log commits, and exactly three valid locations remain";
+pub const SHARD_CONVERGES: &str =
+    "the payload gets its locations, or else all its copies are deleted";
 
-/// The limits of one run. It starts with an elected leader and five active voters.
-#[derive(Clone, Copy, Debug, clap::Args)]
+/// The limits of one run. It starts with five active voters, whose leader has proposed the entry.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 #[group(skip)]
 pub struct Bounds {
-    /// The number of entries for writes. The second competes with the first, or repeats it.
-    #[arg(long, default_value_t = 1)]
-    pub proposals: u8,
-    /// The number of leader changes.
+    /// The number of elections that depose a running leader.
     #[arg(long, default_value_t = 1)]
     pub elections: u8,
-    /// The number of appends whose entry is durable before its payload. A restart tears them.
-    #[arg(long, default_value_t = 1)]
-    pub delayed_payloads: u8,
     /// The number of restarts of one node.
     #[arg(long, default_value_t = 0)]
     pub restarts: u8,
     /// The number of simultaneous restarts of all nodes.
     #[arg(long, default_value_t = 1)]
     pub power_cuts: u8,
-    /// The number of destroyed machines.
-    #[arg(long, default_value_t = 0)]
+    /// The number of machines that are destroyed or lose their segments.
+    #[arg(long, default_value_t = 2)]
     pub losses: u8,
-    /// A loss may also be a restart with an older disk.
-    #[arg(long)]
-    pub older_disks: bool,
-    /// The number of copies that a drain or a compaction moves.
+    /// The number of disks on which segment writes fail until a deletion is committed.
     #[arg(long, default_value_t = 0)]
-    pub moves: u8,
-}
-
-/// One step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub enum Action {
-    Log(LogAction),
-    Copy(CopyAction),
-    Fault(Fault),
+    pub full_disks: u8,
+    /// One voter is replaced, and then destroyed.
+    #[arg(long)]
+    pub replacement: bool,
+    /// The shard may split.
+    #[arg(long)]
+    pub split: bool,
+    /// The payload may be deleted and erased.
+    #[arg(long)]
+    pub erasure: bool,
 }
 
 /// The model of one shard with five voters.
 pub struct OneRoundModel {
-    protocol: Protocol,
     bounds: Bounds,
     removed_rule: Option<Rule>,
-    membership: Membership,
 }
 
 impl OneRoundModel {
-    /// Creates the model, or fails if `bounds` exceed what its state can represent.
-    pub fn new(protocol: Protocol, bounds: Bounds, removed_rule: Option<Rule>) -> Result<Self> {
-        for (name, value, limit) in [
-            ("proposals", bounds.proposals, MAX_PROPOSAL_COUNT),
-            ("elections", bounds.elections, MAX_TERM_COUNT - 1),
-            ("losses", bounds.losses, MAX_MISSING_VOTERS),
-        ] {
-            ensure!(usize::from(value) <= limit, "{name}={value} exceeds {limit}");
-        }
-        let voters = (0..VOTER_COUNT as u32).map(NodeId).collect();
-        let membership = Membership { voters, ..Membership::default() };
-        Ok(Self { protocol, bounds, removed_rule, membership })
+    /// Creates the model, or fails if `bounds` exceed the guarantees.
+    pub fn new(bounds: Bounds, removed_rule: Option<Rule>) -> Result<Self> {
+        let losses = usize::from(bounds.losses);
+        ensure!(losses <= MAX_MISSING_VOTERS, "losses={losses} exceeds {MAX_MISSING_VOTERS}");
+        Ok(Self { bounds, removed_rule })
     }
 
     fn has_rule(&self, rule: Rule) -> bool {
         self.removed_rule != Some(rule)
     }
 
-    /// Lists the actions that need no client, operator, failure or election.
-    fn list_background_actions(&self, state: &State, actions: &mut Vec<Action>) {
-        self.list_deletions(state, &mut |action| actions.push(Action::Copy(action)));
-        self.list_repairs(state, &mut |action| actions.push(Action::Copy(action)));
-        self.list_replication(state, &mut |action| actions.push(Action::Log(action)));
+    /// Whether the replicas with `predicate` are a quorum.
+    fn has_quorum(&self, state: &State, predicate: impl Fn(&Replica) -> bool) -> bool {
+        let (mut membership, mut lost) = (Membership::default(), LostNodes::new());
+        for (node, replica) in (0..).map(NodeId).zip(&state.replicas) {
+            let is_old_voter = matches!(replica.role, Role::Voter | Role::Outgoing);
+            let is_new_voter = matches!(replica.role, Role::Voter | Role::Incoming);
+            let is_voter = if state.is_joint { is_new_voter } else { is_old_voter };
+            membership.voters.extend(is_voter.then_some(node));
+            membership.outgoing_voters.extend((state.is_joint && is_old_voter).then_some(node));
+            lost.extend(replica.is_lost.then_some((node, false)));
+        }
+        let get_report = |node: NodeId| {
+            let replica = &state.replicas[node.0 as usize];
+            let recovery_state = match replica.is_recovering {
+                true => RecoveryState::Recovering,
+                false => RecoveryState::Active,
+            };
+            predicate(replica).then_some((recovery_state, 1))
+        };
+        compute_quorum_value(&membership, &lost, get_report) == 1
+    }
+
+    /// Whether a quorum acknowledges the entry to a leader.
+    fn is_acknowledged(&self, state: &State) -> bool {
+        let required = match self.has_rule(Rule::AcknowledgementAfterPayload) {
+            true => EntryState::Recorded,
+            false => EntryState::Received,
+        };
+        state.find_leader().is_some() && self.has_quorum(state, |replica| replica.entry >= required)
+    }
+
+    fn can_commit_later_entry(&self, state: &State) -> bool {
+        state.find_leader().is_some_and(|leader| leader.knows_commit) && self.is_acknowledged(state)
+    }
+
+    fn can_find_copy(&self, state: &State) -> bool {
+        let is_asked =
+            |replica: &Replica| replica.is_leader || self.has_rule(Rule::SearchByPayloadId);
+        !state.has_split
+            && state.count_running(|replica| is_asked(replica) && replica.copy != CopyState::Absent)
+                > 0
     }
 
     fn can_make_progress(&self, state: &State) -> bool {
         let mut actions = Vec::new();
-        if state.find_latest_leader().is_none() {
-            self.list_elections(state, &mut |action| actions.push(Action::Log(action)));
-            return !actions.is_empty();
-        }
         self.list_background_actions(state, &mut actions);
+        if state.find_leader().is_none() {
+            self.list_elections(state, &mut actions);
+        }
         actions.into_iter().any(|action| self.next_state(state, action).is_some())
     }
 }
@@ -130,118 +146,83 @@ impl Model for OneRoundModel {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state.replicas[0].is_leader = true;
+        let replicas = &mut state.replicas;
+        (replicas[0].is_leader, replicas[0].entry) = (true, EntryState::Received);
+        for replica in &mut replicas[LOCAL_COPY_COUNT..VOTER_COUNT] {
+            replica.is_always_lazy = !self.has_rule(Rule::Hedge);
+        }
+        (replicas[1].role, replicas[VOTER_COUNT].role) = match self.bounds.replacement {
+            true => (Role::Outgoing, Role::Incoming),
+            false => (Role::Voter, Role::NonMember),
+        };
         vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.is_final() {
+            return;
+        }
         self.list_background_actions(state, actions);
-        self.list_faults(state, &mut |fault| actions.push(Action::Fault(fault)));
-        if state.history.proposed.list_proposals().count() < self.bounds.proposals.into() {
-            self.list_proposals(state, &mut |action| actions.push(Action::Log(action)));
-        }
-        if state.history.term < self.bounds.elections {
-            self.list_elections(state, &mut |action| actions.push(Action::Log(action)));
-        }
-        if state.history.move_count < self.bounds.moves {
-            self.list_moves(state, &mut |action| actions.push(Action::Copy(action)));
+        self.list_external_actions(state, actions);
+        if state.find_leader().is_none() || state.counts.elections < self.bounds.elections {
+            self.list_elections(state, actions);
         }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = *state;
-        match action {
-            Action::Log(action) => self.apply_log_action(&mut next, action),
-            Action::Copy(action) => copies::apply_copy_action(&mut next, action),
-            Action::Fault(fault) => self.apply_fault(&mut next, fault),
-        }
-        discard_unused_fields(&mut next);
-        (next != *state).then_some(next)
+        self.apply_action(&mut next, action);
+        let has_changed = next != *state;
+        next.replicas.sort_unstable();
+        has_changed.then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(WRITE_HAS_THREE_COPIES, |_, state| is_write_durable(state)),
-            Property::always(NO_WRONG_BYTES, |_, state| !names_wrong_bytes(state)),
-            Property::always(ONLY_TORN_ENTRIES_ARE_TRUNCATED, |_, state: &State| {
-                !state.history.has_truncated_complete_entry
+            Property::always(LEADER_CAN_READ, |model: &Self, state: &State| {
+                state.write != WriteState::Unlocated
+                    || state.find_leader().is_none()
+                    || model.can_find_copy(state)
+            }),
+            Property::always(INTACT_LOG_IS_NOT_TRUNCATED, |_, state: &State| {
+                !state.has_truncated_intact_log
+            }),
+            Property::always(ERASURE_IS_FINAL, |_, state: &State| {
+                state.count_running(|r| r.has_finished_erasure && r.copy != CopyState::Absent) == 0
             }),
             Property::always(SHARD_CONVERGES, |model: &Self, state| {
                 has_converged(state) || model.can_make_progress(state)
             }),
-            Property::sometimes("a write has converged", |_, state: &State| {
-                state.find_applied_proposal().is_some() && has_converged(state)
+            Property::sometimes("a write gets its locations", |_, state: &State| {
+                state.write == WriteState::Located
             }),
             Property::sometimes("the only copy of a write has no location", |_, state: &State| {
-                state.find_applied_proposal().is_some_and(|proposal| {
-                    state.count_valid_locations(proposal) == 0
-                        && state.count_replicas(|replica| state.has_copy(replica, proposal)) == 1
-                })
+                state.write == WriteState::Unlocated
+                    && state.count_running(|replica| replica.copy != CopyState::Absent) == 1
             }),
         ]
     }
 }
 
-/// Whether the entry and the payload would each survive the rest of two losses.
+/// Whether the entry and an unlocated payload would each survive the rest of two losses.
 fn is_write_durable(state: &State) -> bool {
-    let required_count = LOCAL_COPY_COUNT - usize::from(state.history.loss_count);
-    state.find_applied_proposal().is_none_or(|proposal| {
-        state.count_replicas(|replica| state.has_copy(replica, proposal)) >= required_count
-            && state.count_replicas(|replica| replica.log.contains(proposal)) >= required_count
-    })
-}
-
-fn names_wrong_bytes(state: &State) -> bool {
-    let Some(index) = state.find_applied_proposal() else { return false };
-    let proposal = state.history.proposals[index];
-    (state.replicas.iter())
-        .filter(|replica| replica.location == Some(Location::Extent))
-        .filter_map(|replica| replica.extents[usize::from(proposal.extent)])
-        .any(|payload_id| payload_id != proposal.payload_id)
+    let required_count = LOCAL_COPY_COUNT - usize::from(state.counts.losses);
+    let has_entry = |replica: &Replica| match replica.entry {
+        EntryState::Recorded => replica.copy == CopyState::Segment,
+        entry => entry == EntryState::Logged,
+    };
+    let copy_count = state.count_running(|replica| replica.copy != CopyState::Absent);
+    !state.has_dropped_committed_entry
+        && (!state.is_committed()
+            || state.is_final()
+            || state.count_running(has_entry) >= required_count)
+        && (state.write != WriteState::Unlocated || copy_count >= required_count)
 }
 
 fn has_converged(state: &State) -> bool {
-    let is_current = |replica: &Replica| {
-        let copy_count =
-            replica.extents.iter().flatten().count() + usize::from(replica.has_segment_copy);
-        !replica.is_recovering
-            && replica.log == state.history.committed
-            && replica.substitute_copies.is_empty()
-            && copy_count == usize::from(replica.location.is_some())
+    let is_behind = |replica: &Replica| {
+        replica.is_recovering || !replica.has_logged_commit || replica.copy != CopyState::Absent
     };
-    state.is_log_committed()
-        && state.list_survivors().all(|(_, replica)| is_current(replica))
-        && (state.find_applied_proposal())
-            .is_none_or(|proposal| state.count_valid_locations(proposal) == LOCAL_COPY_COUNT)
-}
-
-/// Merges states that differ only in fields which can no longer change a decision.
-fn discard_unused_fields(state: &mut State) {
-    for term in 0..=state.history.term {
-        let is_running = state.replicas.iter().any(|node| node.is_leader && node.term == term);
-        let memory = &mut state.history.leaders[usize::from(term)];
-        if !is_running {
-            *memory = Leader::default();
-        }
-        for replica in &mut state.replicas {
-            let acknowledgement = &mut replica.acknowledgements[usize::from(term)];
-            if !is_running || memory.committed.includes(acknowledgement.0) {
-                *acknowledgement = Default::default();
-            }
-        }
-    }
-    if state.find_applied_proposal().is_some() {
-        for replica in &mut state.replicas {
-            // A replica never again receives the payload of an entry below its commit index.
-            let complete = match replica.is_destroyed {
-                true => Entries::PROPOSALS,
-                false => replica.committed.subtract(replica.pending_payloads),
-            };
-            replica.named_by = replica.named_by.subtract(complete);
-            replica.revoked_grants = replica.revoked_grants.intersect(replica.named_by);
-            if replica.location != Some(Location::Extent) {
-                replica.unsent_reports = Entries::default();
-            }
-        }
-    }
+    state.is_final() || state.is_resolved() && state.count_running(is_behind) == 0
 }

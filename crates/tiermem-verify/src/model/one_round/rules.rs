@@ -1,53 +1,36 @@
-//! The protocols that the model checks, and the rules that a variant can remove.
+//! The rules that a run can remove.
 
-/// When the locations of a payload enter the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Protocol {
-    /// The entry names three granted extents. Other voters store the payload as substitutes.
-    GrantedExtents,
-    /// The entry names no location. A later entry names three copies that are already durable.
-    DeferredLocations,
-}
-
-/// A rule that a variant removes. Those from `ExclusiveGrant` on apply only to granted extents.
+/// One rule of the commit in one round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
-    /// No replica stores an uncommitted entry without its payload.
+    /// An entry travels without its payload only once it is committed.
     PayloadWithEntry,
-    /// An entry without its payload is stored atomically with a commit index that covers it.
+    /// Such an entry is stored atomically with a commit index that covers it.
     AtomicCommitIndex,
-    /// A replica acknowledges an entry only after the fsync of all payloads up to that entry.
+    /// An entry is acknowledged only after its payload is durable.
     AcknowledgementAfterPayload,
-    /// A boot truncates from the first entry above the commit index whose payload is invalid.
+    /// A boot appends the entries that only a segment has to the log.
+    EntryRecovery,
+    /// A boot truncates an entry above the commit index whose payload is missing.
     BootTruncation,
-    /// Recovering voters store and acknowledge payloads.
-    RecoveringSubstitute,
-    /// An entry pins its payload until the flushed applied index passes it.
-    EntryPin,
-    /// A replica keeps a copy that no location names after it has applied the entry.
-    SubstituteRetention,
-    /// Repair asks all members for a payload by its ID.
-    SearchByPayloadId,
-    /// A holder grants an extent once, to one leader.
-    ExclusiveGrant,
-    /// The leader sends uncommitted entries also to voters that they do not name.
+    /// A late entry also goes to the lazy voters, with its payload.
     Hedge,
-    /// A substitute proposes a relocation to itself.
-    SubstituteRelocation,
-    /// A named holder that receives the entry without its payload reports the missing copy.
-    MissingCopyReport,
-    /// A commit that is proposed again without its payload names only durable copies.
-    VerifiedReproposal,
-    /// The acknowledgement of an entry does not count as evidence of a durable copy.
-    SeparateCopyAcknowledgement,
-    /// A substitute replaces a location that may be valid only after it verified the other two.
-    VerifiedRelocation,
-    /// A drain replaces a location that may be valid only after it verified the other two.
-    VerifiedMove,
-    /// A substitute deletes its copy of a live payload only after it verified three locations.
-    VerifiedRelease,
-    /// The obligation to report a missing copy survives a restart.
-    DurableReport,
-    /// The durable commit index does not pass an entry whose payload write is in flight.
-    CommitIndexAfterPayload,
+    /// Recovering voters store and acknowledge payloads.
+    RecoveringHolder,
+    /// A copy is kept until the payload has its locations, or is deleted.
+    PinUntilLocated,
+    /// A copy is kept until the log has a commit index that covers its entry.
+    PinUntilLogged,
+    /// A leader without a copy asks all members by payload ID.
+    SearchByPayloadId,
+    /// A voter whose segment write fails stores the payload in its log.
+    LogFallback,
+    /// A replica installs no snapshot while only its log has a payload.
+    LogCopyRetention,
+    /// A joint configuration ends only after the earlier payloads have their locations.
+    LocateBeforeRemoval,
+    /// A shard splits only while all payloads have their locations.
+    LocateBeforeSplit,
+    /// An erasure pass waits for the running segment writes of attached payloads.
+    ErasureAfterWrites,
 }
