@@ -2,7 +2,7 @@
 //! idle, its timers wake the process together once a second, and the loops that only follow the
 //! replicas and the cluster map sleep.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,17 +23,22 @@ const TICKS_PER_IDLE_POLL: u32 =
 pub struct Activity {
     start_time: Instant,
     demand_time: Mutex<Instant>,
-    /// Wakes the event loop.
+    /// Wakes one event loop.
     demand: Notify,
-    is_idle: AtomicBool,
-    /// Wakes the polling loops.
+    /// The event loops that are not idle.
+    busy_loop_count: AtomicUsize,
+    /// A node whose event loops have not started is not idle.
+    has_tickers: AtomicBool,
+    /// Wakes the polling loops and the other event loops.
     idleness_end: Notify,
 }
 
-/// The clock of the event loop.
+/// The clock of one event loop.
 pub struct Ticker {
     normal_ticks: Interval,
     idle_ticks: Interval,
+    /// Whether the loop counts in `busy_loop_count`.
+    is_busy: bool,
 }
 
 impl Default for Activity {
@@ -42,7 +47,8 @@ impl Default for Activity {
             start_time: Instant::now(),
             demand_time: Mutex::new(Instant::now()),
             demand: Notify::new(),
-            is_idle: AtomicBool::new(false),
+            busy_loop_count: AtomicUsize::new(0),
+            has_tickers: AtomicBool::new(false),
             idleness_end: Notify::new(),
         }
     }
@@ -74,7 +80,7 @@ impl Activity {
 
     /// Whether all replicas are idle, and the cluster map has not changed lately.
     pub fn is_idle(&self) -> bool {
-        self.is_idle.load(Ordering::SeqCst)
+        self.has_tickers.load(Ordering::SeqCst) && self.busy_loop_count.load(Ordering::SeqCst) == 0
     }
 
     /// As [`Self::sleep_until_tick`], with at least `idle_interval` while the node stays idle.
@@ -96,26 +102,32 @@ impl Activity {
         self.start_time + Duration::from_micros((tick_count * interval.as_micros()) as u64)
     }
 
-    /// Creates the clock for [`Self::wait_for_ticks`].
+    /// Creates the clock for [`Self::wait_for_ticks`]. All clocks of a node tick at the same times, so
+    /// that their heartbeats share socket writes.
     pub fn create_ticker(&self) -> Ticker {
-        let mut normal_ticks = tokio::time::interval(TICK_INTERVAL);
-        normal_ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut idle_ticks = interval_at(self.start_time, IDLE_POLL_INTERVAL);
-        idle_ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        Ticker { normal_ticks, idle_ticks }
+        let [normal_ticks, idle_ticks] = [TICK_INTERVAL, IDLE_POLL_INTERVAL].map(|period| {
+            let mut ticks = interval_at(self.start_time, period);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+            ticks
+        });
+        self.busy_loop_count.fetch_add(1, Ordering::SeqCst);
+        self.has_tickers.store(true, Ordering::SeqCst);
+        Ticker { normal_ticks, idle_ticks, is_busy: true }
     }
 
-    /// Waits for the next tick of the event loop, and returns how many ticks have passed. If
-    /// `are_replicas_idle`, it waits for `TICKS_PER_IDLE_POLL` ticks, or for a demand.
+    /// Waits for the next tick of an event loop, and returns how many ticks have passed. While
+    /// `are_replicas_idle` holds for all loops, it waits for `TICKS_PER_IDLE_POLL` ticks, or for a demand.
     pub async fn wait_for_ticks(&self, ticker: &mut Ticker, are_replicas_idle: bool) -> u32 {
-        let is_idle = are_replicas_idle && !self.has_demand();
-        if self.is_idle.load(Ordering::Relaxed) != is_idle {
-            self.is_idle.store(is_idle, Ordering::SeqCst);
-            if !is_idle {
+        let is_busy = !are_replicas_idle || self.has_demand();
+        if std::mem::replace(&mut ticker.is_busy, is_busy) != is_busy {
+            if !is_busy {
+                self.busy_loop_count.fetch_sub(1, Ordering::SeqCst);
+            } else if self.busy_loop_count.fetch_add(1, Ordering::SeqCst) == 0 {
                 self.idleness_end.notify_waiters();
             }
         }
-        if !is_idle {
+        let idleness_end = self.idleness_end.notified();
+        if !self.is_idle() {
             ticker.normal_ticks.tick().await;
             return 1;
         }
@@ -123,6 +135,7 @@ impl Activity {
             biased;
             _ = ticker.idle_ticks.tick() => TICKS_PER_IDLE_POLL,
             () = self.demand.notified() => 0,
+            () = idleness_end => 0,
         }
     }
 }

@@ -46,6 +46,8 @@ pub struct Environment {
     pub directory_identity: DirectoryIdentity,
     /// An upper bound of the cluster version at which `init` creates a cluster.
     pub max_initial_version: ClusterVersion,
+    /// The number of tasks among which the replicas are divided.
+    pub event_loop_count: std::num::NonZero<usize>,
     /// Runs all tasks of the node. A failure stops them: after `Corrupt`, the node can start again
     /// with an empty index and log.
     pub tasks: Tasks,

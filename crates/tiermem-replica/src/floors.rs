@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
-use tiermem_control::{Command, ReplicaSummary, UnappliedSplit};
+use tiermem_control::{Command, ReplicaSummary};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{CommitFloor, CommitFloors, Error, LogPosition, Result, ShardId, codec};
 use tiermem_shard::query;
 use tokio::sync::oneshot;
 
-use crate::event_loop::EventLoop;
-use crate::hosted::HostedReplica;
-use crate::input::Input;
+use crate::input::{Input, LifecycleRequest};
 use crate::{ReplicaHost, Shard};
 
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
@@ -79,7 +77,7 @@ impl ReplicaHost {
     /// Describes all replicas and tombstones of this node.
     pub async fn summarize_replicas(&self) -> Result<BTreeMap<ShardId, ReplicaSummary>> {
         let (reply, receiver) = oneshot::channel();
-        let _ = self.inbox.send(Input::Summarize(reply));
+        self.inbox.send(ShardId::CONTROL, Input::Lifecycle(LifecycleRequest::Summarize(reply)));
         let mut summaries =
             receiver.await.map_err(|_| Error::unavailable("the node is stopping"))?;
         for shard in self.list_data_shards() {
@@ -115,41 +113,5 @@ impl ReplicaHost {
             ],
         };
         commands.into_iter().map(Bytes::from).collect()
-    }
-}
-
-fn list_unapplied_splits(hosted: &HostedReplica) -> Vec<UnappliedSplit> {
-    if !hosted.has_data() {
-        return Vec::new();
-    }
-    let decode_split = |(term, data): (u64, Bytes)| match codec::decode(&data) {
-        Ok(tiermem_shard::Command::Split { child, key }) => {
-            Some(UnappliedSplit { child, key, term })
-        }
-        _ => None,
-    };
-    let commands = hosted.replica.list_commands_after(hosted.row.applied.index);
-    commands.into_iter().filter_map(decode_split).collect()
-}
-
-impl EventLoop {
-    pub(crate) fn summarize_replicas(&self) -> BTreeMap<ShardId, ReplicaSummary> {
-        let mut summaries = BTreeMap::<ShardId, ReplicaSummary>::new();
-        for (id, hosted) in &self.replicas {
-            let summary = ReplicaSummary {
-                applied: hosted.replica.applied().get_position(),
-                last_entry: hosted.replica.get_last_position(),
-                term: hosted.replica.term(),
-                membership: hosted.replica.applied().membership.clone(),
-                range: hosted.shard.range.read().clone(),
-                unapplied_splits: list_unapplied_splits(hosted),
-                ..ReplicaSummary::default()
-            };
-            summaries.insert(*id, summary);
-        }
-        for (id, tombstone) in &self.tombstones {
-            summaries.entry(*id).or_default().tombstone = tombstone.get_position();
-        }
-        summaries
     }
 }

@@ -12,14 +12,13 @@ use tiermem_shard::Outcome;
 use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::SegmentStore;
 use tiermem_transport::{RaftBatch, Route};
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::inbox_budget::InboxBudget;
-use crate::input::{Inbox, Input};
+use crate::input::{Inbox, Input, InputReceiver};
 use crate::shard::Shard;
-use crate::snapshot::SnapshotSessions;
+use crate::snapshot_sessions::SnapshotSessions;
 
-/// Receives the events of the replicas of a node. The event loop calls it, so no method may block.
+/// Receives the events of the replicas of a node. The event loops call it, so no method may block.
 pub trait ReplicaObserver: Send + Sync {
     /// `shard` leads a data shard and has applied an entry of its term, so its state includes all
     /// earlier terms.
@@ -45,8 +44,8 @@ pub struct ReplicaHost {
     pub(crate) dram: Arc<DramTier>,
     pub(crate) segments: Arc<SegmentStore>,
     pub(crate) inbox: Inbox,
-    /// Present until the event loop starts.
-    pub(crate) inputs: Mutex<Option<UnboundedReceiver<Input>>>,
+    /// Present until the event loops start.
+    pub(crate) inputs: Mutex<Option<Vec<InputReceiver>>>,
     pub(crate) shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
     pub(crate) snapshot_sessions: SnapshotSessions,
     /// The log of each of these shards is truncated through this index, whatever its retention.
@@ -61,7 +60,7 @@ pub struct ReplicaHost {
 impl ReplicaHost {
     /// Creates a host whose replicas are not open yet; see `start_replicas`.
     pub fn new(member: Arc<Member>, dram: Arc<DramTier>, segments: Arc<SegmentStore>) -> Arc<Self> {
-        let (inbox, inputs) = unbounded_channel();
+        let (inbox, inputs) = Inbox::create(member.environment.event_loop_count);
         Arc::new(Self {
             member,
             dram,
@@ -77,6 +76,19 @@ impl ReplicaHost {
         })
     }
 
+    /// Runs a task whose failure stops the node.
+    pub(crate) fn spawn_essential(
+        &self,
+        task: impl Future<Output = tiermem_storage::Result<()>> + Send + 'static,
+    ) {
+        let tasks = self.member.tasks.clone();
+        self.member.tasks.spawn(async move {
+            if let Err(error) = task.await {
+                tasks.fail(error);
+            }
+        });
+    }
+
     /// Hands Raft messages to the replicas, or drops them if too many wait. It does not block.
     pub fn receive_raft(&self, mut batch: RaftBatch) {
         let (member, Route { cluster_id, from, to }) = (&self.member, batch.route);
@@ -89,7 +101,10 @@ impl ReplicaHost {
             }
             member.record_contact(&batch);
             if let Some(permit) = self.inbox_budget.admit_messages(&batch.messages) {
-                let _ = self.inbox.send(Input::Messages(from.id, batch.messages, permit));
+                let permit = Arc::new(permit);
+                for (id, envelope) in batch.messages {
+                    self.inbox.send(id, Input::Message(from.id, envelope, permit.clone()));
+                }
             }
         }
     }

@@ -1,37 +1,36 @@
-//! One replica within the event loop: its state machine and the callers that wait for it.
+//! One replica within an event loop: its Raft state, its clock, and the view that it publishes.
 
+mod apply;
+mod requests;
+
+use std::borrow::Cow;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tiermem_consensus::{
-    AppliedState, CommittedCommand, Envelope, ReadId, RecoveryState, Replica, ReplicaOptions,
-    TICK_INTERVAL,
+    AppliedState, CommittedCommand, Envelope, RecoveryState, Replica, ReplicaOptions,
 };
 use tiermem_control::ClusterMap;
-use tiermem_proto::codec::version::check_readable;
-use tiermem_proto::fault::{Bug, is_planted};
+use tiermem_member::Member;
 use tiermem_proto::{Error, NodeId, ShardId, codec};
-use tiermem_shard::{Command, Outcome, query};
-use tiermem_storage::index::{Changes, IndexRead, Transaction};
+use tiermem_shard::{Outcome, query};
+use tiermem_storage::Result;
+use tiermem_storage::index::IndexRead;
 use tiermem_storage::log::StoredLog;
-use tiermem_storage::{Result, StorageError, catch_violation};
 use tokio::time::Instant;
 
+pub(crate) use self::apply::CommittedSplit;
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::latency_samples::LatencySamples;
 use crate::layers::Layers;
-use crate::layout::{MAP_KEY, ReplicaRow};
-use crate::leader_transfer::order_desired_voters;
-use crate::shard::{Shard, ShardSnapshot, ShardView};
-use crate::split::CommittedSplit;
+use crate::layout::{MAP_KEY, ReplicaRow, ShardSnapshot};
+use crate::shard::{Shard, ShardView};
 use crate::waiters::{Reply, Waiters};
 
 /// Well above the time after which an empty child downloads its state.
-const STRAY_TICKS: u64 = 100;
-/// Bounds the time for which applying blocks the event loop.
-const MAX_DEFERRED_COMMANDS: usize = 32;
+const ORPHAN_TICKS: u64 = 100;
 
 pub(crate) struct HostedReplica {
     pub replica: Replica,
@@ -116,11 +115,11 @@ impl HostedReplica {
 
     /// Whether this is an empty replica that no leader contacts, of a shard that belongs on other
     /// nodes. It can be closed if its term and vote are kept; the next message opens it again.
-    pub fn is_stray(&self, host: &ReplicaHost, map: &ClusterMap) -> bool {
+    pub fn is_orphaned(&self, host: &ReplicaHost, map: &ClusterMap) -> bool {
         self.row.applied.index == 0
             && self.replica.leader().is_none()
             && !self.is_downloading
-            && self.tick_count >= STRAY_TICKS
+            && self.tick_count >= ORPHAN_TICKS
             && match map.shards.get(&self.shard.id) {
                 Some(shard) => !shard.replicas.contains(&host.member.id),
                 // A replica of a shard that an accepted loss has dropped may have requested a vote.
@@ -223,56 +222,6 @@ impl HostedReplica {
         self.latency_samples.record_acknowledgement(from, index, &host.member);
     }
 
-    /// When [`Self::hedge_late_requests`] has work.
-    pub fn get_hedge_time(&self) -> Option<Instant> {
-        self.reads.get_hedge_time().into_iter().chain(self.proposals.get_hedge_time()).min()
-    }
-
-    /// Brings in the lazy voters for the requests that the preferred ones have not answered in time.
-    pub fn hedge_late_requests(&mut self, now: Instant) {
-        if self.proposals.take_due_hedge(now) {
-            self.replica.hedge_proposals();
-        }
-        if self.reads.take_due_hedge(now) {
-            self.replica.hedge_reads();
-        }
-    }
-
-    pub fn queue_proposal(&mut self, data: Bytes, reply: Reply<Outcome>) {
-        self.queued_proposals.push((data, reply));
-    }
-
-    pub fn request_read(&mut self, host: &ReplicaHost, reply: Reply<ShardSnapshot>) {
-        self.observe_term(host);
-        match self.replica.request_read() {
-            Some(id) => self.reads.add_waiter(id, self.tick_count, reply),
-            None => drop(reply.send(Err(Error::not_leader(self.replica.leader())))),
-        }
-    }
-
-    /// Appends the queued proposals as one batch.
-    pub fn submit_proposals(&mut self, host: &ReplicaHost) {
-        self.observe_term(host);
-        let (commands, mut replies): (Vec<_>, Vec<_>) = self.queued_proposals.drain(..).unzip();
-        if is_planted(Bug::ReversedBatchReplies) && replies.len() >= 16 {
-            replies.reverse();
-        }
-        let resume_count = self.resume_commands.len() as u64;
-        let first_index =
-            (self.replica.propose(self.resume_commands.iter().cloned().chain(commands)))
-                .map(|index| index + resume_count);
-        if first_index.is_some() {
-            self.resume_commands.clear();
-        }
-        let other_leader = self.replica.leader().filter(|leader| *leader != host.member.id);
-        for (offset, reply) in (0..).zip(replies) {
-            match first_index {
-                Some(index) => self.proposals.add_waiter(index + offset, self.tick_count, reply),
-                None => drop(reply.send(Err(Error::not_leader(other_leader)))),
-            }
-        }
-    }
-
     /// Ends everything that belongs to a term which this replica no longer leads.
     fn observe_term(&mut self, host: &ReplicaHost) {
         let led_term = self.replica.is_leader().then(|| self.replica.term());
@@ -322,111 +271,6 @@ impl HostedReplica {
         let mut view = self.shard.view.write();
         (view.leader, view.recovery_state, view.active_voter_count) =
             (None, RecoveryState::Recovering, 0);
-    }
-
-    /// Stores `changes`, which apply the commands of the halted replica through `index`, and lets it
-    /// continue like a process that was paused.
-    pub fn resume(&mut self, host: &ReplicaHost, index: u64, changes: &Changes) {
-        let mut commands = std::mem::take(&mut self.shard.halt.lock().commands);
-        self.deferred_commands = commands.split_off(commands.partition_point(|c| c.index <= index));
-        self.row.applied =
-            locate_command(commands.last().expect("the repair has applied a command"));
-        let row = self.row.to_row(self.shard.id);
-        self.shard.write_with_key_log(changes, || {
-            self.row.layers.write_changes(&*host.member.environment.index, changes, row);
-        });
-        self.shard.halt.lock().cause = None;
-    }
-
-    /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
-    /// they are applied together. A change of the members or a split ends the wait. Each replica has
-    /// its own deadline, because all batches together would stall the reads of the node.
-    fn can_defer_commands(&self, host: &ReplicaHost) -> bool {
-        !self.replica.is_leader()
-            && self.led_term.is_none()
-            && Instant::now() < self.next_apply_time
-            && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
-            && self.replica.applied().membership == self.row.applied.membership
-            && !host.member.get_map().split_requests.contains_key(&self.shard.id)
-    }
-
-    /// Applies `commands`, publishes the new state, and answers the callers that waited for it.
-    /// It stops at a split, which the caller must carry out before it calls again.
-    pub fn apply(
-        &mut self,
-        host: &ReplicaHost,
-        commands: Vec<CommittedCommand>,
-    ) -> Result<Option<CommittedSplit>> {
-        self.deferred_commands.extend(commands);
-        if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands(host)
-        {
-            self.next_apply_time = Instant::now() + TICK_INTERVAL;
-            let mut commands = std::mem::take(&mut self.deferred_commands);
-            let index = &host.member.environment.index;
-            let rows = self.row.layers.open(index.snapshot());
-            let mut transaction = Transaction::new(&rows);
-            let (outcomes, split) = catch_violation(|| {
-                apply_commands(host, &*self.observer, self.shard.id, &mut transaction, &commands)
-            })
-            .inspect_err(|_| self.shard.halt.lock().commands = commands.clone())?;
-            self.deferred_commands = commands.split_off(outcomes.len());
-            for (command, outcome) in commands.iter().zip(outcomes) {
-                if self.led_term == Some(command.term)
-                    && let Some(reply) = self.proposals.take_reply(command.index)
-                {
-                    self.replies.push((reply, outcome));
-                }
-            }
-            match (&split, &commands[..]) {
-                (None, _) => self.row.applied = self.replica.applied().clone(),
-                (Some(_), [.., previous, _]) => self.row.applied = locate_command(previous),
-                (Some(_), _) => {}
-            }
-            let changes = transaction.into_changes();
-            // Without a live snapshot, the index overwrites rows in place.
-            drop(rows);
-            self.shard.write_with_key_log(&changes, || {
-                self.row.layers.write_changes(&**index, &changes, self.row.to_row(self.shard.id));
-            });
-            self.shard.inline.apply_signal.notify_waiters();
-            if split.is_some() {
-                return Ok(split);
-            }
-        }
-        self.observe_term(host);
-        self.publish();
-        for (reply, outcome) in self.replies.drain(..) {
-            let _ = reply.send(outcome);
-        }
-        Ok(None)
-    }
-
-    /// Answers the reads `ids`. The commands of the same output must have been applied.
-    pub fn answer_reads(&mut self, host: &ReplicaHost, ids: Vec<ReadId>) {
-        let mut snapshot = None;
-        for id in ids {
-            if let Some(reply) = self.reads.take_reply(id) {
-                let snapshot = snapshot.get_or_insert_with(|| self.take_read_snapshot(host));
-                let _ = reply.send(snapshot.clone());
-            }
-        }
-    }
-
-    /// A node whose map lacks the deletion of a tenant would accept its tokens for the data of the
-    /// next tenant of that name, so it serves no read.
-    fn take_read_snapshot(&self, host: &ReplicaHost) -> Result<ShardSnapshot, Error> {
-        let snapshot = self.shard.take_snapshot();
-        if self.has_data() {
-            let extension = host.member.check_index(query::get_shard_extension(&snapshot.rows))?;
-            let (version, fence_version) =
-                (host.member.get_map().version, extension.tenant_fence_version);
-            if version < fence_version {
-                return Err(Error::unavailable(format!(
-                    "the leader has map version {version}, but its shard requires {fence_version}"
-                )));
-            }
-        }
-        Ok(snapshot)
     }
 
     /// Switches to a downloaded snapshot if it is still of use, and returns the unused layers.
@@ -503,51 +347,17 @@ fn create_view(replica: &Replica, row: &ReplicaRow, is_leading: bool) -> ShardVi
     }
 }
 
-fn locate_command(command: &CommittedCommand) -> AppliedState {
-    let CommittedCommand { index, term, membership, .. } = command;
-    AppliedState { index: *index, term: *term, membership: membership.clone() }
-}
-
-/// The outcomes of the first commands, and the split that is the last of them, if there is one.
-type AppliedCommands = (Vec<Result<Outcome, Error>>, Option<CommittedSplit>);
-
-fn apply_commands(
-    host: &ReplicaHost,
-    observer: &dyn ReplicaObserver,
-    shard: ShardId,
-    transaction: &mut Transaction<'_>,
-    commands: &[CommittedCommand],
-) -> Result<AppliedCommands> {
-    let commands = commands.iter();
-    if shard == ShardId::CONTROL {
-        let outcomes = commands.map(|command| apply_control(host, transaction, &command.data));
-        return Ok((outcomes.collect::<Result<_>>()?, None));
-    }
-    let mut split = None;
-    let decoded = commands.map_while(|command| match tiermem_shard::decode_entry(&command.data) {
-        Ok(Command::Split { child, key }) => {
-            split = Some(CommittedSplit { child, key, applied: locate_command(command) });
-            None
+/// Returns `voters` in the order in which the local leader of their group passes them to its
+/// replica. It keeps its role while the preferred leader, the first of them, should not lead.
+fn order_desired_voters<'a>(member: &Member, voters: &'a [NodeId]) -> Cow<'a, [NodeId]> {
+    let mut voters = Cow::Borrowed(voters);
+    let is_suitable =
+        |node: &NodeId| *node == member.id || member.get_peer_health(*node).can_lead();
+    if voters.first().is_some_and(|preferred| !is_suitable(preferred)) {
+        let own_index = voters.iter().position(|node| *node == member.id);
+        if let Some(index) = own_index.or_else(|| voters.iter().position(is_suitable)) {
+            voters.to_mut().swap(0, index);
         }
-        Ok(decoded) => Some(Ok((&*command.membership, decoded))),
-        Err(error) => Some(Err(error.into())),
-    });
-    let outcomes = tiermem_shard::apply_batch(transaction, decoded.fuse())?;
-    observer.record_outcomes(&outcomes);
-    let outcomes = outcomes.into_iter().chain(split.as_ref().map(|_| Outcome::Done));
-    Ok((outcomes.map(Ok).collect(), split))
-}
-
-fn apply_control(
-    host: &ReplicaHost,
-    transaction: &mut Transaction<'_>,
-    data: &[u8],
-) -> Result<Result<Outcome, Error>> {
-    let missing = || StorageError::Invariant("the control group has no cluster map".to_owned());
-    let mut map: ClusterMap = codec::decode(&transaction.get(MAP_KEY)?.ok_or_else(missing)?)?;
-    let result = map.apply(codec::decode(data)?);
-    check_readable(map.extension.cluster_version).map_err(StorageError::Fatal)?;
-    transaction.put(MAP_KEY, codec::encode(&map));
-    host.member.cluster.adopt_map(map);
-    Ok(result.map(|()| Outcome::Done))
+    }
+    voters
 }

@@ -1,37 +1,77 @@
-//! The inputs of the event loop.
+//! The inputs of the replicas, and their routing to the event loops.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tiermem_consensus::{AppliedState, Envelope};
 use tiermem_control::ReplicaSummary;
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::sync::mpsc::UnboundedSender;
+use tiermem_storage::index::Changes;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::layout::KeyspaceId;
-use crate::shard::ShardSnapshot;
+use crate::keyspace::KeyspaceId;
+use crate::layers::Layers;
+use crate::layout::ShardSnapshot;
 use crate::waiters::Reply;
 
-pub(crate) type Inbox = UnboundedSender<Input>;
-
+/// An input of one replica.
 pub(crate) enum Input {
-    /// The permit is the share of the messages in the `InboxBudget`.
-    Messages(NodeId, Vec<(ShardId, Envelope)>, OwnedSemaphorePermit),
-    Propose(ShardId, Bytes, Reply<Outcome>),
-    Read(ShardId, Reply<ShardSnapshot>),
-    /// The log updates with these tokens are durable.
-    Persisted(Vec<(ShardId, (u64, u64))>),
-    /// The index files hold these applied indexes.
-    Flushed(Vec<(ShardId, u64)>),
-    /// The download from this node has ended.
-    Downloaded(ShardId, NodeId, KeyspaceId, Result<AppliedState, Error>),
+    /// The permit is the share of the batch of the message in the `InboxBudget`.
+    Message(NodeId, Envelope, Arc<OwnedSemaphorePermit>),
+    Propose(Bytes, Reply<Outcome>),
+    Read(Reply<ShardSnapshot>),
+    /// The log update with this token is durable.
+    Persisted((u64, u64)),
+    /// The index files hold this applied index.
+    Flushed(u64),
     /// The changes repair a halted replica, and apply its commands through this log index.
-    Repaired(ShardId, u64, Box<tiermem_storage::index::Changes>),
+    Repaired(u64, Box<Changes>),
     /// Repeats the last messages of a halted replica.
-    AnnounceHalt(ShardId),
-    Summarize(tokio::sync::oneshot::Sender<BTreeMap<ShardId, ReplicaSummary>>),
+    AnnounceHalt,
     /// One step of the merge of the rows that a replica has inherited in a split.
-    MergeLayers(ShardId, tokio::sync::oneshot::Sender<()>),
+    MergeLayers(oneshot::Sender<()>),
+    /// Another event loop has changed the replica, so it may have output.
+    Wake,
+    Lifecycle(LifecycleRequest),
+}
+
+/// An input that needs the replicas of all event loops.
+pub(crate) enum LifecycleRequest {
+    /// The download from this node has ended.
+    Downloaded(NodeId, KeyspaceId, Result<AppliedState, Error>),
+    /// This node has sent a request to the empty replica.
+    DownloadSkippedChild(NodeId),
+    /// The replica no longer uses these layers.
+    DiscardLayers(Layers),
+    /// An accepted loss has dropped the split that created the replica.
+    RemoveDropped,
+    Summarize(oneshot::Sender<BTreeMap<ShardId, ReplicaSummary>>),
+}
+
+pub(crate) type InputReceiver = UnboundedReceiver<(ShardId, Input)>;
+
+/// Returns the index of the event loop that owns the replica of `shard`.
+pub(crate) fn select_loop(shard: ShardId, loop_count: usize) -> usize {
+    shard.0 as usize % loop_count
+}
+
+/// The queues of all event loops of a node.
+#[derive(Clone)]
+pub(crate) struct Inbox(Arc<[UnboundedSender<(ShardId, Input)>]>);
+
+impl Inbox {
+    pub fn create(loop_count: NonZero<usize>) -> (Self, Vec<InputReceiver>) {
+        let (senders, receivers): (Vec<_>, _) =
+            (0..loop_count.get()).map(|_| unbounded_channel()).unzip();
+        (Self(senders.into()), receivers)
+    }
+
+    /// Queues `input` for the replica of `shard`. It is dropped if the node has stopped.
+    pub fn send(&self, shard: ShardId, input: Input) {
+        let _ = self.0[select_loop(shard, self.0.len())].send((shard, input));
+    }
 }

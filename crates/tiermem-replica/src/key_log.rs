@@ -4,9 +4,6 @@
 //! duplicates in the background.
 
 use bytes::{Buf, Bytes};
-use tiermem_storage::index::{Changes, Keyspace};
-
-use crate::Shard;
 
 const CHUNK_BYTES: usize = 32 << 10;
 /// About 30,000 commits. A shard with more has changed so many rows that it is copied whole.
@@ -20,7 +17,7 @@ pub struct KeyLog {
 
 impl KeyLog {
     /// Appends `keys`. Returns false if the log is too large, and must be discarded.
-    fn record_keys<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> bool {
+    pub(crate) fn record_keys<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>) -> bool {
         for key in keys {
             let length = u32::try_from(key.len()).expect("a key is shorter than 4 GiB");
             let entry_bytes = size_of_val(&length) + key.len();
@@ -43,27 +40,6 @@ impl KeyLog {
             }
             keys
         })
-    }
-}
-
-impl Shard {
-    /// Calls `write_changes`, and records the keys of `changes` in the same step.
-    pub(crate) fn write_with_key_log(&self, changes: &Changes, write_changes: impl FnOnce()) {
-        let mut log = self.key_log.lock();
-        log.take_if(|log| !log.record_keys(changes.list_keys()));
-        write_changes();
-    }
-
-    /// Returns the applied rows with the keys that were written since the previous call, and starts a
-    /// new log. The keys are `None` if they are unknown. A split changes rows without recording them.
-    pub fn take_changes(&self) -> (Keyspace, Option<KeyLog>) {
-        let mut log = self.key_log.lock();
-        (self.take_snapshot().rows, log.replace(KeyLog::default()))
-    }
-
-    /// Stops recording keys.
-    pub fn stop_key_log(&self) {
-        self.key_log.lock().take();
     }
 }
 

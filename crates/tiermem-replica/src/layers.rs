@@ -19,7 +19,7 @@ use tiermem_storage::index::{
     remove_tombstones,
 };
 
-use crate::layout::{KEYSPACE_END, KeyspaceId};
+use crate::keyspace::{KEYSPACE_END, KeyspaceId};
 
 /// The value of a deleted row. No encoded row is equal to it, since no integer has that many bytes.
 const TOMBSTONE: &[u8] = &[0xFF; 20];

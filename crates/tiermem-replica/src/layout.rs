@@ -20,40 +20,13 @@ use tiermem_storage::index::{
 };
 use tiermem_storage::{Result, StorageError};
 
-use crate::ShardSnapshot;
+use crate::keyspace::{KEYSPACE_TAG, KeyspaceId};
 use crate::layers::Layers;
 
-/// Above every key within a keyspace.
-pub(crate) const KEYSPACE_END: &[u8] = &[0xFF];
-const KEYSPACE_TAG: u8 = 1;
 /// The only row in the keyspace of the control group.
 pub(crate) const MAP_KEY: &[u8] = b"m";
 /// The event loop waits while a batch is written.
 const DELETION_BATCH_ROWS: usize = 256;
-
-/// Names a keyspace. The default one never has rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct KeyspaceId(pub u32);
-
-impl KeyspaceId {
-    /// The prefix of all keys of the keyspace.
-    pub fn encode_prefix(self) -> Bytes {
-        [&[KEYSPACE_TAG][..], &self.0.to_be_bytes()].concat().into()
-    }
-
-    pub(crate) fn open(self, snapshot: Arc<dyn IndexRead>) -> Keyspace {
-        Keyspace::new(snapshot, self.encode_prefix())
-    }
-
-    /// Converts writes within this keyspace to writes of the whole index.
-    pub fn qualify(self, mut batch: WriteBatch) -> WriteBatch {
-        let prefix = self.encode_prefix();
-        for (key, _) in &mut batch {
-            *key = [&prefix[..], key].concat().into();
-        }
-        batch
-    }
-}
 
 /// A replica, or the tombstone of a removed one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -84,6 +57,15 @@ fn decode_number(key: &[u8], offset: usize) -> Result<u32> {
     let bytes = key.get(offset..).and_then(|rest| rest.first_chunk());
     let error = || StorageError::undecodable(format!("the index key {key:?} is too short"));
     bytes.map(|bytes| u32::from_be_bytes(*bytes)).ok_or_else(error)
+}
+
+/// One applied state of a replica. All of it is committed, but it may be old.
+#[derive(Clone)]
+pub struct ShardSnapshot {
+    /// The rows, for `tiermem_shard::query`. An empty replica has none.
+    pub rows: Keyspace,
+    /// The position and members, no newer than `rows`.
+    pub applied: AppliedState,
 }
 
 /// Opens the state of every replica with state in a snapshot of the index of a node.

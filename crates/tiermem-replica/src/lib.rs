@@ -1,4 +1,5 @@
-//! Drives all replicas of a node: one event loop, one log writer, and periodic index flushes.
+//! Drives all replicas of a node: several event loops that each own a set of them, one log writer, and
+//! periodic index flushes.
 //!
 //! The Raft log is the only journal of the index. Applying an entry writes to the index in memory,
 //! together with the applied position, and the log is truncated only through a flushed position.
@@ -7,7 +8,6 @@ mod control;
 mod discard_permit;
 mod event_loop;
 mod floors;
-mod halt;
 mod hedge_delay;
 mod host;
 mod hosted;
@@ -15,31 +15,35 @@ mod inbox_budget;
 mod inline_state;
 mod input;
 mod key_log;
+mod keyspace;
 mod latency_samples;
+mod layer_merges;
 mod layers;
 mod layout;
 mod leader_calls;
-mod leader_transfer;
+mod lifecycle;
 mod load;
 mod log_writer;
 mod owner_calls;
+mod replica_set;
 mod row_repair;
 mod shard;
 mod snapshot;
-mod split;
-mod successors;
+mod snapshot_sessions;
+mod startup;
 mod waiters;
 
 pub use control::{broadcast_map, require_control_majority, submit, submit_and_broadcast};
-pub use event_loop::start_replicas;
 pub use hedge_delay::HedgeDelay;
 pub use host::{ReplicaHost, ReplicaObserver};
 pub use inline_state::InlineState;
 pub use key_log::KeyLog;
+pub use keyspace::KeyspaceId;
 pub use layout::{
-    Genesis, KeyspaceId, create_initial_rows, delete_keyspace, has_surplus_keyspaces,
+    Genesis, ShardSnapshot, create_initial_rows, delete_keyspace, has_surplus_keyspaces,
     list_initial_keyspaces, load_replica_snapshots,
 };
 pub use load::LoadSampler;
 pub use owner_calls::{OwnerReply, SCAN_TIMEOUT};
-pub use shard::{Shard, ShardSnapshot, ShardView};
+pub use shard::{Shard, ShardView};
+pub use startup::start_replicas;

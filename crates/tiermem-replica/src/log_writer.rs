@@ -140,7 +140,9 @@ pub(crate) async fn run_log_writer(
         }
         host.unflushed_log_bytes.fetch_add(batch.measure_entries(), Ordering::Relaxed);
         reach_failpoint(host.member.id, "Log.after_write").await;
-        let _ = host.inbox.send(Input::Persisted(batch.tokens));
+        for (id, token) in batch.tokens {
+            host.inbox.send(id, Input::Persisted(token));
+        }
     }
 }
 
@@ -168,6 +170,8 @@ pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
             retry_while_full(|| host.member.environment.index.flush_in_background()).await?;
             (flushed_indexes, flushed_map_version) = (applied_indexes, map_version);
         }
-        let _ = host.inbox.send(Input::Flushed(flushed_indexes.clone()));
+        for &(id, index) in &flushed_indexes {
+            host.inbox.send(id, Input::Flushed(index));
+        }
     }
 }

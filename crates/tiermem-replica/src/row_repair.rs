@@ -27,17 +27,6 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// More damaged groups suggest that the build misreads intact rows.
 const MAX_DELETED_GROUP_COUNT: usize = 100;
 
-/// Why a replica has halted, and what a repair needs to resume it.
-#[derive(Default)]
-pub(crate) struct HaltState {
-    /// `None` while the replica runs.
-    pub cause: Option<String>,
-    /// The committed commands that the replica has not applied, if one of them has failed.
-    pub commands: Vec<CommittedCommand>,
-    /// The finished attempts at a repair, each with its error.
-    attempts: BTreeMap<RowRepair, Option<String>>,
-}
-
 /// Asks a replica where it has halted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct DescribeHalt(ShardId);
@@ -73,7 +62,7 @@ struct HaltExtension {
 pub(crate) fn start(host: &Arc<ReplicaHost>) {
     host.member.calls.register(host, |host, DescribeHalt(id)| async move {
         let shard = host.get_shard(id).ok_or_else(|| Error::not_leader(None))?;
-        let _ = host.inbox.send(Input::AnnounceHalt(id));
+        host.inbox.send(id, Input::AnnounceHalt);
         let failed = list_commands_through_failure(&shard).pop();
         let failed_index = failed.as_ref().map(|command| command.index);
         let membership =
@@ -233,8 +222,7 @@ async fn run_repairs(host: Arc<ReplicaHost>) {
                     .attempts
                     .insert(repair, result.as_ref().err().map(ToString::to_string));
                 if let Ok(changes) = result {
-                    let _ =
-                        host.inbox.send(Input::Repaired(shard.id, repair.index, Box::new(changes)));
+                    host.inbox.send(shard.id, Input::Repaired(repair.index, Box::new(changes)));
                 }
             }
         }

@@ -1,31 +1,25 @@
 //! The handle through which other tasks use a replica.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
-use tiermem_consensus::{AppliedState, RecoveryState};
+use tiermem_consensus::{AppliedState, CommittedCommand, RecoveryState};
+use tiermem_control::RowRepair;
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Membership, NodeId, Result, ShardId, codec};
 use tiermem_shard::{Command, Outcome, query};
-use tiermem_storage::index::{Index, Keyspace};
+use tiermem_storage::index::{Changes, Index, Keyspace};
 use tokio::sync::oneshot;
 
 use crate::input::{Inbox, Input};
+use crate::key_log::KeyLog;
 use crate::layers::Layers;
-use crate::layout::ReplicaRow;
+use crate::layout::{ReplicaRow, ShardSnapshot};
 use crate::load::LoadSampler;
-
-/// One applied state of a replica. All of it is committed, but it may be old.
-#[derive(Clone)]
-pub struct ShardSnapshot {
-    /// The rows, for `tiermem_shard::query`. An empty replica has none.
-    pub rows: Keyspace,
-    /// The position and members, no newer than `rows`.
-    pub applied: AppliedState,
-}
 
 /// What the event loop has last published about a replica.
 #[derive(Clone)]
@@ -46,6 +40,17 @@ pub struct ShardView {
     pub(crate) is_leading: bool,
 }
 
+/// Why a replica has halted, and what a repair needs to resume it.
+#[derive(Default)]
+pub(crate) struct HaltState {
+    /// `None` while the replica runs.
+    pub cause: Option<String>,
+    /// The committed commands that the replica has not applied, if one of them has failed.
+    pub commands: Vec<CommittedCommand>,
+    /// The finished attempts at a repair, each with its error.
+    pub attempts: BTreeMap<RowRepair, Option<String>>,
+}
+
 /// A replica on this node.
 pub struct Shard {
     /// The shard, or the control group.
@@ -64,9 +69,9 @@ pub struct Shard {
     pub(crate) final_snapshot: OnceLock<ShardSnapshot>,
     /// The limits and signals of its inline payloads.
     pub inline: crate::InlineState,
-    pub(crate) halt: parking_lot::Mutex<crate::row_repair::HaltState>,
+    pub(crate) halt: parking_lot::Mutex<HaltState>,
     /// Present from the first backup of a leader until the end of its term, unless it overflows.
-    pub(crate) key_log: parking_lot::Mutex<Option<crate::KeyLog>>,
+    pub(crate) key_log: parking_lot::Mutex<Option<KeyLog>>,
 }
 
 impl Shard {
@@ -138,6 +143,25 @@ impl Shard {
         Ok(query::get_shard_extension(&self.take_snapshot().rows)?.cluster_version)
     }
 
+    /// Calls `write_changes`, and records the keys of `changes` in the same step.
+    pub(crate) fn write_with_key_log(&self, changes: &Changes, write_changes: impl FnOnce()) {
+        let mut log = self.key_log.lock();
+        log.take_if(|log| !log.record_keys(changes.list_keys()));
+        write_changes();
+    }
+
+    /// Returns the applied rows with the keys that were written since the previous call, and starts a
+    /// new log. The keys are `None` if they are unknown. A split changes rows without recording them.
+    pub fn take_changes(&self) -> (Keyspace, Option<KeyLog>) {
+        let mut log = self.key_log.lock();
+        (self.take_snapshot().rows, log.replace(KeyLog::default()))
+    }
+
+    /// Stops recording keys.
+    pub fn stop_key_log(&self) {
+        self.key_log.lock().take();
+    }
+
     /// Keeps the current state readable through this handle while its rows are deleted.
     pub(crate) fn freeze(&self) {
         let _ = self.final_snapshot.set(self.take_snapshot());
@@ -150,7 +174,7 @@ impl Shard {
         }
         self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
-        let _ = self.inbox.send(Input::Read(self.id, reply));
+        self.inbox.send(self.id, Input::Read(reply));
         receiver.await.unwrap_or_else(|_| Err(Error::not_leader(None)))
     }
 
@@ -180,7 +204,7 @@ impl Shard {
     pub fn propose_encoded(&self, data: Vec<u8>) -> impl Future<Output = Result<Outcome>> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
-        let _ = self.inbox.send(Input::Propose(self.id, data.into(), reply));
+        self.inbox.send(self.id, Input::Propose(data.into(), reply));
         async move {
             receiver.await.unwrap_or_else(|_| {
                 let message =

@@ -1,11 +1,9 @@
 //! Transfers the rows of a replica in chunks. The recipient pulls them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::AppliedState;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
@@ -15,8 +13,8 @@ use tiermem_transport::{Lane, PeerCall, split_by_size};
 use tokio::time::Instant;
 
 use crate::host::ReplicaHost;
-use crate::layout::{KEYSPACE_END, KeyspaceId};
-use crate::{ShardSnapshot, load_replica_snapshots};
+use crate::keyspace::{KEYSPACE_END, KeyspaceId};
+use crate::layout::{ShardSnapshot, load_replica_snapshots};
 
 const CHUNK_BYTES: usize = 512 << 10;
 /// Both ends handle this many bytes of rows at a time, which takes well under a millisecond.
@@ -75,20 +73,6 @@ async fn close_idle_session(host: Arc<ReplicaHost>, key: (ShardId, u64)) {
             Some(time) if time > Instant::now() => deadline = time,
             _ => return drop(sessions.remove(&key)),
         }
-    }
-}
-
-/// The snapshots that other nodes are downloading, by shard and session.
-#[derive(Default)]
-pub(crate) struct SnapshotSessions(Mutex<BTreeMap<(ShardId, u64), (ShardSnapshot, Instant)>>);
-
-impl SnapshotSessions {
-    /// Returns the lowest index of an open snapshot of `shard`.
-    /// Its recipient will need the entries after that index.
-    pub(crate) fn get_oldest_index(&self, shard: ShardId) -> Option<u64> {
-        let sessions = self.0.lock();
-        let sessions = sessions.range((shard, 0)..=(shard, u64::MAX));
-        sessions.map(|(_, (snapshot, _))| snapshot.applied.index).min()
     }
 }
 

@@ -188,6 +188,7 @@ impl Host {
             max_initial_version: tiermem_proto::codec::version::get_supported_versions().max,
             has_earlier_files: self.directory.has_member_files(),
             quarantine_path: Some(self.directory.get_quarantine_path()),
+            event_loop_count: std::num::NonZero::<usize>::MIN,
             tasks: tasks.clone(),
         };
         let service = NodeService::start(options, environment).await?;

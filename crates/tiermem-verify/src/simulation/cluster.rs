@@ -286,6 +286,8 @@ impl Cluster {
             max_initial_version: self.options.initial_version,
             quarantine_path: None,
             has_earlier_files: false,
+            event_loop_count: std::num::NonZero::<usize>::MIN
+                .saturating_add(usize::from(boot.id.0[0] % 4)),
             tasks: boot.tasks.clone(),
         };
         let cluster = self.clone();

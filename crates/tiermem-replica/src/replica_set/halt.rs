@@ -10,9 +10,9 @@ use tiermem_proto::{ShardId, fault};
 use tiermem_storage::index::Changes;
 use tiermem_storage::{Result, StorageError};
 
-use crate::event_loop::EventLoop;
+use super::ReplicaSet;
 
-impl EventLoop {
+impl ReplicaSet {
     /// Halts the replica `id` and returns `None` if `result` is a violated invariant. Any other error
     /// concerns the whole node, and is passed on.
     pub(crate) fn halt_on_violation<T>(

@@ -1,4 +1,4 @@
-//! Turns one replica into two when its log reaches a split, and merges their layers afterwards.
+//! Turns one replica into two when its log reaches a split.
 //!
 //! The child starts with the position and the members of the split entry, and installs that state
 //! like a snapshot. Hence:
@@ -6,43 +6,25 @@
 //! - It keeps a vote that it cast while it was empty, and a tombstone or a newer state overrules it.
 //! - It acknowledges nothing until its rows are durable.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use bytes::Bytes;
 use tiermem_consensus::{AppliedState, Tombstone};
 use tiermem_proto::ShardId;
 use tiermem_shard::{Command, Half};
 use tiermem_storage::index::{Transaction, WriteBatch};
 use tiermem_storage::{Result, catch_violation};
-use tokio::sync::oneshot;
 
-use crate::event_loop::EventLoop;
-use crate::host::ReplicaHost;
-use crate::input::Input;
+use super::Lifecycle;
+use crate::hosted::CommittedSplit;
 use crate::layers::Layers;
 use crate::layout::ReplicaRow;
 
-/// One step blocks the event loop for well under a millisecond.
-const MERGED_ROW_COUNT: usize = 256;
-const MERGE_DELAY: Duration = Duration::from_millis(1);
-const IDLE_DELAY: Duration = Duration::from_millis(500);
-
-/// A committed split. The index has the writes of all earlier entries.
-pub(crate) struct CommittedSplit {
-    pub child: ShardId,
-    pub key: Bytes,
-    /// The position of its entry.
-    pub applied: AppliedState,
-}
-
-impl EventLoop {
-    pub(crate) fn split_replica(&mut self, id: ShardId, split: CommittedSplit) -> Result<()> {
+impl Lifecycle<'_> {
+    pub(super) fn split_replica(&mut self, id: ShardId, split: CommittedSplit) -> Result<()> {
         self.create_child(id, split, true)
     }
 
     /// Gives `child` the keys from `key` on as the replica `id` has them, which keeps them too.
-    pub(crate) fn copy_to_child(&mut self, id: ShardId, child: ShardId, key: Bytes) -> Result<()> {
+    pub(super) fn copy_to_child(&mut self, id: ShardId, child: ShardId, key: Bytes) -> Result<()> {
         let applied = self.replicas[&id].row.applied.clone();
         self.create_child(id, CommittedSplit { child, key, applied }, false)
     }
@@ -82,9 +64,9 @@ impl EventLoop {
         };
         let upper_writes = catch_violation(|| compute_writes(Half::Upper))?;
         let mut batch = WriteBatch::new();
-        let mut create_half = |event_loop: &mut Self, id, writes| {
-            let layers = frozen.fork(event_loop.allocate_keyspace());
-            let tombstone = event_loop.replicas[&id].row.tombstone;
+        let mut create_half = |lifecycle: &mut Self, id, writes| {
+            let layers = frozen.fork(lifecycle.allocate_keyspace());
+            let tombstone = lifecycle.replicas[&id].row.tombstone;
             let row = ReplicaRow { layers, applied: applied.clone(), tombstone };
             batch.extend(row.layers.qualify(writes));
             batch.push(row.to_row(id));
@@ -129,35 +111,16 @@ impl EventLoop {
             && hosted.replica.install_snapshot(applied.clone())
     }
 
-    pub(crate) fn was_removed(&self, id: ShardId) -> bool {
+    pub(super) fn was_removed(&self, id: ShardId) -> bool {
         let (_, floor) = self.host.member.cluster.get_quorum_inputs(id);
-        self.tombstones.get(&id).is_some_and(|tombstone| {
+        self.replicas.get_set(id).tombstones.get(&id).is_some_and(|tombstone| {
             *tombstone != Tombstone::default()
                 && floor.find_loss(tombstone.get_position()).is_none()
         })
     }
 
-    pub(crate) fn merge_layers(&mut self, id: ShardId) -> Result<()> {
-        let Some(hosted) = self.replicas.get_mut(&id) else { return Ok(()) };
-        let index = &self.host.member.environment.index;
-        let (mut batch, layers) =
-            hosted.row.layers.merge_rows(index.snapshot(), MERGED_ROW_COUNT)?;
-        let previous = std::mem::replace(&mut hosted.row.layers, layers.clone());
-        batch.push(hosted.row.to_row(id));
-        // With the old cursor, a reader of the new rows would see through the removed tombstones.
-        let mut view = hosted.shard.view.write();
-        index.write(batch);
-        view.layers = layers;
-        drop(view);
-        if !hosted.row.layers.has_base() {
-            tracing::info!(shard = %id, "merged the inherited rows");
-            self.discard_layers(&previous);
-        }
-        Ok(())
-    }
-
     /// Deletes the keyspaces of `layers` that no replica uses.
-    pub(crate) fn discard_layers(&self, layers: &Layers) {
+    pub(super) fn discard_layers(&self, layers: &Layers) {
         for keyspace in layers.list_keyspaces() {
             let mut used =
                 self.replicas.values().flat_map(|hosted| hosted.row.layers.list_keyspaces());
@@ -165,27 +128,5 @@ impl EventLoop {
                 self.discard_keyspace(keyspace);
             }
         }
-    }
-}
-
-/// Paces the merges. A half is merged once it has been trimmed, so that only its own rows are copied.
-pub(crate) async fn run_layer_merges(host: Arc<ReplicaHost>) -> Result<()> {
-    loop {
-        for shard in host.list_shards() {
-            while shard.view.read().layers.has_base()
-                && host.get_shard(shard.id).is_some_and(|current| Arc::ptr_eq(&current, &shard))
-                && matches!(
-                    host.member
-                        .check_index(tiermem_shard::is_trimming(&shard.take_snapshot().rows)),
-                    Ok(false)
-                )
-            {
-                let (reply, completion) = oneshot::channel();
-                let _ = host.inbox.send(Input::MergeLayers(shard.id, reply));
-                let _ = completion.await;
-                tokio::time::sleep(MERGE_DELAY).await;
-            }
-        }
-        host.member.activity.sleep_until_change(IDLE_DELAY).await;
     }
 }

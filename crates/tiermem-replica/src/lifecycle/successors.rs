@@ -13,20 +13,20 @@ use tiermem_proto::{NodeId, ShardId};
 use tiermem_shard::query;
 use tiermem_storage::Result;
 
-use crate::event_loop::EventLoop;
-use crate::layout::KeyspaceId;
+use super::Lifecycle;
+use crate::keyspace::KeyspaceId;
 
 /// An empty replica waits for this many ticks for its parent to apply the split.
 const PARENT_WAIT_TICKS: u64 = 20;
 
 /// A downloaded snapshot that has not been installed.
-pub(crate) struct PendingSnapshot {
+pub(super) struct PendingSnapshot {
     pub keyspace: KeyspaceId,
     pub state: AppliedState,
     pub source: NodeId,
 }
 
-impl EventLoop {
+impl Lifecycle<'_> {
     /// Whether the hosted replica `id` is empty, while another local replica has its first key.
     fn has_local_parent(&self, id: ShardId) -> bool {
         let map = self.host.member.get_map();
@@ -42,13 +42,14 @@ impl EventLoop {
     }
 
     /// Whether a download for `id` would be wasted, because a local parent is about to create it.
-    pub(crate) fn is_awaiting_parent(&self, id: ShardId) -> bool {
+    pub(super) fn is_awaiting_parent(&self, id: ShardId) -> bool {
         self.replicas[&id].tick_count < PARENT_WAIT_TICKS && self.has_local_parent(id)
     }
 
     /// Downloads the child `id` from `sender` if its local parent is late, as it is without a leader.
-    pub(crate) fn download_skipped_child(&mut self, id: ShardId, sender: NodeId) {
-        if self.replicas[&id].tick_count >= PARENT_WAIT_TICKS
+    pub(super) fn download_skipped_child(&mut self, id: ShardId, sender: NodeId) {
+        let hosted = self.replicas.get(&id).filter(|hosted| !hosted.is_halted());
+        if hosted.is_some_and(|hosted| hosted.tick_count >= PARENT_WAIT_TICKS)
             && self.has_local_parent(id)
             && !self.was_removed(id)
         {
@@ -57,7 +58,7 @@ impl EventLoop {
     }
 
     /// Installs `snapshot` of the replica `id`, or keeps it until the node has the successors.
-    pub(crate) fn install_snapshot(
+    pub(super) fn install_snapshot(
         &mut self,
         id: ShardId,
         snapshot: PendingSnapshot,
@@ -73,7 +74,7 @@ impl EventLoop {
             if let Some(record) = self.halt_on_violation(id, record)?
                 && !self.fetch_successors(id, record.range.end, Some(snapshot.source))?
             {
-                if let Some(replaced) = self.pending_snapshots.insert(id, snapshot) {
+                if let Some(replaced) = self.catalog.pending_snapshots.insert(id, snapshot) {
                     self.discard_keyspace(replaced.keyspace);
                 }
                 return Ok(());
@@ -92,13 +93,13 @@ impl EventLoop {
         self.process_replica(id)
     }
 
-    pub(crate) fn retry_pending_snapshots(&mut self) -> Result<()> {
-        let mut pending = std::mem::take(&mut self.pending_snapshots).into_iter();
+    pub(super) fn retry_pending_snapshots(&mut self) -> Result<()> {
+        let mut pending = std::mem::take(&mut self.catalog.pending_snapshots).into_iter();
         pending.try_for_each(|(id, snapshot)| self.install_snapshot(id, snapshot))
     }
 
     /// Whether the replica `id` may be removed now. Otherwise it probes its peers again.
-    pub(crate) fn prepare_removal(&mut self, id: ShardId, tombstone: Tombstone) -> Result<bool> {
+    pub(super) fn prepare_removal(&mut self, id: ShardId, tombstone: Tombstone) -> Result<bool> {
         let (map, members) =
             (self.host.member.get_map(), &self.replicas[&id].row.applied.membership.members);
         match map.shards.get(&id) {

@@ -1,7 +1,6 @@
 //! Moves leaderships away from a slow node, and spreads those of a slow or failed node by load.
 //! [`plan_transfers`] makes the decisions.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -14,6 +13,7 @@ use tiermem_member::{Member, ReplicaLoad};
 use tiermem_proto::{NodeId, ShardId};
 use tokio::time::Instant;
 
+use super::all_replicas::AllReplicas;
 use crate::hosted::HostedReplica;
 
 /// The weight of the latest window in the moving average of a request rate.
@@ -25,7 +25,7 @@ const FORCED_TRANSFER_DELAY: Duration = SLOWNESS_WINDOW;
 const BALANCING_PERIOD: Duration = Duration::from_secs(2);
 
 /// The measurements of the shards that this node leads.
-pub(crate) struct LeaderTransfer {
+pub(super) struct LeaderTransfer {
     round_time: Instant,
     led_shards: BTreeMap<ShardId, LedShard>,
     has_caught_up: bool,
@@ -53,22 +53,17 @@ impl Default for LeaderTransfer {
 }
 
 impl LeaderTransfer {
-    /// Once in each window, publishes the load of `replicas` and starts the planned transfers.
-    pub fn run_round(
-        &mut self,
-        member: &Member,
-        map: &ClusterMap,
-        replicas: &mut BTreeMap<ShardId, HostedReplica>,
-    ) {
-        let (now, is_slow) = (Instant::now(), member.slowness.is_slow());
-        if is_slow {
-            replicas.values_mut().for_each(|hosted| hosted.replica.delay_campaign());
-        }
-        let has_changed = std::mem::replace(&mut self.was_slow, is_slow) != is_slow;
+    /// Whether a window has passed since the last round, or a tick since a change of the slowness.
+    pub fn is_round_due(&self, member: &Member) -> bool {
+        let has_changed = self.was_slow != member.slowness.is_slow();
         let interval = if has_changed { TICK_INTERVAL } else { SLOWNESS_WINDOW };
-        if now < self.round_time + interval {
-            return;
-        }
+        Instant::now() >= self.round_time + interval
+    }
+
+    /// Publishes the load of `replicas`, and starts the planned transfers.
+    pub fn run_round(&mut self, member: &Member, map: &ClusterMap, replicas: &mut AllReplicas<'_>) {
+        let (now, is_slow) = (Instant::now(), member.slowness.is_slow());
+        self.was_slow = is_slow;
         self.measure_rates(replicas, now);
         self.has_caught_up = self.has_caught_up || !replicas.values().any(is_catching_up);
         let mut totals = ReplicaLoad { has_caught_up: self.has_caught_up, ..Default::default() };
@@ -90,7 +85,7 @@ impl LeaderTransfer {
                 // Behind a saturated link, no peer appears responsive.
                 let is_candidate = |node: &NodeId| !member.get_peer_health(*node).is_slow;
                 let candidates = voters.iter().copied().filter(is_candidate);
-                replicas.entry(id).and_modify(|hosted| hosted.replica.force_transfer(candidates));
+                replicas[&id].replica.force_transfer(candidates);
             } else if is_slow || may_balance {
                 let describe_candidate = |node| {
                     let health = member.get_peer_health(node);
@@ -104,11 +99,11 @@ impl LeaderTransfer {
         *member.slowness.replica_load.lock() = totals;
         for (id, successor) in plan_transfers(shards, totals.leader_load, is_slow) {
             tracing::info!(shard = %id, %successor, is_slow, "transferring a leadership");
-            replicas.entry(id).and_modify(|hosted| hosted.replica.transfer_leadership(successor));
+            replicas[&id].replica.transfer_leadership(successor);
         }
     }
 
-    fn measure_rates(&mut self, replicas: &BTreeMap<ShardId, HostedReplica>, now: Instant) {
+    fn measure_rates(&mut self, replicas: &AllReplicas<'_>, now: Instant) {
         let seconds = (now - std::mem::replace(&mut self.round_time, now)).as_secs_f32();
         let mut previous = std::mem::take(&mut self.led_shards);
         for (id, hosted) in replicas.iter().filter(|(_, h)| h.replica.is_leader() && !h.is_halted())
@@ -137,19 +132,4 @@ fn is_catching_up(hosted: &HostedReplica) -> bool {
     !hosted.is_halted()
         && hosted.replica.leader().is_some()
         && hosted.replica.recovery_state() != RecoveryState::Active
-}
-
-/// Returns `voters` in the order in which the local leader of their group passes them to its
-/// replica. It keeps its role while the preferred leader, the first of them, should not lead.
-pub(crate) fn order_desired_voters<'a>(member: &Member, voters: &'a [NodeId]) -> Cow<'a, [NodeId]> {
-    let mut voters = Cow::Borrowed(voters);
-    let is_suitable =
-        |node: &NodeId| *node == member.id || member.get_peer_health(*node).can_lead();
-    if voters.first().is_some_and(|preferred| !is_suitable(preferred)) {
-        let own_index = voters.iter().position(|node| *node == member.id);
-        if let Some(index) = own_index.or_else(|| voters.iter().position(is_suitable)) {
-            voters.to_mut().swap(0, index);
-        }
-    }
-    voters
 }

@@ -1,0 +1,93 @@
+//! The proposals and reads that wait for a replica.
+
+use bytes::Bytes;
+use tiermem_consensus::ReadId;
+use tiermem_proto::Error;
+use tiermem_proto::fault::{Bug, is_planted};
+use tiermem_shard::{Outcome, query};
+use tokio::time::Instant;
+
+use super::HostedReplica;
+use crate::host::ReplicaHost;
+use crate::layout::ShardSnapshot;
+use crate::waiters::Reply;
+
+impl HostedReplica {
+    /// When [`Self::hedge_late_requests`] has work.
+    pub fn get_hedge_time(&self) -> Option<Instant> {
+        self.reads.get_hedge_time().into_iter().chain(self.proposals.get_hedge_time()).min()
+    }
+
+    /// Brings in the lazy voters for the requests that the preferred ones have not answered in time.
+    pub fn hedge_late_requests(&mut self, now: Instant) {
+        if self.proposals.take_due_hedge(now) {
+            self.replica.hedge_proposals();
+        }
+        if self.reads.take_due_hedge(now) {
+            self.replica.hedge_reads();
+        }
+    }
+
+    pub fn queue_proposal(&mut self, data: Bytes, reply: Reply<Outcome>) {
+        self.queued_proposals.push((data, reply));
+    }
+
+    pub fn request_read(&mut self, host: &ReplicaHost, reply: Reply<ShardSnapshot>) {
+        self.observe_term(host);
+        match self.replica.request_read() {
+            Some(id) => self.reads.add_waiter(id, self.tick_count, reply),
+            None => drop(reply.send(Err(Error::not_leader(self.replica.leader())))),
+        }
+    }
+
+    /// Appends the queued proposals as one batch.
+    pub fn submit_proposals(&mut self, host: &ReplicaHost) {
+        self.observe_term(host);
+        let (commands, mut replies): (Vec<_>, Vec<_>) = self.queued_proposals.drain(..).unzip();
+        if is_planted(Bug::ReversedBatchReplies) && replies.len() >= 16 {
+            replies.reverse();
+        }
+        let resume_count = self.resume_commands.len() as u64;
+        let first_index =
+            (self.replica.propose(self.resume_commands.iter().cloned().chain(commands)))
+                .map(|index| index + resume_count);
+        if first_index.is_some() {
+            self.resume_commands.clear();
+        }
+        let other_leader = self.replica.leader().filter(|leader| *leader != host.member.id);
+        for (offset, reply) in (0..).zip(replies) {
+            match first_index {
+                Some(index) => self.proposals.add_waiter(index + offset, self.tick_count, reply),
+                None => drop(reply.send(Err(Error::not_leader(other_leader)))),
+            }
+        }
+    }
+
+    /// Answers the reads `ids`. The commands of the same output must have been applied.
+    pub fn answer_reads(&mut self, host: &ReplicaHost, ids: Vec<ReadId>) {
+        let mut snapshot = None;
+        for id in ids {
+            if let Some(reply) = self.reads.take_reply(id) {
+                let snapshot = snapshot.get_or_insert_with(|| self.take_read_snapshot(host));
+                let _ = reply.send(snapshot.clone());
+            }
+        }
+    }
+
+    /// A node whose map lacks the deletion of a tenant would accept its tokens for the data of the
+    /// next tenant of that name, so it serves no read.
+    fn take_read_snapshot(&self, host: &ReplicaHost) -> Result<ShardSnapshot, Error> {
+        let snapshot = self.shard.take_snapshot();
+        if self.has_data() {
+            let extension = host.member.check_index(query::get_shard_extension(&snapshot.rows))?;
+            let (version, fence_version) =
+                (host.member.get_map().version, extension.tenant_fence_version);
+            if version < fence_version {
+                return Err(Error::unavailable(format!(
+                    "the leader has map version {version}, but its shard requires {fence_version}"
+                )));
+            }
+        }
+        Ok(snapshot)
+    }
+}
