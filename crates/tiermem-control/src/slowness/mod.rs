@@ -51,6 +51,8 @@ const MIN_SATURATING_LOAD: f32 = 1000.0;
 const PROBE_PEER_COUNT: usize = 4;
 /// A longer round trip may include a retransmission timeout of TCP, which is at least 200 ms.
 const MIN_STALL: Duration = Duration::from_millis(150);
+/// A leader stops timing an append after one Raft tick, so such a sample may be a stall too.
+const MAX_APPEND_SAMPLE: Duration = Duration::from_millis(50);
 
 /// A kind of operation. Only latencies of the same kind are compared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -148,10 +150,12 @@ impl SlownessDetector {
         latency: Duration,
     ) {
         self.histories.entry(signal).or_default().record_latency(peer, latency);
-        if signal == LatencySignal::RoundTrip
-            && latency >= MIN_STALL
-            && !peer.is_some_and(|peer| self.is_reported_slow(peer))
-        {
+        let is_stall = match signal {
+            LatencySignal::RoundTrip => latency >= MIN_STALL,
+            LatencySignal::Append => latency >= MAX_APPEND_SAMPLE,
+            _ => false,
+        };
+        if is_stall && !peer.is_some_and(|peer| self.is_reported_slow(peer)) {
             self.stall_expiry_index = self.window_index + score::WINDOW_COUNT as u64;
         }
     }
