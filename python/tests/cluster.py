@@ -28,6 +28,7 @@ class Cluster:
     dashboard_urls: list[str]
     archive_endpoint: str
     directory: Path
+    http_endpoints: list[str]
 
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float = 120) -> None:
@@ -88,7 +89,15 @@ def run_cluster(configuration: str = "", arguments: Sequence[str] = ()) -> Itera
                 for key in ("pid", "command", "dashboard_url")
             )
             endpoints, archive = ",".join(manifest["endpoints"]), manifest["archive"]["endpoint"]
-            yield Cluster(endpoints, pids, commands, urls, archive, Path(directory))
+            yield Cluster(
+                endpoints,
+                pids,
+                commands,
+                urls,
+                archive,
+                Path(directory),
+                manifest["http_endpoints"],
+            )
         finally:
             process.send_signal(signal.SIGTERM)
             process.wait(timeout=60)

@@ -28,7 +28,7 @@ def secure(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SecureCluster]:
     directory = tmp_path_factory.mktemp("credentials")
     SecureCluster("127.0.0.1:1", directory).run_command("init")
     with run_cluster(arguments=["--credentials", str(directory)]) as cluster:
-        yield SecureCluster(cluster.endpoints, directory)
+        yield SecureCluster(cluster.endpoints, directory, cluster)
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ import pytest
 from cluster import REPOSITORY, Cluster
 
 EXPECTED_OUTPUTS = {
+    "http_agent.py": ["Recalled 0 messages", "Recalled 2 messages"],
     "langgraph_agent.py": ["The thread has 4 messages.", "The thread has 8 messages."],
     "langgraph_store.py": ["0 memories from earlier runs", "3 memories from earlier runs"],
     "openai_agents_session.py": ["This is question 1.", "This is question 2."],
@@ -18,5 +19,6 @@ EXPECTED_OUTPUTS = {
 def test_example_resumes(cluster: Cluster, name: str) -> None:
     command = [sys.executable, str(REPOSITORY / "examples" / name)]
     environment = os.environ | {"TIERMEM_ENDPOINTS": cluster.endpoints}
+    environment["TIERMEM_HTTP_ENDPOINT"] = cluster.http_endpoints[0]
     for expected in EXPECTED_OUTPUTS[name]:
         assert expected in subprocess.check_output(command, env=environment, text=True, timeout=300)

@@ -173,6 +173,7 @@ impl LocalCluster {
         let manifest = json!({
             "dashboard_url": self.get_dashboard_url(&self.nodes[0]),
             "endpoints": self.endpoints(),
+            "http_endpoints": Vec::from_iter(self.nodes.iter().map(|node| self.get_http_url(node))),
             "nodes": self.nodes.iter().map(describe_node).collect::<Vec<_>>(),
             "archive": self.archive.as_ref().map(describe),
         });
@@ -241,8 +242,13 @@ impl LocalCluster {
 
     /// The URL at which `node` serves the dashboard, and below it the metrics and health checks.
     pub fn get_dashboard_url(&self, node: &Process) -> String {
+        self.get_http_url(node) + "/"
+    }
+
+    /// The URL of the HTTP port of `node`, without a path. The data API is below `/v1/`.
+    pub fn get_http_url(&self, node: &Process) -> String {
         let scheme = if self.options.credentials_directory.is_some() { "https" } else { "http" };
-        format!("{scheme}://{}/", node.http_address())
+        format!("{scheme}://{}", node.http_address())
     }
 
     /// All nodes, by index.

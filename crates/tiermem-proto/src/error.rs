@@ -87,16 +87,24 @@ impl Error {
         let detail = ErrorDetail::decode(encoded).ok()?;
         Some(Self { message: status.message().to_owned(), detail })
     }
-}
 
-/// Omits the middle of a long message, because its cause often follows the names that it quotes.
-fn truncate_message(mut message: String) -> String {
-    if message.len() > MAX_STATUS_MESSAGE_BYTES {
+    /// The message, without the middle of a long one. Its cause often follows the names that it quotes.
+    pub fn format_bounded_message(&self) -> String {
+        let message = &self.message;
+        if message.len() <= MAX_STATUS_MESSAGE_BYTES {
+            return message.clone();
+        }
         let start = message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES / 2);
         let end = message.ceil_char_boundary(message.len() - MAX_STATUS_MESSAGE_BYTES / 2);
-        message.replace_range(start..end, &format!("[{} bytes omitted]", end - start));
+        format!("{}[{} bytes omitted]{}", &message[..start], end - start, &message[end..])
     }
-    message
+}
+
+impl ErrorKind {
+    /// The name of the kind in metrics, logs and JSON, such as `tier_full`.
+    pub fn format_label(self) -> String {
+        self.as_str_name().trim_start_matches("ERROR_KIND_").to_ascii_lowercase()
+    }
 }
 
 impl From<Error> for Status {
@@ -116,7 +124,7 @@ impl From<Error> for Status {
             ErrorKind::RequestExpired => Code::FailedPrecondition,
         };
         let detail = MetadataValue::from_bytes(&error.detail.encode_to_vec());
-        let mut status = Status::new(code, truncate_message(error.message));
+        let mut status = Status::new(code, error.format_bounded_message());
         status.metadata_mut().insert_bin(DETAIL_METADATA_KEY, detail);
         status
     }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use hyper::HeaderMap;
-use hyper::header::AUTHORIZATION;
+use hyper::header::{AUTHORIZATION, ORIGIN};
 use tiermem_control::{AccessTable, ClusterMap, create_token_denial};
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{
@@ -135,6 +135,14 @@ pub(crate) fn create_denial(message: impl Into<String>) -> Error {
     Error::new(ErrorKind::PermissionDenied, message)
 }
 
+/// Refuses the request of a web page.
+pub(crate) fn check_no_origin(headers: &HeaderMap) -> Result<()> {
+    match headers.contains_key(ORIGIN) {
+        true => Err(create_denial("the API accepts no request with an Origin header")),
+        false => Ok(()),
+    }
+}
+
 fn get_map(service: &NodeService) -> Result<Arc<ClusterMap>> {
     Ok(service.get_node()?.member.get_map())
 }
@@ -145,6 +153,11 @@ impl AccessControl {
         let tokens = node_token.iter().chain(credentials.and_then(Credentials::get_admin_token));
         let file_tokens = tokens.map(|token| token.get_parts().secret_hash).collect();
         Self { file_tokens, rate_limiter: RateLimiter::default() }
+    }
+
+    /// Whether every call needs a token.
+    pub fn has_credentials(&self) -> bool {
+        !self.file_tokens.is_empty()
     }
 
     /// Identifies the caller of a gRPC call or of an HTTP request, by its `headers`.

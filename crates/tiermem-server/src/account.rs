@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tiermem_admission::{Admission, BULK_STEP_BYTES, FlowId, Permit, Resource};
-use tiermem_proto::Result;
+use tiermem_node::NodeService;
+use tiermem_proto::{Error, Result};
 use tiermem_security::ConnectionHandle;
 
 /// A message of up to this size takes no more memory than the state of its stream. It is never refused.
@@ -63,6 +64,21 @@ impl StreamAccount {
             request_charge,
             metadata_charge,
         }
+    }
+
+    /// Creates the account of a stream of `tenant` on the boot `service`.
+    pub fn open(
+        service: &Arc<NodeService>,
+        tenant: &str,
+        connection: ConnectionHandle,
+    ) -> Arc<Self> {
+        // A stream must not keep the files of a stopped boot open.
+        let service = Arc::downgrade(service);
+        let get_admission = move || match service.upgrade() {
+            Some(service) => service.get_admission().cloned(),
+            None => Err(Error::unavailable("the node is stopping or restarting")),
+        };
+        Arc::new(Self::new(get_admission, tenant, connection))
     }
 
     /// Charges `bytes`, unless the tenant has used up its share. It never waits: a waiting request

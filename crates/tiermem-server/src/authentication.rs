@@ -10,21 +10,20 @@ use std::task::{Context, Poll};
 use futures::future::{BoxFuture, Either, Ready, ok};
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
-use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, Error, Result};
+use tiermem_proto::Result;
 use tiermem_security::{CallGuard, ConnectionHandle};
 use tonic::Status;
 use tonic::body::Body;
-use tonic::codegen::http::header::ORIGIN;
 use tonic::codegen::http::{Request, Response};
 use tower::Service;
 
-use crate::access::{Principal, create_denial};
+use crate::access::{Principal, check_no_origin};
 use crate::account::StreamAccount;
+use crate::flow_control::connections::{begin_data_call, get_connection};
+use crate::flow_control::response_body::ResponseBody;
 use crate::gateway::Gateway;
-use crate::grpc::connections::{begin_data_call, get_connection};
 use crate::grpc::method::DataMethod;
 use crate::grpc::request_body::RequestBody;
-use crate::grpc::response_body::ResponseBody;
 
 /// Adds the [`Principal`] to the extensions of a request, or refuses it.
 #[derive(Clone)]
@@ -41,11 +40,12 @@ struct AcceptedCall {
 }
 
 fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<AcceptedCall> {
-    if request.headers().contains_key(ORIGIN) {
-        return Err(create_denial("the gRPC API accepts no request with an Origin header"));
-    }
+    check_no_origin(request.headers())?;
     let service = gateway.get_service()?;
-    check_cluster_identity(gateway, request)?;
+    // A caller learns the identity from these two methods.
+    if !matches!(request.uri().path().rsplit('/').next(), Some("GetRouting" | "GetNodeStatus")) {
+        gateway.check_cluster_identity(request.headers())?;
+    }
     let principal = gateway.access.authenticate(&service, request.headers())?;
     let method = DataMethod::parse_path(request.uri().path());
     if method.is_none() {
@@ -54,14 +54,7 @@ fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<Accepte
     let connection = get_connection(request.extensions())?.clone();
     let guard = begin_call(&connection, method)?;
     let accounting = method.map(|method| {
-        // A stream must not keep the files of a stopped boot open.
-        let service = Arc::downgrade(&service);
-        let get_admission = move || match service.upgrade() {
-            Some(service) => service.get_admission().cloned(),
-            None => Err(Error::unavailable("the node is stopping or restarting")),
-        };
-        let account =
-            Arc::new(StreamAccount::new(get_admission, principal.get_tenant(), connection));
+        let account = StreamAccount::open(&service, principal.get_tenant(), connection);
         let body = RequestBody::new(std::mem::take(request.body_mut()), method, account.clone());
         *request.body_mut() = Body::new(body);
         request.extensions_mut().insert(account.clone());
@@ -69,21 +62,6 @@ fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<Accepte
     });
     request.extensions_mut().insert::<Principal>(principal);
     Ok(AcceptedCall { guard, accounting })
-}
-
-/// Refuses a call for another cluster, except for those from which a caller learns the identity.
-fn check_cluster_identity(gateway: &Gateway, request: &Request<Body>) -> Result<()> {
-    let Some(value) = request.headers().get(CLUSTER_IDENTITY_METADATA_KEY) else { return Ok(()) };
-    let expected_id = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
-        Error::invalid_argument(format!("{CLUSTER_IDENTITY_METADATA_KEY} is not a decimal uint64"))
-    })?;
-    let method = request.uri().path().rsplit('/').next();
-    match gateway.get_service()?.get_node() {
-        Ok(node) if !matches!(method, Some("GetRouting" | "GetNodeStatus")) => {
-            node.member.check_identity(expected_id)
-        }
-        _ => Ok(()),
-    }
 }
 
 /// Protects the connection from eviction during the call. Operator calls, and the request for the
@@ -107,7 +85,12 @@ impl AcceptedCall {
     fn wrap_response_body(self, mut body: Body) -> Body {
         let Self { guard, accounting } = self;
         if let Some((method, account)) = accounting {
-            body = Body::new(ResponseBody::new(body, method, account));
+            let mut charged_body = ResponseBody::new(body, account);
+            // The other writes have empty responses, which are never refused.
+            if matches!(method, DataMethod::Read | DataMethod::Other) {
+                charged_body.allow_refusal();
+            }
+            body = Body::new(charged_body);
         }
         Body::new(body.map_err(move |status| {
             let _held_until_the_body_ends = &guard;

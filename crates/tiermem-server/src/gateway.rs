@@ -3,13 +3,16 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hyper::HeaderMap;
 use parking_lot::RwLock;
+use tiermem_admission::Resource;
 use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_node::{Caller, NodeService, convert_to_unknown_outcome, refresh_map};
-use tiermem_proto::{Error, ErrorKind, Result};
+use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, Error, ErrorKind, Result};
 
 use crate::ServerError;
 use crate::access::{AccessControl, Principal};
+use crate::account::is_saturated;
 use crate::monitoring::RequestMetrics;
 use crate::security::Security;
 
@@ -59,6 +62,28 @@ impl Gateway {
         Ok(client
             .with_forwarded_token(caller.token_id)
             .with_forwarded_map_version(caller.map_version))
+    }
+
+    /// Refuses a call whose `headers` name another cluster.
+    pub fn check_cluster_identity(&self, headers: &HeaderMap) -> Result<()> {
+        let Some(value) = headers.get(CLUSTER_IDENTITY_METADATA_KEY) else { return Ok(()) };
+        let expected_id =
+            value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+                Error::invalid_argument(format!(
+                    "{CLUSTER_IDENTITY_METADATA_KEY} is not a decimal uint64"
+                ))
+            })?;
+        self.get_service()?
+            .get_node()
+            .map_or(Ok(()), |node| node.member.check_identity(expected_id))
+    }
+
+    /// Whether unsent responses have used up their memory.
+    pub fn lacks_response_memory(&self) -> bool {
+        let Ok(service) = self.get_service() else { return false };
+        service
+            .get_admission()
+            .is_ok_and(|admission| is_saturated(admission, Resource::ResponseMemory))
     }
 
     pub fn replace_service(&self, service: Arc<NodeService>) {

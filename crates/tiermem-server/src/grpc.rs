@@ -1,14 +1,10 @@
 //! The gRPC server, and what its services share.
 
-mod client_socket;
-pub(crate) mod connections;
 pub(crate) mod deadline;
 mod element_count;
 pub(crate) mod listener;
 pub(crate) mod method;
 pub(crate) mod request_body;
-pub(crate) mod response_body;
-mod stall;
 
 use std::sync::Arc;
 

@@ -14,9 +14,11 @@ mod data_service;
 mod directory;
 mod directory_identity;
 mod error;
+mod flow_control;
 mod gateway;
 mod grpc;
 mod hidden_boundaries;
+mod http;
 mod memory_service;
 mod monitoring;
 mod options;
@@ -39,6 +41,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::boot::{Boot, Host};
 use self::directory::DataDirectory;
 use self::gateway::Gateway;
+use self::http::listener::HttpServer;
 use self::monitoring::Monitor;
 use self::security::Security;
 
@@ -97,23 +100,27 @@ impl NodeServer {
             options.get_local_endpoint(),
             &host.security,
         )?);
-        let monitor = Monitor::new(gateway.clone(), &host.security, host.directory.clone())?;
+        let monitor = Monitor::new(gateway.clone(), &host.security, host.directory.clone());
         Ok(Self { boot, gateway, client_listener, http_listener, monitor, host })
     }
 
     /// Serves clients until `shutdown` completes or the node fails.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
         let Self { mut boot, gateway, client_listener, http_listener, monitor, host } = self;
-        let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run(http_listener)));
-        let stop_grpc = CancellationToken::new();
-        let _stop_grpc_on_drop = stop_grpc.clone().drop_guard();
-        let mut grpc = tokio::spawn(grpc::listener::serve_clients(
+        let stop_listeners = CancellationToken::new();
+        let _stop_listeners_on_drop = stop_listeners.clone().drop_guard();
+        let grpc = grpc::listener::serve_clients(
             gateway.clone(),
             client_listener,
             host.security.grpc_acceptor.clone(),
             host.workers.clone(),
-            stop_grpc.clone(),
-        ));
+            stop_listeners.clone(),
+        );
+        let http =
+            HttpServer::new(gateway.clone(), monitor.clone(), host.security.http_acceptor.clone())
+                .serve_clients(http_listener, host.workers.clone(), stop_listeners.clone());
+        let mut listeners = tokio::spawn(futures::future::join(grpc, http));
+        let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run()));
         let mut shutdown = std::pin::pin!(shutdown);
         let mut recovery_times = Vec::<Instant>::new();
         let result = loop {
@@ -123,7 +130,7 @@ impl NodeServer {
                     boot.service.transfer_leaderships().await;
                     None
                 }
-                Err(error) = &mut grpc => {
+                Err(error) = &mut listeners => {
                     boot.close().await;
                     std::panic::resume_unwind(error.into_panic());
                 }
@@ -147,12 +154,12 @@ impl NodeServer {
                 Some(error) => break Err(error.into()),
             }
         };
-        stop_grpc.cancel();
+        stop_listeners.cancel();
         monitor.abort();
         let _ = monitor.await;
-        if tokio::time::timeout(DRAIN_TIMEOUT, &mut grpc).await.is_err() {
-            grpc.abort();
-            let _ = grpc.await;
+        if tokio::time::timeout(DRAIN_TIMEOUT, &mut listeners).await.is_err() {
+            listeners.abort();
+            let _ = listeners.await;
         }
         result
     }

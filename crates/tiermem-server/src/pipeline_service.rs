@@ -22,8 +22,8 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 use crate::data_service::DataService;
+use crate::flow_control::connections::{begin_data_call, get_connection};
 use crate::gateway::Gateway;
-use crate::grpc::connections::{begin_data_call, get_connection};
 use crate::grpc::{get_account, get_principal};
 
 /// A stream with this many running calls and unread responses is not read further.

@@ -1,8 +1,7 @@
 //! What the listeners and connections of a node process derive from its credentials.
 
 use tiermem_security::{
-    Acceptor, ClientCredentials, Connector, Credentials, Identity, SecurityError,
-    check_listen_address,
+    Acceptor, ClientCredentials, Connector, Credentials, SecurityError, check_listen_address,
 };
 
 use crate::ServerOptions;
@@ -11,9 +10,8 @@ use crate::ServerOptions;
 #[derive(Default)]
 pub(crate) struct Security {
     pub credentials: Option<Credentials>,
-    /// The certificate of this process. Further listeners create their acceptor from it.
-    pub identity: Option<Identity>,
     pub grpc_acceptor: Acceptor,
+    pub http_acceptor: Acceptor,
     /// Requires the certificate of a node.
     pub peer_acceptor: Acceptor,
     pub peer_connector: Connector,
@@ -31,9 +29,9 @@ impl Security {
         Ok(Self {
             credentials: Some(credentials.clone()),
             grpc_acceptor: identity.create_grpc_acceptor()?,
+            http_acceptor: identity.create_acceptor()?,
             peer_acceptor: identity.create_mutual_acceptor()?,
             peer_connector: identity.create_connector()?,
-            identity: Some(identity),
             client_credentials: credentials.derive_node_client_credentials(),
         })
     }

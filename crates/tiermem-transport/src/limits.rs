@@ -13,7 +13,7 @@ pub struct ConnectionLimits {
     pub client_count: usize,
     /// On the peer port.
     pub peer_count: usize,
-    /// On the port of the dashboard and the metrics.
+    /// On the HTTP port. It also gets the descriptors that the gRPC port leaves.
     pub http_count: usize,
 }
 
@@ -21,9 +21,11 @@ pub struct ConnectionLimits {
 pub fn compute_connection_limits() -> ConnectionLimits {
     let descriptor_limit = get_descriptor_limit();
     let reserved_count = (descriptor_limit / 4 * 3).min(MAX_RESERVED_COUNT);
+    let client_count = (descriptor_limit - reserved_count).min(MAX_CLIENT_COUNT);
+    let spare_count = descriptor_limit - reserved_count - client_count;
     ConnectionLimits {
-        client_count: (descriptor_limit - reserved_count).min(MAX_CLIENT_COUNT),
+        client_count,
         peer_count: reserved_count / 4,
-        http_count: reserved_count / 32,
+        http_count: (reserved_count / 16 + spare_count).min(MAX_CLIENT_COUNT),
     }
 }

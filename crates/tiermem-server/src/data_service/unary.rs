@@ -194,6 +194,23 @@ impl DataService {
         attach_request_id(call.await, request_id)
     }
 
+    /// Issues an ID for a client that does not track the cluster time. The routing is partial.
+    pub async fn issue_request_id(&self) -> Result<(api::RequestId, api::Routing)> {
+        let known_map_version = self.service.get_node()?.member.get_map().version;
+        let request = api::GetRoutingRequest { known_map_version, ..Default::default() };
+        let routing = self.get_routing(request).await?;
+        let request_id = match self.service.get_confirmed_request_time_us() {
+            Some(issue_time_us) if !routing.is_time_unconfirmed => {
+                let (nonce_high, nonce_low) = rand::random();
+                api::RequestId { issue_time_us, nonce_high, nonce_low }
+            }
+            _ => {
+                self.gateway.get_forwarder(self.principal.get_tenant())?.create_request_id().await?
+            }
+        };
+        Ok((request_id, routing))
+    }
+
     pub async fn get_routing(&self, request: api::GetRoutingRequest) -> Result<api::Routing> {
         self.authorize(Metering::Exempt).await?;
         let member = &self.service.get_node()?.member;

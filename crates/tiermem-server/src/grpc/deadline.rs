@@ -12,7 +12,7 @@ pub(crate) fn parse_deadline(metadata: &MetadataMap) -> Option<Instant> {
     Instant::now().checked_add(parse_timeout(value.to_str().ok()?)?)
 }
 
-pub(super) fn parse_timeout(text: &str) -> Option<Duration> {
+pub(crate) fn parse_timeout(text: &str) -> Option<Duration> {
     let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
     let unit = match unit {
         "H" => Duration::from_secs(3600),

@@ -10,7 +10,6 @@ use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
-use tiermem_admission::Resource;
 use tiermem_member::Warning;
 use tiermem_proto::Error;
 use tiermem_proto::api::access_server::AccessServer;
@@ -30,12 +29,11 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use super::client_socket::ClientSocket;
 use super::convert_receive_error;
 use super::deadline::parse_timeout;
-use super::response_body::run_until_stalled;
-use crate::account::is_saturated;
 use crate::authentication::Authentication;
+use crate::flow_control::client_socket::ClientSocket;
+use crate::flow_control::response_body::run_until_stalled;
 use crate::gateway::Gateway;
 use crate::memory_service::MemoryService;
 use crate::pipeline_service::PipelineService;
@@ -93,7 +91,7 @@ pub(crate) async fn serve_clients(
             let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket));
             let Ok(Ok(stream)) = handshake.await else { return };
             let stream =
-                ClientSocket::new(stream, connection, move || lacks_response_memory(&gateway));
+                ClientSocket::new(stream, connection, move || gateway.lacks_response_memory());
             let connection = builder.serve_connection(TokioIo::new(stream), service);
             if let Err(error) = watcher.watch(connection).await {
                 tracing::debug!(%error, "a client connection ended");
@@ -102,11 +100,6 @@ pub(crate) async fn serve_clients(
     }
     drop(listener);
     shutdown.shutdown().await;
-}
-
-fn lacks_response_memory(gateway: &Gateway) -> bool {
-    let Ok(service) = gateway.get_service() else { return false };
-    service.get_admission().is_ok_and(|admission| is_saturated(admission, Resource::ResponseMemory))
 }
 
 fn create_routes(gateway: &Arc<Gateway>) -> Routes {

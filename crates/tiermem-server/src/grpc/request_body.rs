@@ -1,7 +1,7 @@
 //! Admits each request message by its length prefix, before it is buffered or decoded.
 
 #[cfg(test)]
-pub(super) mod tests;
+pub(crate) mod tests;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use tonic::body::Body;
 
 use super::element_count::check_element_count;
 use super::method::DataMethod;
-use super::stall::{StallTimer, TRANSFER_TIMEOUT};
 use crate::account::{Charge, LARGE_MESSAGE_BYTES, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
+use crate::flow_control::stall::{StallTimer, TRANSFER_TIMEOUT};
 
 /// The compression flag and the length of a gRPC message.
 const PREFIX_BYTES: usize = 5;

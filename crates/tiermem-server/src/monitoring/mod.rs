@@ -1,4 +1,4 @@
-//! The HTTP port of a node: Prometheus metrics, health checks and the dashboard. Invariants:
+//! Prometheus metrics, health checks and the dashboard, on the HTTP port of a node. Invariants:
 //! - No request changes the cluster, touches a group or wakes an idle replica.
 //! - No metric has a label whose values depend on shards, nodes, tenants or the names of users.
 //! - A node samples only itself. Nodes exchange samples only while a dashboard is open, and the
@@ -7,7 +7,6 @@
 mod explain;
 mod exposition;
 mod history;
-mod listener;
 mod overview;
 mod readiness;
 mod requests;
@@ -19,8 +18,6 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tiermem_proto::{Error, Result};
-use tiermem_security::{Acceptor, SecurityError};
-use tokio::net::TcpListener;
 
 use self::history::{History, SAMPLE_INTERVAL_SECONDS};
 use self::overview::Collector;
@@ -31,6 +28,7 @@ use super::gateway::Gateway;
 use super::security::Security;
 
 pub(super) use self::requests::{Measured, Operation, RequestMetrics};
+pub(super) use self::routes::handle_request;
 
 /// A restart loses at most this much history.
 const HISTORY_WRITE_INTERVAL: Duration = Duration::from_secs(60);
@@ -38,7 +36,6 @@ const HISTORY_WRITE_INTERVAL: Duration = Duration::from_secs(60);
 /// The monitoring state of a process. It outlives the boots of the node.
 pub(super) struct Monitor {
     gateway: Arc<Gateway>,
-    acceptor: Acceptor,
     has_credentials: bool,
     readiness: Readiness,
     history: Mutex<History>,
@@ -57,26 +54,20 @@ impl Monitor {
         gateway: Arc<Gateway>,
         security: &Security,
         directory: Arc<DataDirectory>,
-    ) -> Result<Arc<Self>, SecurityError> {
-        let acceptor = security.identity.as_ref().map(|identity| identity.create_acceptor());
-        Ok(Arc::new(Self {
+    ) -> Arc<Self> {
+        Arc::new(Self {
             gateway,
-            acceptor: acceptor.transpose()?.unwrap_or_default(),
             has_credentials: security.credentials.is_some(),
             readiness: Readiness::default(),
             history: Mutex::new(History::decode(&directory.read_history())),
             directory: Arc::downgrade(&directory),
             collector: Collector::new(security).into(),
-        }))
+        })
     }
 
-    /// Samples the node and serves `listener`, until the future is dropped.
-    pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        tokio::join!(
-            self.record_history(),
-            self.store_history(),
-            listener::serve(self.clone(), listener)
-        );
+    /// Samples the node until the future is dropped.
+    pub async fn run(self: Arc<Self>) {
+        tokio::join!(self.record_history(), self.store_history());
     }
 
     /// Samples at multiples of the interval in Unix time, so that the samples of all nodes align.

@@ -237,8 +237,7 @@ impl RequestTimer<'_> {
     fn record_error(&mut self, error: &Error) {
         use ErrorKind::{Internal, NotLeader, OutcomeUnknown, TierFull, Unavailable};
         if self.start_time.take().is_some() {
-            let kind = error.kind().as_str_name().trim_start_matches("ERROR_KIND_");
-            self.metrics.count_error(self.operation, &kind.to_ascii_lowercase());
+            self.metrics.count_error(self.operation, &error.kind().format_label());
             let lacks_leader = error.kind() == NotLeader && error.leader().is_none();
             if (lacks_leader && !self.may_forward)
                 || matches!(error.kind(), Internal | OutcomeUnknown | TierFull | Unavailable)

@@ -121,7 +121,7 @@ fn convert_error(error: Error) -> Response {
     create_text_response(status, &error.message)
 }
 
-pub(super) async fn handle_request(monitor: &Arc<Monitor>, request: &Parts) -> Response {
+pub(crate) async fn handle_request(monitor: &Arc<Monitor>, request: &Parts) -> Response {
     let has_credentials = monitor.has_credentials;
     if let Err(reason) = check_browser_request(&request.uri, &request.headers, has_credentials) {
         return create_text_response(StatusCode::FORBIDDEN, reason);

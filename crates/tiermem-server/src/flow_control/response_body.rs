@@ -16,7 +16,6 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::HeaderMap;
 
-use super::method::DataMethod;
 use super::stall::StallTimer;
 use crate::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 
@@ -32,8 +31,9 @@ tokio::task_local! {
     static SEND_TIMER: Mutex<Option<(StallTimer, Arc<StreamAccount>, Duration)>>;
 }
 
-/// Runs the `task` of one HTTP/2 stream. If its response stalls, it drops the task, which resets the stream.
-pub(super) async fn run_until_stalled(task: impl Future) {
+/// Runs the `task` of one HTTP/2 stream or HTTP/1 connection. If a response stalls, it drops the task,
+/// which resets the stream or closes the connection.
+pub(crate) async fn run_until_stalled(task: impl Future) {
     let mut task = pin!(task);
     let poll_task = std::future::poll_fn(|context| {
         if task.as_mut().poll(context).is_ready() {
@@ -71,10 +71,13 @@ pub(crate) struct ResponseBody {
 }
 
 impl ResponseBody {
-    pub fn new(inner: Body, method: DataMethod, account: Arc<StreamAccount>) -> Self {
-        // The other writes have empty responses, which are never refused.
-        let may_refuse = matches!(method, DataMethod::Read | DataMethod::Other);
-        Self { inner, account, may_refuse, sent_bytes: 0, unsent: Bytes::new(), tail: None }
+    pub fn new(inner: Body, account: Arc<StreamAccount>) -> Self {
+        Self { inner, account, may_refuse: false, sent_bytes: 0, unsent: Bytes::new(), tail: None }
+    }
+
+    /// Replaces a first message above the share of the tenant with the gRPC trailers of a refusal.
+    pub fn allow_refusal(&mut self) {
+        self.may_refuse = true;
     }
 
     fn charge_data(&mut self, mut data: Bytes) -> Result<()> {
@@ -97,6 +100,13 @@ impl ResponseBody {
             1..=CHUNK_BYTES => Some(std::mem::take(&mut self.unsent)),
             _ => Some(self.unsent.split_to(CHUNK_BYTES)),
         }
+    }
+}
+
+impl Drop for ResponseBody {
+    /// The task of an HTTP/1 connection continues with the next request.
+    fn drop(&mut self) {
+        let _ = SEND_TIMER.try_with(|slot| slot.lock().take());
     }
 }
 
@@ -150,7 +160,7 @@ mod tests {
     async fn timeout_covers_the_bytes_that_the_client_may_have_buffered() {
         for (sent_bytes, expected_seconds) in [(1, 60), (4 << 20, 240), (20 << 20, 600)] {
             let inner = Body::new(Full::new(Bytes::from(vec![0; 32 << 20])));
-            let mut body = ResponseBody::new(inner, DataMethod::Read, create_account().await);
+            let mut body = ResponseBody::new(inner, create_account().await);
             let start_time = Instant::now();
             run_until_stalled(async {
                 for _ in 0..usize::div_ceil(sent_bytes, CHUNK_BYTES) {

@@ -14,14 +14,14 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::account::StreamAccount;
 
 /// The timeout for the next bytes of a request message, and for a client to read its socket.
-pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A stream is stalled if it takes longer than this for `MIN_PROGRESS_BYTES`.
-pub(super) const STALL_THRESHOLD: Duration = Duration::from_secs(3);
+pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(3);
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Watches one direction of a stream.
-pub(super) struct StallTimer {
+pub(crate) struct StallTimer {
     transfer_time: Instant,
     progress_time: Instant,
     /// The bytes since `progress_time`.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use super::stall::{CHECK_INTERVAL, STALL_THRESHOLD, TRANSFER_TIMEOUT};
 
 /// One task must both read and write it.
-pub(super) struct ClientSocket<Socket> {
+pub(crate) struct ClientSocket<Socket> {
     inner: Socket,
     connection: ConnectionHandle,
     /// Whether the node lacks the memory that unsent responses hold.

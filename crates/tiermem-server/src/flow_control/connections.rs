@@ -1,8 +1,8 @@
 //! Relates calls to their connections, of which only a limited number may be busy.
 
+use hyper::http::Extensions;
 use tiermem_proto::{Error, Result};
 use tiermem_security::{CallGuard, ConnectionHandle, get_descriptor_limit};
-use tonic::Extensions;
 
 const RETRY_AFTER_MS: u32 = 100;
 
