@@ -6,3 +6,4 @@
 | `start_hold_names_one_command_for_all_missing_control_replicas` | Now `..._for_all_unreachable_nodes`: the command also names nodes outside the control group. | Three other unreachable nodes would make it fail. |
 | `identical_snapshot_without_a_control_quorum_changes_no_shard` | It passes `assume_no_other_quorum`, so that the declaration still takes effect. | The same |
 | The operators of `simulate` and `chaos` | The first names several destroyed machines in one command if the error advises that. The second also follows the advice of warnings. | The same |
+| `new_leader_does_not_refer_to_a_pack_that_the_old_leader_deleted` | It runs unchanged at cluster version 5. At version 6, it cuts off no second current voter. | It failed on the accepted cost of the [core](../design/core-quorum.md): one of its voters and the two returned ones are no quorum. |

@@ -2,15 +2,20 @@
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Membership, NodeId};
+use tiermem_proto::{Core, Membership, NodeId};
 
 /// The `context` of a configuration entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
     AddLearner(NodeId),
     RemoveLearner(NodeId),
-    EnterJoint { promoted: NodeId, removed: NodeId },
+    EnterJoint {
+        promoted: NodeId,
+        removed: NodeId,
+    },
     LeaveJoint,
+    /// Starts or ends a core. It needs `Feature::CORE_QUORUMS`.
+    SetCore(Option<Core>),
 }
 
 impl Change {
@@ -24,6 +29,8 @@ impl Change {
                 (Explicit, vec![(AddNode, promoted), (RemoveNode, removed)])
             }
             Self::LeaveJoint => (Auto, vec![]),
+            // raft-rs only orders this entry among the other changes, and never applies it.
+            Self::SetCore(_) => (Auto, vec![(RemoveNode, NodeId(raft::INVALID_ID as u32))]),
         };
         let changes = changes.into_iter().map(|(change_type, node)| ConfChangeSingle {
             change_type,

@@ -9,6 +9,7 @@
 //! - Votes are withheld until they form a quorum, and a vote must raise the voter's term.
 //! - An acknowledgement that needs the second form of quorum is clamped to the quorum's index.
 //! - Reads are confirmed by heartbeats or by nonces of clients, which the same quorum function counts.
+//! - While two voters are absent, the other three are a *core*, of which a quorum needs two active ones.
 //! - A candidate or a leader that lacks the entry of the commit floor is ignored, and has no quorum.
 //! - Each replica object has a random instance number. Progress and replies belong to one
 //!   instance, so nothing that an earlier boot said or asked is attributed to a later one.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiermem_proto::{Membership, NodeId};
+use tiermem_proto::{Core, Membership, NodeId};
 
 use crate::RecoveryState;
 
@@ -17,32 +17,35 @@ pub type LostNodes = BTreeMap<NodeId, bool>;
 /// state.
 ///
 /// A quorum is a majority of active voters in each half of the configuration, or else all voters
-/// of both halves, in any recovery state, less the lost ones.
+/// of both halves, in any recovery state, less the lost ones. With a core, the first form is
+/// instead two active voters of the core, and a third voter in any recovery state.
 pub fn compute_quorum_value(
     membership: &Membership,
     lost: &LostNodes,
     get_report: impl Fn(NodeId) -> Option<(RecoveryState, u64)>,
 ) -> u64 {
-    compute_resuming_quorum_value(membership, lost, false, get_report)
+    compute_extended_quorum_value(membership, [membership.core], lost, false, get_report)
 }
 
-/// As [`compute_quorum_value`]. With `is_resuming`, any number of voters may be empty or lost.
-pub(crate) fn compute_resuming_quorum_value(
+/// As [`compute_quorum_value`], for a quorum that is valid under each of `cores`: the applied one and
+/// those of the unapplied entries. With `is_resuming`, any number of voters may be empty or lost.
+pub fn compute_extended_quorum_value(
     membership: &Membership,
+    cores: impl IntoIterator<Item = Option<Core>>,
     lost: &LostNodes,
     is_resuming: bool,
     get_report: impl Fn(NodeId) -> Option<(RecoveryState, u64)>,
 ) -> u64 {
-    let compute_active_value = |half: &BTreeSet<NodeId>| {
-        let mut values: Vec<u64> = (half.iter())
-            .filter(|node| !lost.contains_key(node))
-            .filter_map(|node| get_report(*node))
-            .filter_map(|(recovery_state, value)| {
-                (recovery_state == RecoveryState::Active).then_some(value)
-            })
-            .collect();
-        values.sort_unstable_by(|left, right| right.cmp(left));
-        values.get(half.len() / 2).copied().unwrap_or(0)
+    let get_value = |node: &NodeId, needs_active: bool| match get_report(*node) {
+        Some((state, value))
+            if (state == RecoveryState::Active || !needs_active) && !lost.contains_key(node) =>
+        {
+            value
+        }
+        _ => 0,
+    };
+    let compute_half_value = |half: &BTreeSet<NodeId>, needs_active| {
+        compute_majority_value(half.iter().map(|node| get_value(node, needs_active)).collect())
     };
     let compute_unanimous_value = |half: &BTreeSet<NodeId>| {
         let (mut value, mut missing_count, mut is_loss_accepted) = (None, 0, is_resuming);
@@ -58,10 +61,21 @@ pub(crate) fn compute_resuming_quorum_value(
         }
         value.filter(|_| missing_count <= MAX_MISSING_VOTERS || is_loss_accepted).unwrap_or(0)
     };
-    let halves = || [&membership.voters, &membership.outgoing_voters].into_iter();
-    let active = halves().filter(|half| !half.is_empty()).map(compute_active_value).min();
-    let unanimous = halves().filter(|half| !half.is_empty()).map(compute_unanimous_value).min();
-    active.max(unanimous).unwrap_or(0)
+    let halves = [&membership.voters, &membership.outgoing_voters];
+    let halves = || halves.into_iter().filter(|half| !half.is_empty());
+    let compute_active_value = |core: Option<Core>| {
+        let value = halves().map(|half| compute_half_value(half, core.is_none())).min();
+        let core_values = core.map(|core| core.map(|node| get_value(&node, true)).into());
+        value.unwrap_or(0).min(core_values.map_or(u64::MAX, compute_majority_value))
+    };
+    let active = cores.into_iter().map(compute_active_value).min();
+    active.max(halves().map(compute_unanimous_value).min()).unwrap_or(0)
+}
+
+/// The highest value that most of `values`, which is not empty, have reached.
+fn compute_majority_value(mut values: Vec<u64>) -> u64 {
+    values.sort_unstable_by(|left, right| right.cmp(left));
+    values[values.len() / 2]
 }
 
 #[cfg(test)]
@@ -70,7 +84,7 @@ mod tests {
 
     /// One character for each of the nodes 1, 2, ...: `A`ctive, `R`ecovering or `E`mpty with a
     /// report, `-` without one, `L`ost, or lost with accepted data loss (`X`).
-    fn has_quorum(voters: &[u32], outgoing: &[u32], nodes: &str) -> bool {
+    fn has_quorum(voters: &[u32], outgoing: &[u32], cores: &[Option<Core>], nodes: &str) -> bool {
         let membership = Membership {
             voters: voters.iter().copied().map(NodeId).collect(),
             outgoing_voters: outgoing.iter().copied().map(NodeId).collect(),
@@ -84,7 +98,8 @@ mod tests {
             b'E' => Some((RecoveryState::Empty, 1)),
             _ => None,
         };
-        compute_quorum_value(&membership, &lost, get_report) == 1
+        compute_extended_quorum_value(&membership, cores.iter().copied(), &lost, false, get_report)
+            == 1
     }
 
     #[test]
@@ -103,7 +118,35 @@ mod tests {
             ("XXXXX", false),
         ];
         for (nodes, expected) in cases {
-            assert_eq!(has_quorum(&[1, 2, 3, 4, 5], &[], nodes), expected, "nodes: {nodes}");
+            assert_eq!(
+                has_quorum(&[1, 2, 3, 4, 5], &[], &[None], nodes),
+                expected,
+                "nodes: {nodes}"
+            );
+        }
+    }
+
+    #[test]
+    fn core_quorum_is_two_active_core_voters_and_a_third_voter() {
+        let core = Some([1, 2, 3].map(NodeId));
+        // The second result applies while the start or the end of the core is not applied.
+        let cases = [
+            ("AAA--", true, true),
+            ("AA-A-", true, true),
+            ("AAR--", true, false),
+            ("AAE--", true, false),
+            ("AA--R", true, false),
+            ("AA---", false, false),
+            ("AAL--", false, false),
+            ("ARR--", false, false),
+            ("A--AA", false, false),
+            ("RRRRR", true, true),
+            ("LLRRR", true, true),
+        ];
+        for (nodes, expected, expected_during_change) in cases {
+            let actual = [&[core][..], &[core, None]]
+                .map(|cores| has_quorum(&[1, 2, 3, 4, 5], &[], cores, nodes));
+            assert_eq!(actual, [expected, expected_during_change], "nodes: {nodes}");
         }
     }
 
@@ -111,7 +154,7 @@ mod tests {
     fn joint_quorum_needs_both_halves() {
         let cases = [("-AAA--", true), ("AAA---", false), ("RRRRR-", false), ("LRRRRR", true)];
         for (nodes, expected) in cases {
-            let actual = has_quorum(&[2, 3, 4, 5, 6], &[1, 2, 3, 4, 5], nodes);
+            let actual = has_quorum(&[2, 3, 4, 5, 6], &[1, 2, 3, 4, 5], &[None], nodes);
             assert_eq!(actual, expected, "nodes: {nodes}");
         }
     }

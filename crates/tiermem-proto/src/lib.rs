@@ -30,7 +30,7 @@ pub use commit_floor::{AcceptedLoss, CommitFloor, CommitFloors, LogPosition};
 pub use error::{Error, Result};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};
-pub use membership::{Member, Membership, VOTER_COUNT};
+pub use membership::{Core, Member, Membership, VOTER_COUNT};
 pub use time::{AgingClock, AgingTime, TtlTime};
 pub use time_bounds::TimeBounds;
 

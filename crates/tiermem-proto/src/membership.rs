@@ -1,5 +1,6 @@
 //! The replicated membership of a Raft group.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,12 @@ pub struct Member {
     pub index: u64,
 }
 
+/// The three voters that have stayed active while the other two were absent, in ascending order.
+pub type Core = [NodeId; 3];
+
 /// The members of a Raft group as of one applied index.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "EncodedMembership")]
 pub struct Membership {
     /// The log index of the latest configuration change; 0 for an empty replica.
     pub configuration_index: u64,
@@ -31,6 +36,50 @@ pub struct Membership {
     pub outgoing_voters: BTreeSet<NodeId>,
     /// All voters and learners.
     pub members: BTreeMap<NodeId, Member>,
+    /// The voters of which each quorum needs two. A joint configuration has no core.
+    pub core: Option<Core>,
+}
+
+/// The released encoding of [`Membership`], which other encodings embed, so it cannot grow. A core is
+/// stored as `outgoing_voters`. That is unambiguous, because a real outgoing half has a removed voter.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Membership")]
+struct EncodedMembership<'a> {
+    configuration_index: u64,
+    configuration_term: u64,
+    voters: Cow<'a, BTreeSet<NodeId>>,
+    outgoing_voters: Cow<'a, BTreeSet<NodeId>>,
+    members: Cow<'a, BTreeMap<NodeId, Member>>,
+}
+
+impl Serialize for Membership {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let core = self.core.map(|core| Cow::Owned(core.into()));
+        let encoded = EncodedMembership {
+            configuration_index: self.configuration_index,
+            configuration_term: self.configuration_term,
+            voters: Cow::Borrowed(&self.voters),
+            outgoing_voters: core.unwrap_or(Cow::Borrowed(&self.outgoing_voters)),
+            members: Cow::Borrowed(&self.members),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl From<EncodedMembership<'_>> for Membership {
+    fn from(encoded: EncodedMembership<'_>) -> Self {
+        let (voters, half) = (encoded.voters.into_owned(), encoded.outgoing_voters.into_owned());
+        let core = Core::try_from(Vec::from_iter(half.iter().copied())).ok();
+        let core = core.filter(|_| half.is_subset(&voters));
+        Self {
+            configuration_index: encoded.configuration_index,
+            configuration_term: encoded.configuration_term,
+            voters,
+            outgoing_voters: if core.is_some() { BTreeSet::new() } else { half },
+            members: encoded.members.into_owned(),
+            core,
+        }
+    }
 }
 
 impl Membership {
@@ -47,5 +96,21 @@ impl Membership {
     /// The members that do not vote.
     pub fn learners(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.members.keys().copied().filter(|node| !self.is_voter(*node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn encoding_distinguishes_a_core_from_a_joint_configuration() {
+        let plain = Membership { voters: (1..=5).map(NodeId).collect(), ..Membership::default() };
+        let joint = Membership { outgoing_voters: (2..=6).map(NodeId).collect(), ..plain.clone() };
+        let with_core = Membership { core: Some([1, 3, 5].map(NodeId)), ..plain.clone() };
+        for expected in [plain, joint, with_core] {
+            assert_eq!(codec::decode::<Membership>(&codec::encode(&expected)).unwrap(), expected);
+        }
     }
 }

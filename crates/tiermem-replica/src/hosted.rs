@@ -14,6 +14,7 @@ use tiermem_consensus::{
 };
 use tiermem_control::ClusterMap;
 use tiermem_member::Member;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, ShardId, codec};
 use tiermem_shard::{Outcome, query};
 use tiermem_storage::Result;
@@ -184,6 +185,9 @@ impl HostedReplica {
     pub fn tick(&mut self, host: &ReplicaHost, map: &ClusterMap) {
         self.tick_count += 1;
         update_quorum_inputs(host, self.shard.id, &mut self.replica);
+        if map.extension.cluster_version.supports(Feature::CORE_QUORUMS) {
+            self.replica.allow_core();
+        }
         let desired_voters = map.shards.get(&self.shard.id).map_or(&[][..], |s| &s.replicas);
         if host.member.is_stopping.load(Ordering::Relaxed) {
             self.replica.resign(desired_voters);

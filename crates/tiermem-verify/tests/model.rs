@@ -15,6 +15,8 @@ const RESTART_BOUNDS: restart::Bounds = restart::Bounds {
     data_losses: 2,
     older_disks_only: false,
     replacement: false,
+    core: false,
+    initial_core: false,
 };
 const REPLACEMENT_BOUNDS: restart::Bounds =
     restart::Bounds { entries: 2, older_disks_only: true, replacement: true, ..RESTART_BOUNDS };
@@ -91,6 +93,36 @@ fn each_removed_restart_rule_has_a_counterexample() {
 }
 
 #[test]
+fn start_and_end_of_a_core_are_safe_with_two_older_disks() {
+    let older_disks = restart::Bounds { older_disks_only: true, ..RESTART_BOUNDS };
+    let start = restart::Bounds { core: true, ..older_disks };
+    let reports = [start, restart::Bounds { initial_core: true, ..start }]
+        .map(|bounds| check_restart(bounds, None));
+    assert!(reports[0].counterexamples.is_empty(), "{reports:#?}");
+    assert_safe(&reports[1..]);
+}
+
+#[test]
+fn each_removed_core_rule_has_a_counterexample() {
+    use restart::Rule;
+    let start =
+        restart::Bounds { data_losses: 1, older_disks_only: true, core: true, ..RESTART_BOUNDS };
+    let end = restart::Bounds { initial_core: true, core: false, ..start };
+    let cases = [
+        (Rule::CoreMajority, end),
+        (Rule::ActiveCore, end),
+        (Rule::ThirdVoter, restart::Bounds { elections: 0, data_losses: 2, ..end }),
+        (Rule::AppendedCoreStart, restart::Bounds { entries: 2, ..start }),
+        (Rule::AppliedCoreStart, start),
+        (Rule::AppendedCoreEnd, restart::Bounds { entries: 2, ..end }),
+        (Rule::AppliedCoreEnd, end),
+    ];
+    for (rule, bounds) in cases {
+        assert!(!check_restart(bounds, Some(rule)).counterexamples.is_empty(), "rule: {rule:?}");
+    }
+}
+
+#[test]
 fn replacement_of_a_voter_is_safe() {
     let bounds = restart::Bounds { data_losses: 0, ..REPLACEMENT_BOUNDS };
     assert_safe(&[check_restart(bounds, None)]);
@@ -100,14 +132,14 @@ fn replacement_of_a_voter_is_safe() {
 #[test]
 fn tombstone_prevents_an_election_in_the_old_configuration() {
     use restart::Action::{Append, ApplyConfiguration, Campaign, Propose, Remove, Restart, Vote};
-    use restart::{Configuration, Disk, Rule};
+    use restart::{Disk, Rule};
     let commit_change = |entry| {
         let appends = [5, 4, 2, 3].map(|replica| Append { replica, election: 0, entry });
         [&[Propose { election: 0, changes_configuration: true }], &appends[..]].concat()
     };
     let vote = |replica| Vote { replica, election: 1 };
     let actions = [
-        vec![Campaign { replica: 0, term: 2, configuration: Configuration::Old }, vote(1)],
+        vec![Campaign { replica: 0, term: 2, applied_change: 0 }, vote(1)],
         commit_change(1),
         vec![ApplyConfiguration { election: 0 }],
         commit_change(2),

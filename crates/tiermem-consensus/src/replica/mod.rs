@@ -1,5 +1,6 @@
 //! The replica: its inputs from the driver, and its queries.
 
+mod core_quorum;
 mod floor;
 mod flow;
 mod idle;
@@ -23,9 +24,9 @@ use raft::{RawNode, StateRole};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub use reads::{MAX_WAIT_TICKS, ReadId};
 use tiermem_proto::fault::{Bug, is_planted};
-use tiermem_proto::{BootId, CommitFloor, NodeId, codec};
+use tiermem_proto::{BootId, CommitFloor, LogPosition, NodeId, codec};
 
-use crate::configuration::{self, Step};
+use crate::configuration::{self, Change, Step};
 use crate::memory_log::MemoryLog;
 use crate::message::Body;
 use crate::peers::Peer;
@@ -78,6 +79,7 @@ pub struct Replica {
     applied: AppliedState,
     lost: Arc<LostNodes>,
     floor: CommitFloor,
+    core: core_quorum::CoreState,
     peers: BTreeMap<NodeId, Peer>,
     /// The term and role to which the reports in `peers` belong.
     observed_role: (u64, StateRole),
@@ -104,6 +106,8 @@ impl Replica {
         hard_state: HardState,
         entries: Vec<Entry>,
     ) -> Self {
+        let mut core = core_quorum::CoreState::default();
+        core.record_changes(&entries);
         let log = MemoryLog::recover(&applied, hard_state, entries);
         let must_clear_stored_entries = log.is_empty();
         let config = raft::Config {
@@ -135,6 +139,7 @@ impl Replica {
             applied,
             lost: Arc::default(),
             floor: CommitFloor::default(),
+            core,
             peers: BTreeMap::new(),
             tick_count: 0,
             timeouts: Default::default(),
@@ -204,11 +209,15 @@ impl Replica {
 
     /// Counts the voters that are active and answer this leader, itself included.
     pub fn count_active_voters(&self) -> usize {
+        self.list_active_voters().count()
+    }
+
+    fn list_active_voters(&self) -> impl Iterator<Item = NodeId> {
         let is_active = |node: &&NodeId| match **node == self.options.node {
             true => self.recovery_state() == RecoveryState::Active,
             false => self.is_peer_active(**node),
         };
-        self.applied.membership.voters.iter().filter(is_active).count()
+        self.applied.membership.voters.iter().filter(is_active).copied()
     }
 
     fn is_peer_active(&self, node: NodeId) -> bool {
@@ -286,6 +295,7 @@ impl Replica {
             self.raw.raft.leader_id = raft::INVALID_ID;
         }
         self.observe_role();
+        self.update_core_state();
         if self.is_leader() {
             self.forward_acknowledgements();
             self.reconfigure(desired_voters, count_zone_excess);
@@ -429,15 +439,18 @@ impl Replica {
             } else {
                 None
             };
-        match step {
+        match if can_change { self.plan_core_step(step) } else { step } {
             Some(Step::Propose(change)) => {
                 let data = change.to_raft().write_to_bytes().expect("encoding cannot fail");
-                self.propose_entries(vec![Entry {
+                let index = self.propose_entries(vec![Entry {
                     entry_type: EntryType::EntryConfChangeV2,
                     data: data.into(),
                     context: codec::encode(&change).into(),
                     ..Entry::default()
                 }]);
+                if let (Some(index), Change::SetCore(core)) = (index, change) {
+                    self.core.record_change(LogPosition { term: self.term(), index }, core);
+                }
             }
             Some(Step::TransferLeadership(node)) if self.tick_count >= self.next_transfer_tick => {
                 self.transfer_leadership(node);

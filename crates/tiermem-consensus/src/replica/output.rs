@@ -164,6 +164,10 @@ impl Replica {
         (self.applied.index, self.applied.term) = (index, term);
         if entry_type == EntryType::EntryConfChangeV2 {
             let change = codec::decode::<Change>(&context)?;
+            if let Change::SetCore(core) = change {
+                Arc::make_mut(&mut self.applied.membership).core = core;
+                return Ok(());
+            }
             let configuration = (self.raw.apply_conf_change(&change.to_raft()))
                 .unwrap_or_else(|error| panic!("cannot apply {change:?} at {index}: {error}"));
             self.applied.apply_configuration(index, &configuration);

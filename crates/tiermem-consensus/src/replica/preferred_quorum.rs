@@ -37,6 +37,7 @@ impl Replica {
         let is_steady = self.is_leader()
             && self.recovery_state() == RecoveryState::Active
             && self.applied.membership.outgoing_voters.is_empty()
+            && !self.has_core()
             && self.raw.raft.lead_transferee.is_none();
         if !is_steady {
             return Vec::new();

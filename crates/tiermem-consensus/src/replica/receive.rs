@@ -2,12 +2,12 @@
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{ProgressState, StateRole};
-use tiermem_proto::{BootId, NodeId, codec};
+use tiermem_proto::{BootId, Core, NodeId, codec};
 
 use super::Replica;
 use crate::message::{Body, MessageKind, RaftMessage};
 use crate::peers::{Peer, Report};
-use crate::quorum::{MAX_MISSING_VOTERS, compute_resuming_quorum_value};
+use crate::quorum::{MAX_MISSING_VOTERS, compute_extended_quorum_value};
 use crate::state::Rejoin;
 use crate::{Envelope, RecoveryState, Tombstone};
 
@@ -116,6 +116,7 @@ impl Replica {
             (wire.kind, wire.index, wire.log_term, wire.commit) = (MessageKind::Append, 0, 0, 0);
         }
         let mut message = wire.decode(from, self.options.node);
+        self.core.record_changes(&message.entries);
         let is_for_this_leader = self.is_leader() && message.term == self.term();
         match kind {
             // A rolled-back candidate could otherwise win the same term twice.
@@ -174,12 +175,22 @@ impl Replica {
 
     /// Computes the value that a quorum has reached, given the value of this replica.
     pub(super) fn compute_quorum(&self, own_value: u64, get_report: fn(&Peer) -> Report) -> u64 {
+        self.compute_quorum_under(self.list_cores(), own_value, get_report)
+    }
+
+    pub(super) fn compute_quorum_under(
+        &self,
+        cores: impl IntoIterator<Item = Option<Core>>,
+        own_value: u64,
+        get_report: fn(&Peer) -> Report,
+    ) -> u64 {
         if self.get_last_position() < self.floor.position || self.has_diverged() {
             return 0;
         }
         let own_report = (self.recovery_state(), own_value);
-        compute_resuming_quorum_value(
+        compute_extended_quorum_value(
             &self.applied.membership,
+            cores,
             &self.lost,
             self.floor.is_resuming,
             |node| match node == self.options.node {
@@ -246,17 +257,17 @@ impl Replica {
     /// Passes acknowledgements on to raft-rs, such that its majority never exceeds the quorum.
     ///
     /// A majority of unclamped indexes consists of active voters, so it is a quorum. All other
-    /// indexes are clamped to what a quorum has acknowledged.
+    /// indexes, and with a core all indexes, are clamped to what a quorum has acknowledged.
     pub(super) fn forward_acknowledgements(&mut self) {
         self.resize_windows();
         let log = &self.raw.raft.raft_log;
         let quorum_index =
             self.compute_quorum(log.persisted, |peer| peer.acknowledged).max(log.committed);
-        let is_active = self.recovery_state() == RecoveryState::Active;
+        let has_plain_quorum = self.recovery_state() == RecoveryState::Active && !self.has_core();
         let mut indexes: Vec<(NodeId, u64, u64)> = (self.peers.iter())
             .filter_map(|(node, peer)| {
                 let (recovery_state, index) = peer.acknowledged.get()?;
-                let is_trusted = is_active && recovery_state == RecoveryState::Active;
+                let is_trusted = has_plain_quorum && recovery_state == RecoveryState::Active;
                 Some((*node, index, if is_trusted { index } else { index.min(quorum_index) }))
             })
             .collect();

@@ -140,6 +140,9 @@ impl Feature {
     /// Map: a seed writes a join marker to the archive before it registers a new node.
     pub const JOIN_MARKERS: Self = Self(ClusterVersion::V6);
 
+    /// Map: a Raft group commits a core while two of its voters are absent.
+    pub const CORE_QUORUMS: Self = Self(ClusterVersion::V6);
+
     /// Map: the authorization of a shard repair selects the complete repair rules.
     pub const COMPLETE_ROW_REPAIRS: Self = Self(ClusterVersion::V6);
 

@@ -1,6 +1,7 @@
 //! Recovery from the loss of power, disks and machines.
 
 mod availability;
+mod core_quorum;
 mod declarations;
 mod drained_nodes;
 mod dropped_joins;

@@ -1,4 +1,4 @@
-//! An abstract model of the restart rule. The production [`compute_quorum_value`] decides every
+//! An abstract model of the restart rule. The production [`compute_extended_quorum_value`] decides every
 //! election, commit and read.
 //!
 //! The abstractions only add behaviour, so safety carries over to the protocol within the bounds:
@@ -8,15 +8,17 @@
 //!   log has a committed entry that is younger than its boot.
 //! - An older disk is the initial one. Delayed appends then lead to every state in between.
 //! - A node that is declared lost keeps running, and each decision may or may not know of it.
+//! - A leader may start a core with any two other voters, and end it, at any time.
 //! - Only reads that would be stale are started, so none may ever be confirmed.
 //!
-//! [`compute_quorum_value`]: tiermem_consensus::quorum::compute_quorum_value
+//! [`compute_extended_quorum_value`]: tiermem_consensus::quorum::compute_extended_quorum_value
 
+mod quorums;
 mod state;
 mod transitions;
 
 use anyhow::{Result, ensure};
-pub use state::{Configuration, State};
+pub use state::State;
 use state::{INCOMING_REPLICA, Log, MAX_ELECTION_COUNT, MAX_ENTRY_COUNT, OUTGOING_REPLICA};
 use stateright::{Model, Property};
 use tiermem_consensus::{RecoveryState, VOTER_COUNT};
@@ -29,6 +31,9 @@ pub const ONE_LEADER_PER_TERM: &str = "one leader boot per term";
 pub const COMMITTED_ENTRIES_SURVIVE: &str = "no committed entry is lost or replaced";
 /// The name of a safety property.
 pub const NO_STALE_READ: &str = "no stale read";
+
+/// The initial core consists of the replicas before this one.
+const INITIAL_CORE_END: usize = 3;
 
 /// The limits of one run. It starts with an elected leader and one committed entry.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -52,6 +57,12 @@ pub struct Bounds {
     /// Replaces one voter by joint consensus, which takes two entries.
     #[arg(long)]
     pub replacement: bool,
+    /// Lets a leader start and end a core, which takes one entry each.
+    #[arg(long)]
+    pub core: bool,
+    /// Starts with a committed core, which leaves the entries for its end and what follows.
+    #[arg(long)]
+    pub initial_core: bool,
 }
 
 /// A rule that a variant removes.
@@ -69,6 +80,20 @@ pub enum Rule {
     InstanceBinding,
     /// A removed replica ignores older configurations.
     Tombstone,
+    /// With a core, three active voters are no quorum unless two of them are in it.
+    CoreMajority,
+    /// Those two must be active.
+    ActiveCore,
+    /// Those two need a third voter.
+    ThirdVoter,
+    /// A quorum needs two voters of a core as soon as the log has its start.
+    AppendedCoreStart,
+    /// A quorum needs three active voters until the start of the core is applied.
+    AppliedCoreStart,
+    /// A quorum needs three active voters as soon as the log has the end of the core.
+    AppendedCoreEnd,
+    /// A quorum needs two voters of a core until its end is applied.
+    AppliedCoreEnd,
 }
 
 /// The model of one Raft group.
@@ -110,10 +135,14 @@ impl RestartModel {
             history: Default::default(),
         };
         let (history, log) = (&mut state.history, Log::INITIAL);
-        history.entries[0] = state::Entry { term: 1, log, ..Default::default() };
+        history.entries[0] =
+            state::Entry { term: 1, log, has_core: self.bounds.initial_core, ..Default::default() };
         history.elections[0] =
             state::Election { term: 1, log, committed: log, is_won: true, ..Default::default() };
         (history.entry_count, history.election_count, history.committed) = (1, 1, log);
+        for replica in &mut state.replicas[..INITIAL_CORE_END] {
+            replica.cores = self.bounds.initial_core.into();
+        }
         match leader {
             Some(leader) => state.replicas[leader].role = Some(0),
             None => state.replicas.iter_mut().for_each(|replica| replica.rejoin_entry = 1),
@@ -129,6 +158,7 @@ impl Model for RestartModel {
     /// A healthy group, and a group after a power cut.
     fn init_states(&self) -> Vec<State> {
         let mut leaders = vec![Some(0), None];
+        leaders.extend(self.bounds.initial_core.then_some(Some(INITIAL_CORE_END)));
         leaders.extend(self.bounds.replacement.then_some(Some(OUTGOING_REPLICA)));
         leaders.into_iter().map(|leader| self.create_initial_state(leader)).collect()
     }
@@ -171,6 +201,16 @@ impl Model for RestartModel {
                     let mut entries = replica.acknowledgements.iter().map(|replies| replies.active);
                     entries.any(|entry| entry > 0) && replica.log == Log::INITIAL
                 })
+            }));
+        }
+        if self.bounds.initial_core && self.bounds.restarts + self.bounds.data_losses > 0 {
+            // Without a core, the restarted voter could rejoin only through a fourth one.
+            let name = "a voter rejoins while two others are absent";
+            properties.push(Property::sometimes(name, |_, state: &State| {
+                let (voters, history) = (&state.replicas[..VOTER_COUNT], &state.history);
+                history.restart_count + history.data_loss_count > 0
+                    && voters.iter().all(|replica| replica.rejoin_entry == 0 && !replica.is_lost)
+                    && voters.iter().filter(|replica| replica.log == Log::INITIAL).count() == 2
             }));
         }
         if self.bounds.replacement {

@@ -36,8 +36,7 @@ impl Log {
 
 /// The progress of the replacement of one voter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[allow(missing_docs)]
-pub enum Configuration {
+pub(super) enum Configuration {
     #[default]
     Old,
     Joint,
@@ -47,10 +46,6 @@ pub enum Configuration {
 impl Configuration {
     pub(super) fn get_successor(self) -> Self {
         if self == Self::Old { Self::Joint } else { Self::New }
-    }
-
-    pub(super) fn get_predecessor(self) -> Self {
-        if self == Self::New { Self::Joint } else { Self::Old }
     }
 }
 
@@ -62,6 +57,10 @@ pub(super) struct Entry {
     pub log: Log,
     /// The configuration after that log is applied.
     pub configuration: Configuration,
+    /// The last entry of that log that changes the configuration or the core; 0 if none does.
+    pub last_change: u8,
+    /// Whether that entry starts a core. [`Replica::cores`] has its voters.
+    pub has_core: bool,
     /// The term of the leader that committed it first.
     pub commit_term: Option<u8>,
 }
@@ -74,8 +73,8 @@ pub(super) struct Election {
     pub log: Log,
     /// The prefix of `log` that this leader has committed; empty before its first commit.
     pub committed: Log,
-    /// The configuration that the candidate or leader has applied.
-    pub configuration: Configuration,
+    /// The last change of the configuration or the core that the candidate or leader has applied.
+    pub applied_change: u8,
     pub is_won: bool,
     /// The first election of the same node in this term. Only variants record it.
     pub origin: u8,
@@ -137,6 +136,8 @@ pub(super) struct Replica {
     pub role: Option<u8>,
     /// One bit for each election that this node started. Only variants record it.
     pub campaigns: u8,
+    /// One bit for each entry that starts a core with this node.
+    pub cores: u8,
     pub votes: [Replies; MAX_ELECTION_COUNT],
     /// The values are entry numbers.
     pub acknowledgements: [Replies; MAX_ELECTION_COUNT],
@@ -160,7 +161,7 @@ impl Replica {
         let flags = u8::from(is_empty) | u8::from(is_lost) << 1 | u8::from(is_removed) << 2;
         let role = role.unwrap_or(u8::MAX);
         let bytes = [term << 4 | rejoin_entry, log.0, flags << 4 | campaigns, role];
-        let mut packed = u128::from(u32::from_le_bytes(bytes));
+        let mut packed = u128::from(u32::from_le_bytes(bytes)) << u8::BITS | u128::from(self.cores);
         for index in 0..MAX_ELECTION_COUNT {
             let bits = self.votes[index].pack_fields() << Replies::PACKED_BITS
                 | self.acknowledgements[index].pack_fields();
@@ -209,6 +210,10 @@ impl State {
 
     pub(super) fn get_last_entry(&self, log: Log) -> &Entry {
         &self.history.entries[usize::from(log.get_last_entry())]
+    }
+
+    pub(super) fn get_entry(&self, entry: u8) -> &Entry {
+        &self.history.entries[usize::from(entry)]
     }
 
     /// Whether the boot that started `election` is still its candidate or leader.

@@ -1,11 +1,10 @@
 //! The actions of the restart model.
 
 use tiermem_consensus::RecoveryState;
-use tiermem_consensus::quorum::{LostNodes, compute_quorum_value};
 use tiermem_proto::NodeId;
 
 use super::state::{
-    Configuration, Election, Entry, Log, OUTGOING_REPLICA, Replica, Replies, State,
+    Configuration, Election, Entry, History, Log, OUTGOING_REPLICA, Replica, Replies, State,
 };
 use super::{RestartModel, Rule};
 
@@ -22,15 +21,17 @@ pub enum Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Action {
-    /// Starts the next election, with the configuration that the replica has applied.
-    Campaign { replica: usize, term: u8, configuration: Configuration },
+    /// Starts the next election, with the last change that the replica has applied.
+    Campaign { replica: usize, term: u8, applied_change: u8 },
     /// Grants a vote.
     Vote { replica: usize, election: u8 },
     /// Adds the next entry to the log that the leader has in memory.
     Propose { election: u8, changes_configuration: bool },
+    /// Adds an entry that starts a core, with one bit for each of its `voters`, or ends it with none.
+    ProposeCore { election: u8, voters: u8 },
     /// Fsyncs the leader's log up to `entry` and acknowledges it. The leader does so too.
     Append { replica: usize, election: u8, entry: u8 },
-    /// The leader applies a committed configuration change.
+    /// The leader applies a committed change of the configuration or the core.
     ApplyConfiguration { election: u8 },
     /// The leader begins a read although it lacks a committed entry.
     BeginRead { election: u8 },
@@ -45,7 +46,7 @@ pub enum Action {
 }
 
 impl RestartModel {
-    fn has_rule(&self, rule: Rule) -> bool {
+    pub(super) fn has_rule(&self, rule: Rule) -> bool {
         self.removed_rule != Some(rule)
     }
 
@@ -95,16 +96,17 @@ impl RestartModel {
         let has_committed = record.committed != Log::default();
         if history.entry_count <= self.bounds.entries {
             actions.push(Action::Propose { election, changes_configuration: false });
-            if self.bounds.replacement
-                && has_committed
-                && record.configuration != Configuration::New
-                && record.configuration == state.get_last_entry(record.log).configuration
-            {
-                actions.push(Action::Propose { election, changes_configuration: true });
+            let &Entry { configuration, last_change, has_core, .. } =
+                state.get_last_entry(record.log);
+            let may_change = has_committed && record.applied_change == last_change;
+            if may_change && has_core {
+                actions.push(Action::ProposeCore { election, voters: 0 });
+            } else if may_change {
+                self.list_changes(state, election, configuration, actions);
             }
         }
         let committed = Log(record.log.0 & history.committed.0);
-        if state.get_last_entry(committed).configuration > record.configuration {
+        if state.get_last_entry(committed).last_change > record.applied_change {
             actions.push(Action::ApplyConfiguration { election });
         }
         if has_committed
@@ -115,25 +117,46 @@ impl RestartModel {
         }
     }
 
+    fn list_changes(
+        &self,
+        state: &State,
+        election: u8,
+        configuration: Configuration,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.bounds.replacement && configuration != Configuration::New {
+            actions.push(Action::Propose { election, changes_configuration: true });
+        }
+        if self.bounds.core && configuration != Configuration::Joint {
+            let bits = self.memberships[configuration as usize].voters.iter().map(|id| 1 << id.0);
+            let all_voters: u8 = bits.sum();
+            let cores =
+                (0..all_voters).filter(|set| set.count_ones() == 3 && set & !all_voters == 0);
+            let leader = state.replicas.iter().position(|replica| replica.role == Some(election));
+            let cores = cores.filter(|set| leader.is_some_and(|leader| set >> leader & 1 == 1));
+            actions.extend(cores.map(|voters| Action::ProposeCore { election, voters }));
+        }
+    }
+
     fn list_campaigns(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
         let replica = &state.replicas[index];
         if replica.is_empty || state.history.election_count > self.bounds.elections {
             return;
         }
         // An append carries the commit index, so only the last change in a log can be unapplied.
-        let latest = state.get_last_entry(replica.log).configuration;
-        let committed = state.get_last_entry(Log(replica.log.0 & state.history.committed.0));
-        let configurations = [Configuration::Old, Configuration::Joint, Configuration::New];
-        for configuration in configurations {
-            if (latest.get_predecessor()..=committed.configuration).contains(&configuration)
-                && self.is_voter(index, configuration)
+        let latest = state.get_last_entry(replica.log).last_change;
+        let earlier_log = Log(state.get_entry(latest).log.0 & !(1 << latest));
+        let previous = (latest > 0).then(|| state.get_last_entry(earlier_log).last_change);
+        for applied_change in previous.into_iter().chain([latest]) {
+            if state.history.committed.contains(applied_change)
+                && self.is_voter(index, state.get_entry(applied_change).configuration)
             {
                 let terms = replica.term + 1..=self.bounds.elections + 1;
                 let terms = terms.filter(|term| self.keeps_terms_dense(state, *term));
                 actions.extend(terms.map(|term| Action::Campaign {
                     replica: index,
                     term,
-                    configuration,
+                    applied_change,
                 }));
             }
         }
@@ -172,7 +195,7 @@ impl RestartModel {
             if is_counted
                 && (record.term > replica.term || repeats_vote)
                 && get_rank(record.log) >= get_rank(replica.log)
-                && self.is_voter(index, record.configuration)
+                && self.is_voter(index, state.get_entry(record.applied_change).configuration)
             {
                 actions.push(Action::Vote { replica: index, election });
             }
@@ -197,28 +220,29 @@ impl RestartModel {
     pub(super) fn apply_action(&self, state: &mut State, action: Action) {
         let history = &mut state.history;
         match action {
-            Action::Campaign { replica, term, configuration } => {
-                self.start_election(state, replica, term, configuration);
+            Action::Campaign { replica, term, applied_change } => {
+                self.start_election(state, replica, term, applied_change);
             }
             Action::Vote { replica, election } => self.grant_vote(state, replica, election),
             Action::Propose { election, changes_configuration } => {
-                let record = &mut history.elections[usize::from(election)];
-                let last_entry = history.entries[usize::from(record.log.get_last_entry())];
-                let configuration = match changes_configuration {
-                    true => last_entry.configuration.get_successor(),
-                    false => last_entry.configuration,
-                };
-                record.log.0 |= 1 << history.entry_count;
-                history.entries[usize::from(history.entry_count)] =
-                    Entry { term: record.term, log: record.log, configuration, commit_term: None };
-                history.entry_count += 1;
+                let entry = add_entry(history, election, changes_configuration);
+                if changes_configuration {
+                    entry.configuration = entry.configuration.get_successor();
+                }
+            }
+            Action::ProposeCore { election, voters } => {
+                for (index, replica) in state.replicas.iter_mut().enumerate() {
+                    replica.cores |= (voters >> index & 1) << history.entry_count;
+                }
+                add_entry(history, election, true).has_core = voters != 0;
             }
             Action::Append { replica, election, entry } => {
                 self.append_entries(state, replica, election, entry);
             }
             Action::ApplyConfiguration { election } => {
                 let record = &mut history.elections[usize::from(election)];
-                record.configuration = record.configuration.get_successor();
+                let last_entry = history.entries[usize::from(record.log.get_last_entry())];
+                record.applied_change = last_entry.last_change;
                 self.count_replies(state, election);
             }
             Action::BeginRead { election } => history.stale_reader = Some(election),
@@ -254,7 +278,7 @@ impl RestartModel {
         self.discard_unused_replies(state);
     }
 
-    fn start_election(&self, state: &mut State, index: usize, term: u8, applied: Configuration) {
+    fn start_election(&self, state: &mut State, index: usize, term: u8, applied_change: u8) {
         let (election, mut origin) = (state.history.election_count, 0);
         if self.tracks_origins() {
             let campaigns = state.replicas[index].campaigns;
@@ -265,7 +289,7 @@ impl RestartModel {
         }
         let log = state.replicas[index].log;
         state.history.elections[usize::from(election)] =
-            Election { term, log, configuration: applied, origin, ..Election::default() };
+            Election { term, log, applied_change, origin, ..Election::default() };
         state.history.election_count += 1;
         (state.replicas[index].term, state.replicas[index].role) = (term, Some(election));
         self.grant_vote(state, index, election);
@@ -316,7 +340,7 @@ impl RestartModel {
         let index = usize::from(election);
         let mut record = state.history.elections[index];
         let has_quorum = |value, get_replies: &dyn Fn(&Replica) -> Replies| {
-            self.has_quorum(state, state.history.elections[index].configuration, value, get_replies)
+            self.has_quorum(state, &state.history.elections[index], value, get_replies)
         };
         let vote_index = self.get_vote_index(state, election);
         record.is_won = record.is_won || has_quorum(1, &|replica| replica.votes[vote_index]);
@@ -340,26 +364,6 @@ impl RestartModel {
         history.elections[index] = record;
     }
 
-    /// Whether a quorum has reached `value`, for any subset of the declarations of loss.
-    fn has_quorum(
-        &self,
-        state: &State,
-        configuration: Configuration,
-        value: u8,
-        get_replies: &dyn Fn(&Replica) -> Replies,
-    ) -> bool {
-        let lost = (0..).zip(&state.replicas).filter(|(_, replica)| replica.is_lost);
-        let lost: Vec<NodeId> = lost.map(|(id, _)| NodeId(id)).collect();
-        let get_report =
-            |node: NodeId| get_replies(&state.replicas[node.0 as usize]).select_reply(value);
-        (0..1_u32 << lost.len()).any(|subset| {
-            let known = lost.iter().enumerate().filter(|(bit, _)| subset >> bit & 1 == 1);
-            let known: LostNodes = known.map(|(_, node)| (*node, false)).collect();
-            let membership = &self.memberships[configuration as usize];
-            compute_quorum_value(membership, &known, get_report) >= value.into()
-        })
-    }
-
     /// Merges states that differ only in replies which can no longer change a decision.
     fn discard_unused_replies(&self, state: &mut State) {
         for election in 0..state.history.election_count {
@@ -367,8 +371,7 @@ impl RestartModel {
             let (record, is_running) = (state.history.elections[index], state.is_running(election));
             if !is_running && !self.tracks_origins() {
                 let log = if record.is_won { record.log } else { Log::INITIAL };
-                let configuration = Configuration::default();
-                state.history.elections[index] = Election { log, configuration, ..record };
+                state.history.elections[index] = Election { log, applied_change: 0, ..record };
             }
             for replica in &mut state.replicas {
                 if (record.is_won || !is_running) && !self.tracks_origins() {
@@ -386,6 +389,18 @@ impl RestartModel {
             }
         }
     }
+}
+
+fn add_entry(history: &mut History, election: u8, is_change: bool) -> &mut Entry {
+    let (record, id) = (&mut history.elections[usize::from(election)], history.entry_count);
+    let previous = history.entries[usize::from(record.log.get_last_entry())];
+    let last_change = if is_change { id } else { previous.last_change };
+    record.log.0 |= 1 << id;
+    history.entry_count += 1;
+    let entry = &mut history.entries[usize::from(id)];
+    *entry =
+        Entry { term: record.term, log: record.log, last_change, commit_term: None, ..previous };
+    entry
 }
 
 fn restart_replica(replica: &mut Replica, disk: Disk, next_entry: u8) {

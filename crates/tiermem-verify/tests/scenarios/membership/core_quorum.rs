@@ -1,0 +1,122 @@
+//! The core of a group whose other two voters are absent.
+
+use anyhow::{Context, Result};
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_verify::simulation::ClusterOptions;
+
+use super::{declare_lost, ensure_unavailable, wait_for_replacement};
+use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds};
+
+const CORE: [usize; 3] = [0, 1, 2];
+const ABSENT: [usize; 2] = [3, 4];
+
+/// Cuts off the `ABSENT` machines, which stay active, until the others have had time to form a core.
+async fn form_core(scenario: &Scenario) -> Result<()> {
+    scenario.write_turns().await?;
+    scenario.cluster.partition(&ABSENT);
+    scenario.write_turn(0).await?;
+    sleep_seconds(4).await;
+    Ok(())
+}
+
+#[test]
+fn each_voter_of_a_core_restarts_without_the_absent_ones() -> Result<()> {
+    run_script(async |scenario| {
+        form_core(scenario).await?;
+        scenario.spawn_load();
+        for machine in CORE {
+            scenario.cluster.power_off(machine);
+            sleep_seconds(3).await;
+            scenario.cluster.power_on(machine);
+            scenario.write_turn(0).await.with_context(|| format!("machine={machine}"))?;
+            sleep_seconds(2).await;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn voter_of_a_core_rejoins_with_an_empty_disk() -> Result<()> {
+    run_script(async |scenario| {
+        form_core(scenario).await?;
+        scenario.cluster.wipe(2);
+        scenario.cluster.power_on(2);
+        scenario.write_turn(0).await
+    })
+}
+
+/// With a quorum on the other side, the rollback would hide its entries from the core.
+#[test]
+fn one_voter_of_a_core_and_the_two_absent_ones_are_no_quorum() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        form_core(scenario).await?;
+        let image = cluster.capture_image(2);
+        scenario.write_turn(0).await?;
+        cluster.partition(&CORE[..2]);
+        ensure_unavailable(scenario, &[0, 2, 3], 3).await?;
+        cluster.power_off(2);
+        cluster.restore_image(2, &image);
+        cluster.get_machine(2).reset_directory_identity();
+        cluster.partition(&ABSENT);
+        cluster.power_on(2);
+        scenario.read(0).await?;
+        scenario.write_turn(0).await
+    })
+}
+
+#[test]
+fn core_with_two_restarted_voters_waits_for_all_voters() -> Result<()> {
+    run_script(async |scenario| {
+        form_core(scenario).await?;
+        CORE[1..].iter().for_each(|machine| scenario.cluster.power_off(*machine));
+        CORE[1..].iter().for_each(|machine| scenario.cluster.power_on(*machine));
+        ensure_unavailable(scenario, &CORE, 5).await
+    })
+}
+
+#[test]
+fn core_ends_when_the_absent_voters_return_or_are_replaced() -> Result<()> {
+    for are_replaced in [false, true] {
+        run_script(async |scenario| {
+            let cluster = &scenario.cluster;
+            form_core(scenario).await?;
+            if are_replaced {
+                ABSENT.iter().for_each(|machine| cluster.destroy(*machine));
+                ABSENT.iter().for_each(|_| drop(cluster.add_machine()));
+                wait_for_replacement(scenario, ABSENT[0]).await?;
+            }
+            scenario.wait_until_healthy().await?;
+            CORE[..2].iter().for_each(|machine| cluster.power_off(*machine));
+            scenario.write_turn(0).await
+        })
+        .with_context(|| format!("are_replaced={are_replaced}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn declaration_resumes_a_group_that_has_lost_two_voters_of_its_core() -> Result<()> {
+    run_script(async |scenario| {
+        form_core(scenario).await?;
+        scenario.write_turn(0).await?;
+        CORE[..2].iter().for_each(|machine| scenario.cluster.destroy(*machine));
+        scenario.cluster.heal();
+        declare_lost(scenario, 2, &CORE[..2], false).await?;
+        scenario.read(0).await?;
+        CORE[..2].iter().for_each(|_| drop(scenario.cluster.add_machine()));
+        Ok(())
+    })
+}
+
+/// A build of that version could not apply the entry.
+#[test]
+fn cluster_version_5_forms_no_core() -> Result<()> {
+    let options = ClusterOptions { initial_version: ClusterVersion::V5, ..ClusterOptions::new(0) };
+    run_script_with_options(options, async |scenario| {
+        form_core(scenario).await?;
+        scenario.cluster.power_off(2);
+        scenario.cluster.power_on(2);
+        ensure_unavailable(scenario, &CORE, 5).await
+    })
+}

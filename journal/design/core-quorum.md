@@ -1,0 +1,24 @@
+# The core quorum
+
+**Problem.** A restarted voter counts only after a quorum has committed its `Rejoin`. While a zone with two voters is down, one more restart therefore stops the shard until the zone
+returns or is declared lost. On 15 nodes, that stopped 6 of 31 groups.
+
+| Option | Result |
+|---|---|
+| Accept two active voters and a recovering one | One rollback loses a write: the recovering voter may have committed it with the two absent ones. `--without recovering-vote` shows it. |
+| Replace the absent voters early | It helps only once the copy is complete, and puts a majority in one zone. |
+| Mark the absent voters as not rejoined, and count a majority of the rest | Not built. It needs no new state, but the pending `Rejoin` of a returned voter would raise the quorum before that voter counts. |
+| Two entries to start a core and two to end it, as in joint consensus | Not built. The unapplied entry in the log can stand for the joint state. |
+| One entry each; a quorum must satisfy the applied core and every unapplied one | Chosen |
+
+**Rule.** With a core, a quorum is two active voters of the core and any third voter, or all voters as before. Two such pairs share a voter that was active in both, and an active voter has forgotten nothing.
+The third voter only supplies the third disk, so it may be recovering, empty or outside the core. A core therefore needs no commit floor.
+
+**Cost.** One voter of the core and the two others are no quorum. No rule avoids that: if both sides could decide, one rollback of the shared voter would hide a write. It takes four voters that are absent
+at once, or a partition that changes sides within a heartbeat; the case that the core solves takes three. A restart in the first two seconds of an outage is not covered.
+
+**Details that matter.**
+
+- The leader proposes the end of a core only while a plain quorum answers. Otherwise that entry would block the `Rejoin` of a restarted voter for good.
+- raft-rs commits on any three acknowledgements, so with a core it sees only clamped ones.
+- `Membership` is embedded in released encodings and cannot grow. A core is encoded as an outgoing half that is a subset of the voters, so it ends before a voter is replaced.
