@@ -7,3 +7,4 @@
 | `identical_snapshot_without_a_control_quorum_changes_no_shard` | It passes `assume_no_other_quorum`, so that the declaration still takes effect. | The same |
 | The operators of `simulate` and `chaos` | The first names several destroyed machines in one command if the error advises that. The second also follows the advice of warnings. | The same |
 | `new_leader_does_not_refer_to_a_pack_that_the_old_leader_deleted` | It runs unchanged at cluster version 5. At version 6, it cuts off no second current voter. | It failed on the accepted cost of the [core](../design/core-quorum.md): one of its voters and the two returned ones are no quorum. |
+| `node_that_missed_a_revocation_refuses_declare_lost` | It passes `assume_no_other_quorum`. | It declares nodes lost without the archive and a control leader (QUORUM-76). |

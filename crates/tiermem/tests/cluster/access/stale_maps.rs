@@ -19,7 +19,9 @@ impl SecureCluster {
     /// Asks the first node to declare the node with `index` lost.
     async fn declare_lost(&self, token: Option<&Token>, index: usize) -> Result<()> {
         let names = vec![self.cluster.node(index).name().to_owned()];
-        let request = api::DeclareLostRequest { names, ..Default::default() };
+        // The archive is stopped.
+        let request =
+            api::DeclareLostRequest { names, assume_no_other_quorum: true, ..Default::default() };
         let mut stub = AdminClient::new(self.open_channel(0).await);
         let result = stub.declare_lost(create_request(token, &[], request)).await;
         result.map(drop).map_err(|status| Error::from_status(&status).unwrap())
