@@ -1,6 +1,6 @@
 # ERASE-35: the erasure of segments waits for uploads
 
-One cause is fixed. ERASE-35 stays open, because the rolling upgrade with seed 1 was not repeated with the fix.
+One cause is fixed. The rolling upgrade with seed 1 now passes on idle cores. ERASE-35 stays open, because the history check still shows it on saturated ones.
 
 ## Evidence
 
@@ -29,6 +29,25 @@ Packs have their own queue and task, `Task::PackRewrite`. A group that must leav
 - Saturated CPUs may trigger the upload limit on a healthy archive: a read counts as slow at 1.5 times the fastest one plus 100 ms and its transfer time.
 - The deadline counts from the start of the last complete pass, so two passes of over 45 s miss it even if no step is stuck.
 
+## Durations of the steps
+
+These come from the debug log of `tiermem_holder::erasure` in an optimized build. The saturated run is the history check with seed 7101, on 18 cores with a load
+average of about 100. It stayed unhealthy for 150 s. The runs differ in their workloads too.
+
+| Step; mean and maximum in seconds | Upgrade, idle | History, saturated |
+|---|---|---|
+| Node: the shards empty and release its segments | 7.9; 27 | 11.6; 38 |
+| Node: running migrations end | 1.7; 3 | 5.2; 26 |
+| Node: truncation of the log | 3.7; 12 | 4.0; 13 |
+| Node: rewrite of the index | 1.1; 1 | 1.9; 7 |
+| Shard: running migrations end | 1.2; 17 | 2.0; 47 |
+| Shard: packs are rewritten | 2.5; 17 | 3.7; 71 |
+| Shard: backups with rewritten packs expire | 5.7; 11 | 2.5; 61 |
+| Shard: packs are deleted | 3.6; 15 | 3.0; 34 |
+
+A step of a shard includes any time in which another node led it. No single step is stuck: the late nodes were each at another one, and after the load had ended,
+`erase` took 6 s in the development build. A pass is a chain of waits for background work, which the scheduler slows on a busy node, and two passes of 45 s miss the deadline.
+
 ## Next step
 
-Repeat the run with debug logs of `tiermem_holder::erasure`, which record each step, on an idle and on a saturated machine.
+Raise the priority of the work of a pass once it has used a third of the deadline. A deadline of 90 s is far below the default.

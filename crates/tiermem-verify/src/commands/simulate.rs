@@ -50,6 +50,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             && offset < arguments.count
         {
             let seed = arguments.seed.wrapping_add(offset);
+            let _span = tracing::error_span!("run", seed).entered();
             let start_time = std::time::Instant::now();
             match run_seed(seed) {
                 Ok(summary) => {
