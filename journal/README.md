@@ -57,6 +57,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Framework adapters](design/framework-adapters.md)
 - [Fuzzing the decoders](design/fuzzing.md)
 - [Health conditions](design/health-conditions.md)
+- [The HTTP and JSON API](design/http-api.md)
 - [One owner of the identity of a cluster](design/identity-crate.md)
 - [An independent check of the guarantees](design/independent-check.md)
 - [The index and the Raft log](design/index-and-log.md)
@@ -108,6 +109,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Deleting a tenant](design/tenant-deletion.md)
 - [Review of fault tests that were changed after a failure](design/test-changes.md)
 - [The cluster time as an interval](design/time-bounds.md)
+- [Tokens for one namespace, their expiry, and the audit log](design/token-limits.md)
 - [A TTL starts with a later log entry](design/ttl-stamps.md)
 - [Turn throughput](design/turn-throughput.md)
 - [Violated invariants](design/violated-invariants.md)

@@ -348,6 +348,25 @@ impl Client {
         Ok(Call::new(async move { Ok(client.erase_within(max_wait, |_| {}).await?.lost_nodes) }))
     }
 
+    fn create_token(
+        &self,
+        py: Python<'_>,
+        tenant: String,
+        namespace: Option<String>,
+        lifetime_us: Option<u64>,
+        label: String,
+    ) -> PyResult<Call> {
+        use tiermem_client::api::{CreateTokenRequest, LimitedToken};
+        let client = self.get_client(py)?;
+        let mut request = CreateTokenRequest { label, ..Default::default() };
+        if namespace.is_some() || lifetime_us.is_some() {
+            request.limited = Some(LimitedToken { tenant, namespace, lifetime_us });
+        } else {
+            request.tenant = tenant;
+        }
+        Ok(Call::new(async move { Ok(client.create_token(request).await?.expose().to_owned()) }))
+    }
+
     fn delete_namespace(
         &self,
         py: Python<'_>,

@@ -12,6 +12,7 @@ EXPECTED_OUTPUTS = {
     "langgraph_agent.py": ["The thread has 4 messages.", "The thread has 8 messages."],
     "langgraph_store.py": ["0 memories from earlier runs", "3 memories from earlier runs"],
     "openai_agents_session.py": ["This is question 1.", "This is question 2."],
+    "user_token.py": ["visit 1. I see ['example-bela']", "visit 2."],
 }
 
 

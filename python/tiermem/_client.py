@@ -14,6 +14,7 @@ from ._arguments import (
     check_list,
     check_optional_integer,
     check_string,
+    convert_microseconds,
     convert_name_range,
     convert_timeout,
     create_type_error,
@@ -112,6 +113,25 @@ def erase(self: ClientBase, *, timeout: float | timedelta = math.inf) -> Operati
     return run_call(self._native.erase(convert_timeout(timeout)))
 
 
+def create_token(
+    self: ClientBase,
+    tenant: str = "default",
+    *,
+    namespace: str | None = None,
+    expires_in: float | timedelta | None = None,
+    label: str = "",
+) -> Operation[str]:
+    """Create a token for the data of `tenant`. It needs the admin role.
+
+    With `namespace`, the token gives access only to that namespace. With `expires_in`, it is
+    refused after that many seconds.
+    """
+    tenant, label = check_string("tenant", tenant), check_string("label", label)
+    namespace = None if namespace is None else check_string("namespace", namespace)
+    lifetime_us = convert_microseconds("expires_in", expires_in, timedelta)
+    return run_call(self._native.create_token(tenant, namespace, lifetime_us, label))
+
+
 def prefetch(
     self: ClientBase, namespace: str, *, max_bytes: int | None = None
 ) -> Operation[list[str]]:
@@ -173,6 +193,7 @@ class Client(ClientBase):
 
     delete_namespace = make_blocking(delete_namespace)
     erase = make_blocking(erase)
+    create_token = make_blocking(create_token)
     prefetch = make_blocking(prefetch)
     set_target = make_blocking(set_target)
     set_ttl = make_blocking(set_ttl)
@@ -220,6 +241,7 @@ class AsyncClient(ClientBase):
 
     delete_namespace = make_async(delete_namespace)
     erase = make_async(erase)
+    create_token = make_async(create_token)
     prefetch = make_async(prefetch)
     set_target = make_async(set_target)
     set_ttl = make_async(set_ttl)

@@ -3,12 +3,17 @@
 //! The table is part of the cluster map, so each node checks tokens without the control group.
 //! Token IDs are never reused: a node can tell a revoked token from one it has not heard of yet.
 
+mod token;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::limits::{check_limit, validate_bound, validate_tenant};
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind};
+
+pub use self::token::{TokenLimits, TokenRecord};
 
 /// Every node holds and stores the whole table.
 const MAX_TENANT_COUNT: u64 = 10_000;
@@ -21,30 +26,6 @@ pub struct Quota {
     pub stored_bytes: Option<u64>,
     /// The requests that each node accepts from it in one second.
     pub requests_per_second: Option<u64>,
-}
-
-/// A token, without its secret.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TokenRecord {
-    /// `None` for an admin token, and [`Self::METRICS_SCOPE`] for a metrics token.
-    pub tenant: Option<Arc<str>>,
-    /// The SHA-256 of the secret.
-    pub secret_hash: [u8; 32],
-    /// A note of the operator.
-    pub label: String,
-    /// The wall-clock time of its creation.
-    pub creation_time_us: u64,
-}
-
-impl TokenRecord {
-    /// The `tenant` of a token that can only read metrics. It is not a valid tenant name, so the
-    /// token matches neither a tenant nor the admin role.
-    pub const METRICS_SCOPE: &str = "(metrics)";
-
-    /// Whether the token can only read metrics.
-    pub fn is_for_metrics(&self) -> bool {
-        self.tenant.as_deref() == Some(Self::METRICS_SCOPE)
-    }
 }
 
 /// A change of the [`AccessTable`]. Repeating one has no further effect.
@@ -65,6 +46,29 @@ pub enum AccessCommand {
     CreateToken(TokenRecord),
     /// Removes a token.
     RevokeToken(u64),
+    /// Removes the tokens that have expired.
+    RemoveExpiredTokens {
+        /// A cluster time that has certainly passed.
+        time_us: u64,
+    },
+}
+
+impl AccessCommand {
+    /// Fails if a node of cluster `version` could not decode the command.
+    pub fn check_version(&self, version: ClusterVersion) -> Result<(), Error> {
+        let has_limits = match self {
+            Self::CreateToken(token) => token.limits != TokenLimits::default(),
+            command => matches!(command, Self::RemoveExpiredTokens { .. }),
+        };
+        if has_limits && !version.supports(Feature::TOKEN_LIMITS) {
+            return Err(Error::invalid_argument(format!(
+                "cluster version {} has no tokens with a namespace or an expiry; upgrade all nodes, \
+                 and run `tiermem upgrade finalize`",
+                version.0
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// All tenants and tokens.
@@ -72,7 +76,7 @@ pub enum AccessCommand {
 pub struct AccessTable {
     /// By name. `default` always exists.
     pub tenants: BTreeMap<Arc<str>, Quota>,
-    /// The valid tokens, by ID.
+    /// The tokens that are not revoked, by ID. Some may have expired.
     pub tokens: BTreeMap<u64, TokenRecord>,
     /// The highest ID that has been issued.
     pub last_token_id: u64,
@@ -87,7 +91,8 @@ impl Default for AccessTable {
 
 /// The error of a call whose token `id` is not in the table.
 pub fn create_token_denial(id: u64) -> Error {
-    let message = format!("token {id} has been revoked, or does not belong to this cluster");
+    let message =
+        format!("token {id} has been revoked, has expired, or does not belong to this cluster");
     Error::new(ErrorKind::PermissionDenied, message)
 }
 
@@ -159,6 +164,9 @@ impl AccessTable {
                 return Err(Error::new(ErrorKind::NotFound, format!("token {id} does not exist")));
             }
             AccessCommand::RevokeToken(id) => drop(self.tokens.remove(&id)),
+            AccessCommand::RemoveExpiredTokens { time_us } => {
+                self.tokens.retain(|_, token| !token.limits.has_expired(time_us));
+            }
         }
         Ok(())
     }
@@ -176,7 +184,13 @@ mod tests {
 
     fn create_token(hash_byte: u8) -> AccessCommand {
         let (tenant, secret_hash) = (Some("a".into()), [hash_byte; 32]);
-        CreateToken(TokenRecord { tenant, secret_hash, label: String::new(), creation_time_us: 0 })
+        CreateToken(TokenRecord {
+            tenant,
+            secret_hash,
+            label: String::new(),
+            creation_time_us: 0,
+            limits: TokenLimits::default(),
+        })
     }
 
     #[test]

@@ -25,7 +25,9 @@ mod slowness;
 mod splits;
 mod tenant_deletion;
 
-pub use access::{AccessCommand, AccessTable, Quota, TokenRecord, create_token_denial};
+pub use access::{
+    AccessCommand, AccessTable, Quota, TokenLimits, TokenRecord, create_token_denial,
+};
 pub use archive_state::{ArchiveCommand, ArchiveState};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
 pub use backup::{ControlBackup, RestoreOrigin};

@@ -4,6 +4,7 @@
 //! then the least recently used. It does not choose a connection with a call in progress.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -45,6 +46,7 @@ struct ConnectionTable {
 }
 
 struct ConnectionState {
+    client_address: SocketAddr,
     usage: Mutex<Usage>,
     eviction: CancellationToken,
 }
@@ -86,16 +88,20 @@ impl LimitedListener {
             table.evict_idle_connections();
             let _ = timeout(RETRY_INTERVAL, table.connection_closed.notified()).await;
         }
-        let socket = loop {
+        let (socket, client_address) = loop {
             match self.listener.accept().await {
-                Ok((socket, _)) => break socket,
+                Ok(connection) => break connection,
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
             table.evict_idle_connections();
             sleep(RETRY_INTERVAL).await;
         };
         let usage = Usage { call_count: 0, is_authenticated: false, last_use_time: Instant::now() };
-        let state = Arc::new(ConnectionState { usage: usage.into(), eviction: Default::default() });
+        let state = Arc::new(ConnectionState {
+            client_address,
+            usage: usage.into(),
+            eviction: Default::default(),
+        });
         let id = table.next_id.fetch_add(1, Relaxed);
         table.connections.lock().insert(id, state.clone());
         (socket, ConnectionPermit { id, handle: ConnectionHandle { table: table.clone(), state } })
@@ -148,6 +154,11 @@ impl Drop for ConnectionPermit {
 }
 
 impl ConnectionHandle {
+    /// The remote address of the connection.
+    pub fn get_client_address(&self) -> SocketAddr {
+        self.state.client_address
+    }
+
     /// Records the start of an authenticated call.
     pub fn begin_call(&self) -> CallGuard {
         let mut usage = self.state.usage.lock();

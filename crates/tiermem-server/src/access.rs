@@ -5,15 +5,16 @@
 //!   as soon as the cluster map of this node has it, and counts the request.
 //! - Both read only local state, so they work while the control group is down.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, ORIGIN};
-use tiermem_control::{AccessTable, ClusterMap, create_token_denial};
+use tiermem_control::{AccessTable, ClusterMap, TokenLimits, create_token_denial};
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{
     DEFAULT_TENANT, Error, ErrorKind, FORWARDED_MAP_VERSION_METADATA_KEY,
-    FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result, TENANT_METADATA_KEY, api, limits,
+    FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result, TENANT_METADATA_KEY, TimeBounds, api, limits,
 };
 use tiermem_security::{Credentials, SecretHash, TokenParts};
 
@@ -32,6 +33,9 @@ pub(crate) struct Principal {
     pub token_id: Option<u64>,
     /// The map version in which a forwarding node has authorized the call, or else `u64::MAX`.
     map_version: u64,
+    /// The limits of `token_id`.
+    pub limits: TokenLimits,
+    pub client_address: SocketAddr,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,10 +99,10 @@ impl Principal {
         }
     }
 
-    /// Removes the names of other tenants from the shard boundaries, unless the caller is an admin.
+    /// Removes the names that the caller may not read from the shard boundaries.
     pub fn redact_routing(&self, map: &ClusterMap, mut routing: api::Routing) -> api::Routing {
         if self.role == Role::Tenant {
-            hide_boundaries(map, self.get_tenant(), &mut routing);
+            hide_boundaries(map, self.get_tenant(), self.limits.namespace.as_deref(), &mut routing);
             for shard in &mut routing.shards {
                 shard.start_key = GroupKey::redact_boundary(&shard.start_key, self.get_tenant());
                 shard.end_key = GroupKey::redact_boundary(&shard.end_key, self.get_tenant());
@@ -161,8 +165,14 @@ impl AccessControl {
     }
 
     /// Identifies the caller of a gRPC call or of an HTTP request, by its `headers`.
-    pub fn authenticate(&self, service: &NodeService, headers: &HeaderMap) -> Result<Principal> {
-        let mut principal = self.verify_token(service, extract_bearer_token(headers)?)?;
+    pub fn authenticate(
+        &self,
+        service: &NodeService,
+        headers: &HeaderMap,
+        client_address: SocketAddr,
+    ) -> Result<Principal> {
+        let mut principal =
+            self.verify_token(service, extract_bearer_token(headers)?, client_address)?;
         if let Some(selection) = headers.get(TENANT_METADATA_KEY) {
             let selection = selection.to_str().unwrap_or_default();
             limits::validate_tenant(selection)?;
@@ -180,8 +190,12 @@ impl AccessControl {
         let map_version = parse_number_header(headers, FORWARDED_MAP_VERSION_METADATA_KEY)?;
         principal.map_version = map_version.unwrap_or(u64::MAX);
         if let Some(id) = parse_number_header(headers, FORWARDED_TOKEN_METADATA_KEY)? {
-            check_token_is_known(&get_map(service)?.access, id)?;
+            let table = &get_map(service)?.access;
+            check_token_is_known(table, id)?;
             principal.token_id = Some(id);
+            // `admit` refuses a token that is not in the table.
+            principal.limits =
+                table.tokens.get(&id).map(|token| token.limits.clone()).unwrap_or_default();
         }
         Ok(principal)
     }
@@ -198,6 +212,12 @@ impl AccessControl {
         }
         let (map, tenant) = (get_map(service)?, principal.get_tenant());
         principal.require_valid_token(&map.access)?;
+        if principal.limits.expiry_time_us.is_some() {
+            let clock = &service.get_node()?.member.clock;
+            // Only the estimate includes a recent pause, and only the last round excludes a jump.
+            let latest_us = clock.estimate_bounds()?.latest_us;
+            principal.limits.check_expiry(TimeBounds { latest_us, ..clock.get_last_bounds()? })?;
+        }
         // A node forwards as an admin, so a forwarded request counts once.
         match (map.access.get_quota(tenant)?.requests_per_second, principal.role, metering) {
             (Some(rate), Role::Tenant, Metering::Counted) => self.rate_limiter.admit(tenant, rate),
@@ -215,9 +235,20 @@ impl AccessControl {
         }
     }
 
-    fn verify_token(&self, service: &NodeService, token: Option<&str>) -> Result<Principal> {
-        let operator =
-            Principal { role: Role::Admin, tenant: None, token_id: None, map_version: u64::MAX };
+    fn verify_token(
+        &self,
+        service: &NodeService,
+        token: Option<&str>,
+        client_address: SocketAddr,
+    ) -> Result<Principal> {
+        let operator = Principal {
+            role: Role::Admin,
+            tenant: None,
+            token_id: None,
+            map_version: u64::MAX,
+            limits: TokenLimits::default(),
+            client_address,
+        };
         let Some(token) = token else {
             return match self.file_tokens.is_empty() {
                 true => Ok(operator),
@@ -236,7 +267,7 @@ impl AccessControl {
             )));
         }
         if parts.id != 0 {
-            return verify_stored_token(&get_map(service)?.access, parts);
+            return verify_stored_token(&get_map(service)?.access, parts, client_address);
         }
         match parts.tenant.is_none() && self.file_tokens.contains(&parts.secret_hash) {
             true => Ok(operator),
@@ -279,7 +310,11 @@ fn check_token_is_known(table: &AccessTable, id: u64) -> Result<()> {
     Ok(())
 }
 
-fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Principal> {
+fn verify_stored_token(
+    table: &AccessTable,
+    parts: TokenParts<'_>,
+    client_address: SocketAddr,
+) -> Result<Principal> {
     if is_metrics_token(table, &parts) {
         return Err(create_denial(format!("token {} can only read /metrics", parts.id)));
     }
@@ -289,5 +324,12 @@ fn verify_stored_token(table: &AccessTable, parts: TokenParts<'_>) -> Result<Pri
         .filter(|record| record.secret_hash == secret_hash && record.tenant.as_deref() == tenant)
         .ok_or_else(|| create_token_denial(id))?;
     let role = if tenant.is_some() { Role::Tenant } else { Role::Admin };
-    Ok(Principal { role, tenant: record.tenant.clone(), token_id: Some(id), map_version: u64::MAX })
+    Ok(Principal {
+        role,
+        tenant: record.tenant.clone(),
+        token_id: Some(id),
+        map_version: u64::MAX,
+        limits: record.limits.clone(),
+        client_address,
+    })
 }

@@ -1,5 +1,7 @@
 //! The `Access` service.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use tiermem_control::{AccessCommand, Quota, TokenRecord};
 use tiermem_proto::api::access_server::Access;
@@ -9,7 +11,11 @@ use tiermem_security::{Secret, Token};
 use tonic::{Request, Response};
 
 use crate::gateway::{Gateway, run_change};
-use crate::grpc::{Reply, extract_request_id, get_principal};
+use crate::grpc::{Reply, extract_request_id, find_audited_call, get_principal};
+use crate::token_limits::{remove_expired_tokens, resolve_limits};
+
+/// With this delay, frequent creations of tokens share one removal of the expired ones.
+const EXPIRED_TOKEN_RETENTION: Duration = Duration::from_secs(60);
 
 /// The secret that all attempts of `request` share, or a new one unless they are deduplicated: a late
 /// attempt would then make a revoked secret valid again.
@@ -50,6 +56,9 @@ impl Access for Gateway {
         let service = self.confirm_admin(&request).await?;
         let api::DeleteTenantRequest { name, recursive, incarnation } = request.into_inner();
         limits::validate_tenant(&name)?;
+        if !recursive {
+            remove_expired_tokens(&service, Duration::ZERO).await?;
+        }
         let map = service.get_node()?.member.get_map();
         // The API counts incarnations from 1. With `None`, the deletion spares any existing tenant.
         let is_named = |current: &u64| incarnation.is_none_or(|named| named == current + 1);
@@ -102,15 +111,19 @@ impl Access for Gateway {
         request: Request<api::CreateTokenRequest>,
     ) -> Reply<api::CreateTokenResponse> {
         let service = self.confirm_admin(&request).await?;
-        let api::CreateTokenRequest { tenant, admin, metrics, label } = request.get_ref().clone();
-        if [admin, metrics, !tenant.is_empty()].into_iter().filter(|is_set| *is_set).count() != 1 {
-            return Err(Error::invalid_argument(
-                "set exactly one of `tenant`, `admin` and `metrics`",
-            )
-            .into());
+        let api::CreateTokenRequest { tenant, admin, metrics, label, limited } =
+            request.get_ref().clone();
+        let roles = [!tenant.is_empty(), admin, metrics, limited.is_some()];
+        if roles.into_iter().filter(|is_set| *is_set).count() != 1 {
+            let message = "set exactly one of `tenant`, `admin`, `metrics` and `limited`";
+            return Err(Error::invalid_argument(message).into());
         }
-        let tenant = Some(tenant.as_str()).filter(|name| !name.is_empty());
+        let (tenant, token_limits) = match &limited {
+            Some(limited) => (Some(&*limited.tenant), resolve_limits(&service, limited).await?),
+            None => (Some(&*tenant).filter(|name| !name.is_empty()), Default::default()),
+        };
         tenant.map(limits::validate_tenant).transpose()?;
+        remove_expired_tokens(&service, EXPIRED_TOKEN_RETENTION).await?;
         let version = service.get_node()?.member.get_map().extension.cluster_version;
         let secret = resolve_secret(&request, version)?;
         let (secret_hash, creation_time_us) =
@@ -120,6 +133,7 @@ impl Access for Gateway {
             secret_hash,
             label,
             creation_time_us,
+            limits: token_limits,
         };
         let command = AccessCommand::CreateToken(record);
         let change = service.change_access_once(command, extract_request_id(&request)?);
@@ -130,6 +144,9 @@ impl Access for Gateway {
         let id = id.ok_or_else(|| {
             Error::new(ErrorKind::Conflict, "the token was revoked during its creation")
         })?;
+        if let Some(audited_call) = find_audited_call(&request) {
+            audited_call.created_token_id.get_or_init(|| id);
+        }
         let token = Token::new(tenant, id, &secret).expose().to_owned();
         Ok(Response::new(api::CreateTokenResponse { token }))
     }
@@ -151,6 +168,8 @@ impl Access for Gateway {
             tenant: token.tenant.as_deref().map(String::from),
             label: token.label.clone(),
             creation_time_us: token.creation_time_us,
+            namespace: token.limits.namespace.as_deref().map(String::from),
+            expiry_time_us: token.limits.expiry_time_us,
         });
         Ok(Response::new(api::TokenList { tokens: tokens.collect() }))
     }

@@ -4,12 +4,14 @@
 //! buffer. Every service but the two for data requires the admin role, whatever its methods do.
 //! The messages of a data call are counted against the share of its tenant.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::future::{BoxFuture, Either, Ready, ok};
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
+use tiermem_node::NodeService;
 use tiermem_proto::Result;
 use tiermem_security::{CallGuard, ConnectionHandle};
 use tonic::Status;
@@ -19,6 +21,7 @@ use tower::Service;
 
 use crate::access::{Principal, check_no_origin};
 use crate::account::StreamAccount;
+use crate::audit::AuditedCall;
 use crate::flow_control::connections::{begin_data_call, get_connection};
 use crate::flow_control::response_body::ResponseBody;
 use crate::gateway::Gateway;
@@ -37,21 +40,41 @@ struct AcceptedCall {
     guard: Option<CallGuard>,
     /// `None` for an operator call.
     accounting: Option<(DataMethod, Arc<StreamAccount>)>,
+    audited_call: Option<Arc<AuditedCall>>,
+}
+
+fn identify_caller(
+    gateway: &Gateway,
+    request: &Request<Body>,
+    call: &str,
+    client_address: SocketAddr,
+) -> Result<(Arc<NodeService>, Principal)> {
+    check_no_origin(request.headers())?;
+    let service = gateway.get_service()?;
+    // A caller learns the identity from these two calls.
+    if !matches!(call, "GetRouting" | "GetNodeStatus") {
+        gateway.check_cluster_identity(request.headers())?;
+    }
+    let principal = gateway.access.authenticate(&service, request.headers(), client_address)?;
+    Ok((service, principal))
 }
 
 fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<AcceptedCall> {
-    check_no_origin(request.headers())?;
-    let service = gateway.get_service()?;
-    // A caller learns the identity from these two methods.
-    if !matches!(request.uri().path().rsplit('/').next(), Some("GetRouting" | "GetNodeStatus")) {
-        gateway.check_cluster_identity(request.headers())?;
-    }
-    let principal = gateway.access.authenticate(&service, request.headers())?;
-    let method = DataMethod::parse_path(request.uri().path());
-    if method.is_none() {
-        principal.require_admin()?;
-    }
     let connection = get_connection(request.extensions())?.clone();
+    let (audit_log, client_address) = (&gateway.audit_log, connection.get_client_address());
+    let call = request.uri().path().rsplit('/').next().unwrap_or_default();
+    let (service, principal) = identify_caller(gateway, request, call, client_address)
+        .inspect_err(|error| audit_log.log_denial(call, client_address, None, error))?;
+    let (method, mut audited_call) = (DataMethod::parse_path(request.uri().path()), None);
+    if method.is_none() {
+        principal.require_admin().inspect_err(|error| {
+            audit_log.log_denial(call, client_address, Some(&principal), error);
+        })?;
+        audited_call = audit_log.begin_call(call, &principal);
+    }
+    if let Some(audited_call) = &audited_call {
+        request.extensions_mut().insert(Arc::downgrade(audited_call));
+    }
     let guard = begin_call(&connection, method)?;
     let accounting = method.map(|method| {
         let account = StreamAccount::open(&service, principal.get_tenant(), connection);
@@ -61,7 +84,7 @@ fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<Accepte
         (method, account)
     });
     request.extensions_mut().insert::<Principal>(principal);
-    Ok(AcceptedCall { guard, accounting })
+    Ok(AcceptedCall { guard, accounting, audited_call })
 }
 
 /// Protects the connection from eviction during the call. Operator calls, and the request for the
@@ -82,8 +105,15 @@ fn begin_call(
 }
 
 impl AcceptedCall {
+    fn complete_call(self, response: Response<Body>) -> Response<Body> {
+        if let Some(audited_call) = &self.audited_call {
+            audited_call.record_outcome(response.extensions().get());
+        }
+        response.map(|body| self.wrap_response_body(body))
+    }
+
     fn wrap_response_body(self, mut body: Body) -> Body {
-        let Self { guard, accounting } = self;
+        let Self { guard, accounting, .. } = self;
         if let Some((method, account)) = accounting {
             let mut charged_body = ResponseBody::new(body, account);
             // The other writes have empty responses, which are never refused.
@@ -118,8 +148,7 @@ where
         match accept_call(&self.gateway, &mut request) {
             Ok(call) => {
                 let response = self.inner.call(request);
-                let wrap_body = |body| call.wrap_response_body(body);
-                Either::Left(response.map_ok(|response| response.map(wrap_body)).boxed())
+                Either::Left(response.map_ok(|response| call.complete_call(response)).boxed())
             }
             Err(error) => Either::Right(ok(Status::from(error).into_http())),
         }

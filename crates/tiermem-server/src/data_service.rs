@@ -4,6 +4,7 @@
 //! the result. This file has the steps that those methods share: authorization, metering, deadlines,
 //! metrics, forwarding and the check after a read.
 
+mod authorization;
 mod forwarded_upload;
 mod streams;
 mod unary;
@@ -16,6 +17,7 @@ use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{ErrorKind, Result, api};
 use tokio::time::Instant;
 
+use self::authorization::Addressed;
 use crate::access::{Metering, Principal};
 use crate::gateway::{Effect, Gateway, run_until_stopped};
 use crate::monitoring::Measured;
@@ -64,48 +66,37 @@ impl DataService {
         self,
         serve_calls: impl FnOnce(Self) -> Task,
     ) -> Result<()> {
-        self.authorize(Metering::Exempt).await?;
+        self.authorize("pipeline", None, Metering::Exempt).await?;
         let tasks = self.service.environment.tasks.clone();
         tasks.spawn(serve_calls(self));
         Ok(())
-    }
-
-    /// Admits one call, and binds it to the tenant as that exists now. Each data method does this itself.
-    pub async fn authorize(&self, metering: Metering) -> Result<Caller<'_>> {
-        self.principal.confirm_absent_tenant(&self.service).await?;
-        // The version is read first, so the tenant existed in it or in a later one.
-        let map_version = self.service.get_node().map_or(0, |node| node.member.get_map().version);
-        self.check_access(metering)?;
-        Ok(self.principal.get_caller(map_version))
-    }
-
-    fn check_access(&self, metering: Metering) -> Result<()> {
-        self.gateway.access.admit(&self.service, &self.principal, metering)
     }
 
     /// Authorizes a call, runs the future of `start_call` on this node, and records its result.
     async fn run_call<'a, T: Measured, Call: Future<Output = Result<T>>>(
         &'a self,
         options: CallOptions,
+        request: &impl Addressed,
         effect: Effect,
         metering: Metering,
         start_call: impl FnOnce(Caller<'a>) -> Call,
     ) -> Result<T> {
         let mut timer = self.gateway.request_metrics.start_timer(T::OPERATION);
         timer.may_forward = options.may_forward;
-        let caller = timer.check(self.authorize(metering).await)?;
+        let call = T::OPERATION.get_label();
+        let caller = timer.check(self.authorize(call, request.get_namespace(), metering).await)?;
         let result = timer.record(run_with_deadline(options.deadline, start_call(caller)).await);
         if matches!(effect, Effect::None) {
             // A query that was delayed past the deletion of its tenant may have read the next one.
             // Its error can describe that data too.
-            self.check_access(Metering::Exempt)?;
+            self.check_access(call, Metering::Exempt)?;
         }
         result
     }
 
     /// Runs `run_locally` as a call, and then `forward` if this node does not lead and `options` allow it.
     /// Both end with an error when the boot stops.
-    async fn dispatch<Request, T: Measured, Forwarded: Future<Output = Result<T>>>(
+    async fn dispatch<Request: Addressed, T: Measured, Forwarded: Future<Output = Result<T>>>(
         &self,
         options: CallOptions,
         request: Request,
@@ -119,7 +110,7 @@ impl DataService {
             authorized_caller = Some(caller);
             run_until_stopped(service, effect, run_locally(service, caller, &request))
         };
-        let result = self.run_call(options, effect, metering, start_call).await;
+        let result = self.run_call(options, &request, effect, metering, start_call).await;
         let Some(caller) = authorized_caller.filter(|_| options.requires_forwarding(&result))
         else {
             return result;
@@ -140,7 +131,11 @@ impl DataService {
     }
 
     /// [`Self::dispatch`] for a counted request that is safe to repeat after any error.
-    async fn dispatch_query<Request, T: Measured, Forwarded: Future<Output = Result<T>>>(
+    async fn dispatch_query<
+        Request: Addressed,
+        T: Measured,
+        Forwarded: Future<Output = Result<T>>,
+    >(
         &self,
         options: CallOptions,
         request: Request,

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hyper::HeaderMap;
+use hyper::http::Extensions;
 use parking_lot::RwLock;
 use tiermem_admission::Resource;
 use tiermem_client::{Client, ClientCredentials, ClientOptions};
@@ -13,6 +14,8 @@ use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, Error, ErrorKind, Result};
 use crate::ServerError;
 use crate::access::{AccessControl, Principal};
 use crate::account::is_saturated;
+use crate::audit::AuditLog;
+use crate::flow_control::connections::get_connection;
 use crate::monitoring::RequestMetrics;
 use crate::security::Security;
 
@@ -22,6 +25,7 @@ pub(crate) struct Gateway {
     /// Has the admin role, so it must only be used through [`Gateway::get_forwarder`].
     forwarder: Client,
     pub access: Arc<AccessControl>,
+    pub audit_log: Arc<AuditLog>,
     pub request_metrics: Arc<RequestMetrics>,
     /// For calls to the gRPC API of other nodes.
     pub client_credentials: ClientCredentials,
@@ -48,7 +52,14 @@ impl Gateway {
             .map_err(|error| ServerError::InvalidOptions(error.message))?;
         let access = Arc::new(AccessControl::new(security.credentials.as_ref()));
         let (service, request_metrics) = (RwLock::new(service), Arc::default());
-        Ok(Self { service, forwarder, access, request_metrics, client_credentials })
+        Ok(Self {
+            service,
+            forwarder,
+            access,
+            audit_log: Arc::default(),
+            request_metrics,
+            client_credentials,
+        })
     }
 
     /// The client that takes the requests of `tenant` to the leader of their shard.
@@ -76,6 +87,13 @@ impl Gateway {
         self.get_service()?
             .get_node()
             .map_or(Ok(()), |node| node.member.check_identity(expected_id))
+    }
+
+    /// Logs `error` if it is a denial of the HTTP request with `extensions`, whose caller is unknown.
+    pub fn log_http_denial(&self, extensions: &Extensions, error: &Error) {
+        if let Ok(connection) = get_connection(extensions) {
+            self.audit_log.log_denial("http", connection.get_client_address(), None, error);
+        }
     }
 
     /// Whether unsent responses have used up their memory.

@@ -6,7 +6,8 @@ pub(crate) mod listener;
 pub(crate) mod method;
 pub(crate) mod request_body;
 
-use std::sync::Arc;
+use std::fmt::Debug;
+use std::sync::{Arc, Weak};
 
 use tiermem_client::{RequestId, parse_request_id};
 use tiermem_node::NodeService;
@@ -15,26 +16,33 @@ use tonic::{Code, Request, Response, Status};
 
 use crate::access::Principal;
 use crate::account::StreamAccount;
+use crate::audit::AuditedCall;
 use crate::gateway::{Gateway, confirm_token};
 
 /// The result of a gRPC method.
 pub(crate) type Reply<T> = Result<Response<T>, Status>;
 
 impl Gateway {
-    /// The current boot, if the caller is an admin.
-    pub fn authorize_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+    /// The current boot, if the caller is an admin. It passes the message to the audit log.
+    pub fn authorize_admin<T: Debug>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
         get_principal(request)?.require_admin()?;
+        if let Some(audited_call) = find_audited_call(request) {
+            audited_call.record_request(request.get_ref());
+        }
         self.get_service()
     }
 
     /// As [`Self::authorize_admin`], with a cluster map that has every reported change.
-    pub async fn confirm_admin<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+    pub async fn confirm_admin<T: Debug>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
         let service = self.authorize_admin(request)?;
         confirm_token(&service, get_principal(request)?).await?.map(|()| service)
     }
 
     /// As [`Self::confirm_admin`], for a call that must work without the control group.
-    pub async fn confirm_admin_token<T>(&self, request: &Request<T>) -> Result<Arc<NodeService>> {
+    pub async fn confirm_admin_token<T: Debug>(
+        &self,
+        request: &Request<T>,
+    ) -> Result<Arc<NodeService>> {
         let service = self.authorize_admin(request)?;
         confirm_token(&service, get_principal(request)?).await.map(|_refresh| service)
     }
@@ -48,6 +56,11 @@ pub(crate) fn extract_request_id<T>(request: &Request<T>) -> Result<Option<Reque
 
 pub(crate) fn get_principal<T>(request: &Request<T>) -> Result<&Principal> {
     request.extensions().get().ok_or_else(|| Error::internal("the call was not authenticated"))
+}
+
+/// The audit record of an operator call, if it has one.
+pub(crate) fn find_audited_call<T>(request: &Request<T>) -> Option<Arc<AuditedCall>> {
+    request.extensions().get::<Weak<AuditedCall>>()?.upgrade()
 }
 
 /// The account for the memory of the stream of `request`.

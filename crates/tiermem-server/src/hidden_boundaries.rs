@@ -1,4 +1,5 @@
-//! Keeps the group names in the shard boundaries of a deleted tenant from the next tenant of its name.
+//! Keeps the group names in the shard boundaries of a deleted tenant from the next tenant of its name,
+//! and those of other namespaces from a token that is limited to one.
 //!
 //! The routing of that tenant has no group names for such a namespace, so its clients let a node
 //! forward their calls. The cursor of a listing names the next shard by its ID.
@@ -15,14 +16,24 @@ use tiermem_proto::{GroupKey, api};
 /// Starts a cursor that has the ID of a shard in place of the group name in its start key.
 const ALIAS_PREFIX: &str = "\0tiermem-shard-boundary\0";
 
-/// Removes the group names from all boundaries of each namespace in which one predates `tenant`.
-pub(crate) fn hide_boundaries(map: &ClusterMap, tenant: &str, routing: &mut api::Routing) {
+/// Removes the group names from all boundaries of each namespace in which one predates `tenant`, or
+/// that is not `only_namespace`.
+pub(crate) fn hide_boundaries(
+    map: &ClusterMap,
+    tenant: &str,
+    only_namespace: Option<&str>,
+    routing: &mut api::Routing,
+) {
+    let prefix = only_namespace.map(|namespace| GroupKey::encode_prefix(tenant, namespace, ""));
     let old_shards = map.data_shards().filter(|(id, _)| map.predates_tenant(*id, tenant));
     let scopes: BTreeSet<_> =
         old_shards.filter_map(|(_, shard)| get_divided_scope(&shard.range.start)).collect();
     for shard in &mut routing.shards {
         for boundary in [&mut shard.start_key, &mut shard.end_key] {
-            if get_divided_scope(boundary).is_some_and(|scope| scopes.contains(scope)) {
+            let is_foreign =
+                prefix.as_ref().is_some_and(|key| resolve_in_namespace(boundary, key).is_none());
+            if is_foreign || get_divided_scope(boundary).is_some_and(|scope| scopes.contains(scope))
+            {
                 *boundary = hide_group_name(boundary);
             }
         }

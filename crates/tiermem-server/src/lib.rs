@@ -8,6 +8,7 @@ mod access;
 mod access_service;
 mod account;
 mod admin_service;
+mod audit;
 mod authentication;
 mod boot;
 mod data_service;
@@ -28,6 +29,7 @@ mod security;
 mod status;
 #[cfg(test)]
 mod tests;
+mod token_limits;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

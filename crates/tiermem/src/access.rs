@@ -11,7 +11,8 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tiermem_client::Client;
-use tiermem_client::api::{CreateTokenRequest, PutTenantRequest, Tenant, TokenInfo};
+use tiermem_client::api::{CreateTokenRequest, LimitedToken, PutTenantRequest, Tenant, TokenInfo};
+use tiermem_proto::round_up_to_microseconds;
 
 use crate::connection::{Connection, ReportArguments};
 use crate::output::{format_bytes, print_diagnostic, print_json, print_line, print_table};
@@ -57,8 +58,8 @@ pub struct QuotaArguments {
 pub enum TokenCommand {
     /// Create a token and print it; it cannot be shown again
     Create {
-        /// Tenant to whose data the token gives access
-        #[arg(value_name = "TENANT", required_unless_present_any = ["admin", "metrics"])]
+        /// Tenant to whose data the token gives access; optional with --namespace or --expires-in
+        #[arg(value_name = "TENANT", required_unless_present_any = ["admin", "metrics", "namespace", "expires_in"])]
         tenant_name: Option<String>,
         /// Create an admin token instead
         #[arg(long, conflicts_with = "tenant_name")]
@@ -66,6 +67,13 @@ pub enum TokenCommand {
         /// Create a token that can only read /metrics instead
         #[arg(long, conflicts_with_all = ["tenant_name", "admin"])]
         metrics: bool,
+        /// Limit the token to this namespace of the tenant
+        #[arg(long, value_name = "NAME", conflicts_with_all = ["admin", "metrics"])]
+        namespace: Option<String>,
+        /// Let the token of a tenant expire after this time, such as 1h
+        #[arg(long, value_name = "DURATION", conflicts_with_all = ["admin", "metrics"])]
+        #[arg(value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
         /// Note for `token list`
         #[arg(long, value_name = "TEXT", default_value = "")]
         label: String,
@@ -169,14 +177,29 @@ impl TokenCommand {
     /// Runs the subcommand.
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Create { tenant_name, admin, metrics, label, output, connection } => {
-                let request = CreateTokenRequest {
-                    tenant: tenant_name.unwrap_or_default(),
-                    admin,
-                    metrics,
-                    label,
-                };
-                create_token(&connection.create_client()?, request, output).await
+            Self::Create {
+                tenant_name,
+                admin,
+                metrics,
+                namespace,
+                expires_in,
+                label,
+                output,
+                connection,
+            } => {
+                let mut request =
+                    CreateTokenRequest { admin, metrics, label, ..Default::default() };
+                let client = connection.create_client()?;
+                if namespace.is_some() || expires_in.is_some() {
+                    request.limited = Some(LimitedToken {
+                        tenant: tenant_name.unwrap_or_else(|| client.get_tenant().to_owned()),
+                        namespace,
+                        lifetime_us: expires_in.map(round_up_to_microseconds),
+                    });
+                } else {
+                    request.tenant = tenant_name.unwrap_or_default();
+                }
+                create_token(&client, request, output).await
             }
             Self::List(ReportArguments { json, connection }) => {
                 print_tokens(&connection.create_client()?.list_tokens().await?, json)
@@ -218,9 +241,8 @@ async fn create_token(
 }
 
 fn print_tokens(tokens: &[TokenInfo], as_json: bool) -> Result<()> {
-    let format_time = |token: &TokenInfo| {
-        let time = UNIX_EPOCH + Duration::from_micros(token.creation_time_us);
-        humantime::format_rfc3339_seconds(time).to_string()
+    let format_time = |time_us: u64| {
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time_us)).to_string()
     };
     if as_json {
         let describe = |token: &TokenInfo| {
@@ -228,14 +250,23 @@ fn print_tokens(tokens: &[TokenInfo], as_json: bool) -> Result<()> {
                 "id": token.id,
                 "tenant": token.tenant,
                 "label": token.label,
-                "creation_time": format_time(token),
+                "creation_time": format_time(token.creation_time_us),
+                "namespace": token.namespace,
+                "expiry_time": token.expiry_time_us.map(format_time),
             })
         };
         return print_json(&tokens.iter().map(describe).collect());
     }
     let rows = tokens.iter().map(|token| {
         let tenant = token.tenant.clone().unwrap_or_else(|| "(admin)".into());
-        [token.id.to_string(), tenant, format_time(token), token.label.clone()]
+        let (id, creation_time) = (token.id.to_string(), format_time(token.creation_time_us));
+        let expiry_time = token.expiry_time_us.map_or("never".into(), format_time);
+        let namespace = token.namespace.as_ref().map_or("(all)".into(), |name| format!("{name:?}"));
+        [id, tenant, creation_time, expiry_time, namespace, token.label.clone()]
     });
-    print_table([["ID", "TENANT", "CREATED", "LABEL"].map(String::from)].into_iter().chain(rows))
+    print_table(
+        [["ID", "TENANT", "CREATED", "EXPIRES", "NAMESPACE", "LABEL"].map(String::from)]
+            .into_iter()
+            .chain(rows),
+    )
 }

@@ -21,6 +21,9 @@ pub const FORMAT_VARIABLE: &str = "TIERMEM_LOG_FORMAT";
 const DEPENDENCY_DIRECTIVES: &str = "lsm_tree=warn,lsm_tree::tree=error,raft_engine=warn,\
                                      raft_engine::file_pipe_log::pipe_builder=error";
 
+/// A `RUST_LOG` for other targets does not turn the audit log off; `audit=off` does.
+const AUDIT_DIRECTIVE: &str = "audit=info";
+
 /// The format of the log of a server.
 #[derive(Clone, Copy, ValueEnum)]
 pub enum LogFormat {
@@ -46,8 +49,9 @@ pub fn install_logger(server_format: Option<LogFormat>) {
     let directives = std::env::var(EnvFilter::DEFAULT_ENV).ok().filter(|text| !text.is_empty());
     let directives =
         directives.unwrap_or_else(|| format!("{default_level},{DEPENDENCY_DIRECTIVES}"));
-    let filter =
-        EnvFilter::builder().with_default_directive(default_level.into()).parse_lossy(directives);
+    let filter = EnvFilter::builder()
+        .with_default_directive(default_level.into())
+        .parse_lossy(format!("{AUDIT_DIRECTIVE},{directives}"));
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)

@@ -69,7 +69,9 @@ impl NodeService {
         command: AccessCommand,
         request_id: Option<api::RequestId>,
     ) -> Result<ClusterMap> {
-        submit_change(self.get_node()?, Command::Access(command), request_id).await
+        let node = self.get_node()?;
+        command.check_version(node.member.get_map().extension.cluster_version)?;
+        submit_change(node, Command::Access(command), request_id).await
     }
 
     /// Revokes the token `id`, and returns the names of the nodes that have not confirmed it. It fails

@@ -137,6 +137,9 @@ impl Feature {
     /// Map: a write that continues in another shard carries its entry and the token ID of its caller.
     pub const FORWARDED_WRITE_TOKENS: Self = Self(ClusterVersion::V6);
 
+    /// Map: a token can be limited to a namespace, and can expire.
+    pub const TOKEN_LIMITS: Self = Self(ClusterVersion::V6);
+
     /// Map: a seed writes a join marker to the archive before it registers a new node.
     pub const JOIN_MARKERS: Self = Self(ClusterVersion::V6);
 

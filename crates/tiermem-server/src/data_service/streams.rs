@@ -28,13 +28,15 @@ impl DataService {
         account: &StreamAccount,
         mut parts: impl Stream<Item = Result<commit_part::Part>> + Unpin + Send + 'static,
     ) -> Result<api::CommitResponse> {
-        let caller = self.authorize(Metering::Exempt).await?;
+        let call = Operation::CommitStream.get_label();
+        let caller = self.authorize(call, None, Metering::Exempt).await?;
         let Some(commit_part::Part::Header(header)) = parts.try_next().await? else {
             return Err(Error::invalid_argument("the commit stream must begin with `header`"));
         };
         let mut timer = self.gateway.request_metrics.start_timer(Operation::CommitStream);
         timer.may_forward = options.may_forward;
-        timer.check(self.check_access(Metering::for_commit(&header)))?;
+        let metering = Metering::for_commit(&header);
+        timer.check(self.authorize(call, Some(&header.namespace), metering).await)?;
         let parts = self.check_each_part(parts);
         let request_id = Arc::new(parking_lot::Mutex::new(header.request_id));
         let latest_id = request_id.clone();
@@ -105,13 +107,13 @@ impl DataService {
         Ok(parts.map_ok(|part| api::ExportPart { part: Some(part) }).boxed())
     }
 
-    /// Fails the parts of a stream from the moment that the token of the principal is revoked.
+    /// Fails the parts of a stream from the moment that the token of the principal is revoked or expires.
     fn check_each_part<T, Parts: Stream<Item = Result<T>>>(
         &self,
         parts: Parts,
     ) -> impl Stream<Item = Result<T>> + use<T, Parts> {
         let data_service = self.clone();
-        parts.map(move |part| data_service.check_access(Metering::Exempt).and(part))
+        parts.map(move |part| data_service.check_access("stream_part", Metering::Exempt).and(part))
     }
 }
 

@@ -24,8 +24,9 @@ impl DataService {
     ) -> Result<api::CommitResponse> {
         let options = CallOptions { deadline, may_forward: false };
         let commit = |caller| Box::pin(self.service.commit(caller, request));
-        let result =
-            self.run_call(options, Effect::Possible, Metering::for_commit(request), commit).await;
+        let result = self
+            .run_call(options, request, Effect::Possible, Metering::for_commit(request), commit)
+            .await;
         attach_request_id(result, request.request_id)
     }
 
@@ -41,7 +42,8 @@ impl DataService {
                 async move { read_small(self.service.get_node()?, caller.tenant, request).await },
             )
         };
-        let response = self.run_call(options, Effect::None, Metering::Counted, read).await?;
+        let response =
+            self.run_call(options, request, Effect::None, Metering::Counted, read).await?;
         if response.streamed {
             self.gateway.access.defer_read(&self.principal);
         }
@@ -157,14 +159,33 @@ impl DataService {
         Ok(page)
     }
 
+    /// A token that is limited to a namespace gets at most that name, and never a cursor.
     pub async fn list_namespaces(
+        &self,
+        options: CallOptions,
+        request: api::ListNamespacesRequest,
+    ) -> Result<api::NamePage> {
+        let Some(namespace) = self.principal.limits.namespace.as_deref() else {
+            return self.list_tenant_namespaces(options, request).await;
+        };
+        let is_selected = namespace.starts_with(&request.prefix) && *request.cursor < *namespace;
+        // A name is the first of all names that have it as their prefix.
+        let (prefix, cursor) = (namespace.to_owned(), String::new());
+        let request = api::ListNamespacesRequest { prefix, cursor, limit: 1, ..request };
+        let mut page = self.list_tenant_namespaces(options, request).await?;
+        page.names.retain(|name| is_selected && name == namespace);
+        page.next_cursor.clear();
+        Ok(page)
+    }
+
+    async fn list_tenant_namespaces(
         &self,
         options: CallOptions,
         request: api::ListNamespacesRequest,
     ) -> Result<api::NamePage> {
         let forward = async |client: Client, request| client.list_namespaces_page(request).await;
         let Some(shard_id) = request.shard_id else {
-            let caller = self.authorize(Metering::Counted).await?;
+            let caller = self.authorize("list", None, Metering::Counted).await?;
             // Without a cluster, the forwarder would retry until its timeout.
             self.service.get_node()?;
             return forward(self.gateway.get_caller_forwarder(caller)?, request).await;
@@ -212,7 +233,7 @@ impl DataService {
     }
 
     pub async fn get_routing(&self, request: api::GetRoutingRequest) -> Result<api::Routing> {
-        self.authorize(Metering::Exempt).await?;
+        self.authorize("get_routing", None, Metering::Exempt).await?;
         let member = &self.service.get_node()?.member;
         let sampled_bounds = match request.verify_time {
             true => Some(member.clock.sample_bounds().await?.into()),

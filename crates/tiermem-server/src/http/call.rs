@@ -75,12 +75,20 @@ pub(super) async fn exclude_browsers(
     });
     let mut response = match check {
         Ok(()) => next.run(request).await,
-        Err(error) => HttpError::from(error).into_response(),
+        Err(error) => {
+            gateway.log_http_denial(request.extensions(), &error);
+            HttpError::from(error).into_response()
+        }
     };
     for (name, value) in SECURITY_HEADERS {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response
+}
+
+/// A client renews its token after a 401, but not after a 403.
+fn convert_token_error(error: Error) -> HttpError {
+    HttpError::with_status_for_kind(error, ErrorKind::PermissionDenied, StatusCode::UNAUTHORIZED)
 }
 
 /// Gives the request its [`Call`], and counts its response against the share of its tenant.
@@ -91,11 +99,11 @@ pub(super) async fn authenticate_request(
 ) -> HttpResult<Response> {
     let (service, headers) = (gateway.get_service()?, request.headers());
     gateway.check_cluster_identity(headers)?;
-    let principal = gateway.access.authenticate(&service, headers).map_err(|error| {
-        let status = StatusCode::UNAUTHORIZED;
-        HttpError::with_status_for_kind(error, ErrorKind::PermissionDenied, status)
-    })?;
     let connection = get_connection(request.extensions())?.clone();
+    let client_address = connection.get_client_address();
+    let principal = (gateway.access.authenticate(&service, headers, client_address))
+        .inspect_err(|error| gateway.log_http_denial(request.extensions(), error))
+        .map_err(convert_token_error)?;
     let guard = begin_data_call(&connection)?;
     let account = StreamAccount::open(&service, principal.get_tenant(), connection);
     let request_id = get_header(headers, REQUEST_ID_METADATA_KEY)?;
@@ -105,6 +113,7 @@ pub(super) async fn authenticate_request(
         account: account.clone(),
         request_id: request_id.map(parse_request_id).transpose()?,
     };
+    call.service.confirm_lifetime("http").await.map_err(convert_token_error)?;
     request.extensions_mut().insert(call);
     let (mut head, body) = next.run(request).await.into_parts();
     if let Some(length @ 1..) = body.size_hint().exact() {

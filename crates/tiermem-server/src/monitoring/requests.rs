@@ -59,6 +59,12 @@ const OPERATIONS: [(&str, &[Tier]); 13] = [
     ("export_group", NO_TIER),
 ];
 
+impl Operation {
+    pub fn get_label(self) -> &'static str {
+        OPERATIONS[self as usize].0
+    }
+}
+
 /// The `tier` label.
 pub(super) fn get_tier_label(tier: Tier) -> &'static str {
     match tier {
@@ -170,7 +176,7 @@ impl RequestMetrics {
     }
 
     fn count_error(&self, operation: Operation, kind: &str) {
-        self.errors.with_label_values(&[OPERATIONS[operation as usize].0, kind]).inc();
+        self.errors.with_label_values(&[operation.get_label(), kind]).inc();
     }
 
     pub(super) fn collect_families(&self) -> Vec<MetricFamily> {

@@ -20,7 +20,9 @@ use super::explain::explain_group;
 use super::exposition::encode_metrics;
 use super::history::{NodeReport, RANGES};
 use super::sample::Sample;
-use crate::access::has_metrics_token;
+use crate::access::{Principal, create_denial, has_metrics_token};
+use crate::flow_control::connections::get_connection;
+use crate::gateway::Gateway;
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -124,6 +126,7 @@ fn convert_error(error: Error) -> Response {
 pub(crate) async fn handle_request(monitor: &Arc<Monitor>, request: &Parts) -> Response {
     let has_credentials = monitor.has_credentials;
     if let Err(reason) = check_browser_request(&request.uri, &request.headers, has_credentials) {
+        monitor.gateway.log_http_denial(&request.extensions, &create_denial(reason));
         return create_text_response(StatusCode::FORBIDDEN, reason);
     }
     if !matches!(request.method, Method::GET | Method::HEAD) {
@@ -156,11 +159,22 @@ fn has_archive_failure(monitor: &Monitor) -> bool {
     service.get_node().is_ok_and(|node| node.store.packs.get_health().has_failure())
 }
 
+fn authenticate_admin(gateway: &Gateway, request: &Parts) -> Result<Principal> {
+    let service = gateway.get_service()?;
+    let client_address = get_connection(&request.extensions)?.get_client_address();
+    let principal = (gateway.access.authenticate(&service, &request.headers, client_address))
+        .inspect_err(|error| gateway.log_http_denial(&request.extensions, error))?;
+    principal.require_admin().inspect_err(|error| {
+        gateway.audit_log.log_denial("http", client_address, Some(&principal), error);
+    })?;
+    Ok(principal)
+}
+
 async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result<Response> {
     let gateway = &monitor.gateway;
     let service = gateway.get_service()?;
     if request.uri.path() != "/metrics" || !has_metrics_token(&service, &request.headers) {
-        gateway.access.authenticate(&service, &request.headers)?.require_admin()?;
+        authenticate_admin(gateway, request)?;
     }
     match request.uri.path() {
         "/metrics" => {
@@ -191,7 +205,7 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
             }))
         }
         "/api/explain" => {
-            let principal = gateway.access.authenticate(&service, &request.headers)?;
+            let principal = authenticate_admin(gateway, request)?;
             if principal.token_id.is_some() {
                 crate::gateway::confirm_token(&service, &principal).await??;
             }

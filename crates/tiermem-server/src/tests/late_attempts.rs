@@ -31,9 +31,13 @@ async fn late_deletion_and_late_forwarded_write_spare_the_next_tenant() {
     let gateway = &nodes[0].gateway;
     let headers = [(TENANT_METADATA_KEY.parse().unwrap(), TENANT.parse().unwrap())];
     let service = gateway.get_service().unwrap();
-    let principal = gateway.access.authenticate(&service, &headers.into_iter().collect());
+    let principal = gateway.access.authenticate(
+        &service,
+        &headers.into_iter().collect(),
+        ([127, 0, 0, 1], 0).into(),
+    );
     let data_service = data_service::DataService::new(gateway.clone(), principal.unwrap()).unwrap();
-    let caller = data_service.authorize(access::Metering::Exempt).await.unwrap();
+    let caller = data_service.authorize("commit", None, access::Metering::Exempt).await.unwrap();
 
     client.delete_tenant(TENANT).await.unwrap();
     create_tenant(&client).await;

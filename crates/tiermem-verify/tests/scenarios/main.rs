@@ -41,5 +41,6 @@ mod space_pressure;
 mod splits;
 mod stalled_streams;
 mod tenants;
+mod token_limits;
 mod unequal_nodes;
 mod warm_copies;

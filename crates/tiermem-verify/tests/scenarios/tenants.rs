@@ -72,6 +72,7 @@ fn writes_in_flight_are_refused_after_the_revocation_of_their_token() -> Result<
         let service = scenario.get_service(scenario.find_leader()?)?;
         let caller = Caller { token_id: Some(1), ..create_tenant(&service).await? };
         let token = TokenRecord {
+            limits: Default::default(),
             tenant: Some(TENANT.into()),
             secret_hash: [0; 32],
             label: String::new(),
@@ -241,6 +242,7 @@ fn revocation_fails_while_unreached_nodes_can_serve_a_shard() -> Result<()> {
         let machine = control.into_iter().find(|index| !minority.contains(index));
         let service = scenario.get_service(machine.context("no node is in the majority")?)?;
         let token = TokenRecord {
+            limits: Default::default(),
             tenant: None,
             secret_hash: [0; 32],
             label: String::new(),

@@ -1,0 +1,22 @@
+# The HTTP and JSON API
+
+Only gRPC served data, so an agent outside Python and Rust needed generated code, and nobody could try a cluster with `curl`.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Port | A new one; that of gRPC; that of monitoring | Monitoring. A node has three consecutive ports, and a fourth would collide in existing deployments. HTTP/1.1 on the gRPC port would let browsers reach it. |
+| Checks | Copy those of the gRPC layer; share them | Shared: the Origin and identity checks, the stream account, the stall timers and the charged response body. Each handler only calls `DataService`. |
+| JSON types | The JSON mapping of protobuf; own types | Own types. That mapping has integers as strings, `KIND_BLOB` and internal fields, and no schema with limits. |
+| OpenAPI document | Written; generated | Generated with schemars from the types that decode the requests, so it cannot drift. |
+| Bytes in JSON | Base64; text or Base64 by a mode or a union | Base64 only. A text mode needs an answer for values that are not UTF-8, and raw objects already serve `curl`. |
+| `If-Match: *` or a list in a write | Read, then commit on that version; refuse | Refuse. A retry would read another version, and no longer match its request ID. |
+| Conditions of a `GET` | A metadata read, then the data; evaluate on the data read | On the data read, so the tag and the bytes have one version. Only a suffix range or a failed `If-Range` reads twice. |
+
+## Traps
+
+- Serde fills a struct from an array. `"delete_ranges": [[]]` would have deleted every object, so each struct must be a JSON object.
+- HTTP frameworks ignore unknown query parameters and headers. `DELETE GROUP?if_version=1`, or `If-Match` on it, would have been unconditional. Both are refused.
+- A node that answers and closes while the client still sends a body resets the connection, and the client sees a broken pipe in place of the error.
+  It now discards the body for up to 10 s.
+- Every `LimitExceeded` was first a 413. Schemathesis reported that for long names and page limits in 17 cases, its only finding in 2,595. Now only the size of a body is a 413.
+- Its check that valid data is accepted needs 400 and 410 as accepted statuses: no schema states that a request ID is recent, or that names are distinct.
