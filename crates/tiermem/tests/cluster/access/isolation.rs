@@ -100,3 +100,27 @@ async fn forwarded_calls_keep_their_tenant() {
     }
     assert!(list_namespaces(&secure.cluster.client).await.is_empty());
 }
+
+#[tokio::test]
+async fn limited_token_sees_only_the_shard_boundaries_of_its_namespace() {
+    let secure = SecureCluster::start().await;
+    let admin = &secure.cluster.client;
+    for name in ["own", "other"] {
+        let (tenant, namespace, group) = ("default".into(), name.into(), name.into());
+        let request = api::SplitShardRequest { shard_id: 0, tenant, namespace, group };
+        admin.split_shard(request).await.unwrap();
+    }
+    let (tenant, namespace) = ("default".into(), Some("own".into()));
+    let limited = Some(api::LimitedToken { tenant, namespace, lifetime_us: None });
+    let token = admin.create_token(api::CreateTokenRequest { limited, ..Default::default() }).await;
+    let client = secure.connect(Some(&token.unwrap()));
+    let shards = client.get_routing().await.unwrap().shards;
+    let boundaries = shards.iter().flat_map(|shard| [&shard.start_key, &shard.end_key]);
+    let names = boundaries.filter_map(|key| tiermem_proto::boundary::decode_group_name(key));
+    assert_eq!(Vec::from_iter(names.filter(|name| !name.is_empty())), ["own", "own"]);
+    for name in ["a", "z"] {
+        client.group("own", name).commit().put("state", name).await.unwrap();
+        let denial = client.group("other", name).get("state").await;
+        expect_error(denial, tiermem_client::ErrorKind::PermissionDenied);
+    }
+}
