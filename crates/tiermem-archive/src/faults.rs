@@ -120,6 +120,8 @@ pub(crate) enum RequestKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Failure {
     Unavailable,
+    /// Its prefix is over the request limit.
+    SlowDown,
     Full,
     ShortBody,
     LateWrite(Duration),

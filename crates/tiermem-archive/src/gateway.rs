@@ -1,9 +1,9 @@
-//! The HTTP layer in front of the S3 operations: counters, latency, bandwidth, faults and the
+//! The HTTP layer in front of the S3 operations: counters, latency, limits, faults and the
 //! administration paths, which are exempt from all four.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -14,12 +14,14 @@ use hyper::{Method, Request, StatusCode, http::request::Parts};
 use parking_lot::Mutex;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse, S3Error, StdError, s3_error};
+use tiermem_config::EmulatorConfig;
 use tokio::time::sleep;
 use tracing::{Dispatch, instrument::WithSubscriber};
 
 use crate::access::ADMINISTRATION_PREFIX;
 use crate::bandwidth::BandwidthLimiter;
 use crate::faults::{Failure, FaultInjector, RequestKind, RequestPlan};
+use crate::request_limits::RequestLimiter;
 use crate::s3::{Backend, create_full_error};
 use crate::store::Store;
 use crate::tasks::Tasks;
@@ -36,19 +38,21 @@ pub(crate) struct Gateway {
     service: S3Service,
     store: Arc<Store>,
     injector: Mutex<FaultInjector>,
+    request_limiter: Mutex<RequestLimiter>,
     bandwidth: Arc<BandwidthLimiter>,
     stats: Arc<Mutex<Stats>>,
 }
 
 impl Gateway {
-    pub fn new(store: Store, latency: Latency, bytes_per_second: u64) -> Self {
+    pub fn new(store: Store, latency: Latency, config: &EmulatorConfig) -> Self {
         let (store, tasks) = (Arc::new(store), Tasks::default());
         Self {
             service: S3ServiceBuilder::new(Backend::new(store.clone(), tasks.clone())).build(),
             tasks,
             store,
             injector: Mutex::new(FaultInjector::new(latency)),
-            bandwidth: Arc::new(BandwidthLimiter::new(bytes_per_second)),
+            request_limiter: Mutex::new(RequestLimiter::new(config)),
+            bandwidth: Arc::new(BandwidthLimiter::new(config.bandwidth.as_u64())),
             stats: Arc::default(),
         }
     }
@@ -64,8 +68,12 @@ impl Gateway {
         }
 
         let kind = classify_request(&head);
-        let plan = self.injector.lock().plan_request(kind);
+        let mut plan = self.injector.lock().plan_request(kind);
         self.count_request(kind, &plan);
+        if !self.request_limiter.lock().try_admit_request(kind, &head.uri, Instant::now()) {
+            self.stats.lock().throttled_requests += 1;
+            plan.failure = Some(Failure::SlowDown);
+        }
         // An upload is received at once and answered late. Otherwise its first megabytes would
         // collect in the socket buffers, and reach the disk in one burst.
         let is_upload = matches!(kind, RequestKind::Put);
@@ -80,6 +88,9 @@ impl Gateway {
         let response = match plan.failure {
             Some(Failure::Unavailable) => {
                 create_error_response(s3_error!(ServiceUnavailable, "injected fault: unavailable"))
+            }
+            Some(Failure::SlowDown) => {
+                create_error_response(s3_error!(SlowDown, "the prefix is over its request limit"))
             }
             Some(Failure::Full) => create_error_response(create_full_error("injected fault: full")),
             Some(Failure::LateWrite(delay)) => {

@@ -9,6 +9,7 @@ mod bandwidth;
 mod error;
 mod faults;
 mod gateway;
+mod request_limits;
 mod s3;
 mod server;
 mod stats;

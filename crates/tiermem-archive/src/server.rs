@@ -82,7 +82,7 @@ impl ArchiveServer {
         let store = tokio::task::spawn_blocking(move || Store::open(&data_directory, capacity))
             .await
             .expect("opening the store does not panic")?;
-        let gateway = Arc::new(Gateway::new(store, latency, emulator.bandwidth.as_u64()));
+        let gateway = Arc::new(Gateway::new(store, latency, &emulator));
         Ok(Self { listener, local_address, gateway, acceptor, access })
     }
 

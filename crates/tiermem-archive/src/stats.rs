@@ -23,6 +23,8 @@ pub struct Stats {
     pub downloaded_bytes: u64,
     /// Requests that were chosen for a fault.
     pub injected_faults: u64,
+    /// Requests that were refused, because their prefix was over its limit.
+    pub throttled_requests: u64,
     /// The stored objects of all buckets.
     pub object_count: u64,
     /// Their bytes, plus those of uploads in progress.

@@ -148,6 +148,10 @@ pub struct EmulatorConfig {
     /// Stored bytes above which uploads are refused.
     #[serde(serialize_with = "file::serialize_size")]
     pub capacity: ByteSize,
+    /// PUT and DELETE requests for one prefix above which the reply is 503. S3 permits 3,500.
+    pub prefix_writes_per_second: Option<std::num::NonZeroU32>,
+    /// The same for all other requests. S3 permits 5,500.
+    pub prefix_reads_per_second: Option<std::num::NonZeroU32>,
 }
 
 impl Default for EmulatorConfig {
@@ -157,6 +161,8 @@ impl Default for EmulatorConfig {
             latency_p99: Duration::from_millis(200),
             bandwidth: ByteSize::mb(200),
             capacity: ByteSize::gib(100),
+            prefix_writes_per_second: None,
+            prefix_reads_per_second: None,
         }
     }
 }

@@ -14,7 +14,7 @@ use super::multipart::MAX_PART_NUMBER;
 use super::upload::{ReceivedBody, format_etag};
 use crate::store::{Attributes, Destination, ListPage, ListQuery, ObjectRecord, Precondition};
 
-const READ_BUFFER_BYTES: u64 = 512 << 10;
+const READ_BUFFER_BYTES: u64 = 256 << 10;
 const MAX_PAGE_LENGTH: i32 = 1000;
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -115,7 +115,7 @@ impl S3 for Backend {
         let destination = self
             .call_store(|store| store.check_destination(&destination).map(|()| destination))
             .await?;
-        let ReceivedBody { staged, md5 } =
+        let ReceivedBody { staged, md5, checksums } =
             self.receive_body(&request.headers, body, Some(&destination)).await?;
         let (etag, attributes) = (format_etag(&md5), create_attributes(content_type, metadata));
         let record = self
@@ -123,6 +123,11 @@ impl S3 for Backend {
             .await?;
         Ok(S3Response::new(PutObjectOutput {
             e_tag: Some(record.get_etag()),
+            checksum_crc32: checksums.checksum_crc32,
+            checksum_crc32c: checksums.checksum_crc32c,
+            checksum_crc64nvme: checksums.checksum_crc64nvme,
+            checksum_sha1: checksums.checksum_sha1,
+            checksum_sha256: checksums.checksum_sha256,
             ..Default::default()
         }))
     }

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt};
 use hyper::HeaderMap;
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum, Crc32c, Md5};
-use s3s::{S3Result, dto::StreamingBlob, s3_error};
+use s3s::{S3Result, dto, dto::StreamingBlob, s3_error};
 use tiermem_proto::PACK_CONTENT_TYPE;
 use tokio::time::{Instant, timeout};
 
@@ -34,6 +34,8 @@ pub(super) struct ReceivedBody {
     pub staged: StagedData,
     /// Of the body or, for a pack, of its CRC-32C.
     pub md5: [u8; 16],
+    /// The computed values of the checksums that the request had.
+    pub checksums: dto::Checksum,
 }
 
 pub(super) fn format_etag(md5: &[u8; 16]) -> String {
@@ -99,9 +101,13 @@ fn get_signed_sha256(headers: &HeaderMap) -> Option<String> {
     Some(base64_simd::STANDARD.encode_to_string(digest))
 }
 
-fn create_hasher(headers: &HeaderMap) -> ChecksumHasher {
+fn has_checksum(headers: &HeaderMap, name: &str) -> bool {
     let trailer_name = get_header(headers, "x-amz-trailer").unwrap_or_default();
-    let is_sent = |name| headers.contains_key(name) || trailer_name.eq_ignore_ascii_case(name);
+    headers.contains_key(name) || trailer_name.eq_ignore_ascii_case(name)
+}
+
+fn create_hasher(headers: &HeaderMap) -> ChecksumHasher {
+    let is_sent = |name| has_checksum(headers, name);
     ChecksumHasher {
         crc32: is_sent(CRC32).then(Checksum::new),
         crc32c: is_sent(CRC32C).then(Checksum::new),
@@ -115,9 +121,8 @@ fn verify_checksums(
     headers: &HeaderMap,
     trailers: &[(String, String)],
     md5: &[u8; 16],
-    hasher: ChecksumHasher,
+    computed: dto::Checksum,
 ) -> S3Result<()> {
-    let computed = hasher.finalize();
     for (name, actual) in [
         ("content-md5", Some(base64_simd::STANDARD.encode_to_string(md5))),
         (CRC32, computed.checksum_crc32),
@@ -217,7 +222,9 @@ impl Backend {
         }
         self.call_store(move |_| Ok(writer.file.finish()?)).await?;
         let md5 = writer.md5.finalize();
-        verify_checksums(headers, &decoder.trailers, &md5, writer.hasher)?;
-        Ok(ReceivedBody { staged, md5 })
+        let mut checksums = writer.hasher.finalize();
+        verify_checksums(headers, &decoder.trailers, &md5, checksums.clone())?;
+        checksums.checksum_sha256.take_if(|_| !has_checksum(headers, SHA256));
+        Ok(ReceivedBody { staged, md5, checksums })
     }
 }

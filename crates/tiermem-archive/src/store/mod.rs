@@ -126,6 +126,13 @@ impl Bucket {
     }
 }
 
+/// Read-ahead would queue up to 8 MiB at once, ahead of the requests of the nodes that share the disk.
+fn disable_read_ahead(file: File) -> io::Result<File> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+    Ok(file)
+}
+
 /// The lock order is: `buckets`, a key lock, the index of a bucket.
 pub(crate) struct Store {
     layout: Layout,
@@ -305,7 +312,7 @@ impl Store {
             Ok(file) if file.metadata()?.len() < record.size => {
                 Err(StoreError::NoSuchKey(key.into()))
             }
-            file => Ok((file?, record)),
+            file => Ok((disable_read_ahead(file?)?, record)),
         }
     }
 
