@@ -7,6 +7,7 @@ use tiermem_placement::{Action, Attempt, Job, JobOutcome, Purpose, split_into_ba
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Epoch, Error, GroupKey, Result};
 use tiermem_shard::{Command, DurableTier, Outcome};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::copy::Copier;
 use crate::engine::Engine;
@@ -72,12 +73,17 @@ impl Remainder {
     }
 }
 
+/// Divides `jobs` into attempts.
+pub(crate) fn plan_batches(jobs: Vec<Job>) -> impl Iterator<Item = Vec<Job>> {
+    // Jobs without an upload must not wait for one, or fail because the archive is full.
+    let (uploads, others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(Job::needs_upload);
+    split_into_batches(others).into_iter().chain(split_into_batches(uploads))
+}
+
 impl Engine {
     /// Runs `jobs`, which have one purpose and distinct groups, in up to `concurrency` attempts.
     pub(crate) async fn run_jobs(&self, jobs: Vec<Job>, concurrency: usize) -> Remainder {
-        // Jobs without an upload must not wait for one, or fail because the archive is full.
-        let (uploads, others): (Vec<_>, Vec<_>) = jobs.into_iter().partition(Job::needs_upload);
-        let batches = split_into_batches(others).into_iter().chain(split_into_batches(uploads));
+        let batches = plan_batches(jobs);
         let mut results =
             stream::iter(batches).map(|batch| self.run_batch(batch)).buffer_unordered(concurrency);
         let mut total = Remainder::default();
@@ -90,11 +96,20 @@ impl Engine {
     }
 
     /// Runs `jobs`, which have one purpose and distinct groups, in one attempt.
-    pub(crate) async fn run_batch(&self, mut jobs: Vec<Job>) -> Remainder {
+    pub(crate) async fn run_batch(&self, jobs: Vec<Job>) -> Remainder {
+        self.run_batch_in_slot(jobs, None).await
+    }
+
+    /// As [`Self::run_batch`]. It holds `copy_slot` until the attempt has sent a pack or has ended.
+    pub(crate) async fn run_batch_in_slot(
+        &self,
+        mut jobs: Vec<Job>,
+        copy_slot: Option<OwnedSemaphorePermit>,
+    ) -> Remainder {
         let mut remainder = Remainder::default();
         let mut guard = self.claim_groups(&mut jobs, &mut remainder.deferred);
         if !jobs.is_empty() {
-            match self.run_attempt(jobs, &mut guard).await {
+            match self.run_attempt(jobs, &mut guard, copy_slot).await {
                 Ok(copy_error) => remainder.error = copy_error,
                 Err(error) => remainder.error = Some(error),
             }
@@ -124,6 +139,7 @@ impl Engine {
         &self,
         jobs: Vec<Job>,
         guard: &mut ClaimGuard<'_>,
+        copy_slot: Option<OwnedSemaphorePermit>,
     ) -> Result<Option<Error>> {
         let purpose = jobs[0].purpose;
         let reach_step = |side: &str, step: &str| {
@@ -143,7 +159,7 @@ impl Engine {
         let demotions = jobs.iter().filter(|job| job.target == Some(DurableTier::Archive));
         let demoted_groups: Vec<GroupKey> = demotions.map(|job| job.group.clone()).collect();
         let mut attempt = Attempt::new(epoch, jobs);
-        let copier = Copier::new(self, epoch, purpose);
+        let copier = Copier::new(self, epoch, purpose, copy_slot);
         loop {
             attempt.record_touches(|group| self.touches.pending.contains(group));
             let (action, topology) = {

@@ -18,10 +18,11 @@ use tiermem_proto::{
 };
 use tiermem_shard::PayloadRecord;
 use tiermem_storage::Payload;
-use tiermem_storage::pack::{ArchiveOperation, PackBuilder};
+use tiermem_storage::pack::{ArchiveOperation, Confirmation, PackBuilder};
 use tiermem_storage::scheduler::{CHUNK_BYTES, Priority};
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_transport::split_by_size;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use crate::engine::{Engine, TICK};
@@ -108,10 +109,17 @@ pub(crate) struct Copier<'a> {
     pending_uploads: Mutex<Vec<PendingUpload>>,
     /// Payloads that a read may have left in DRAM only for this promotion.
     transient_copies: Mutex<Vec<(GroupKey, PayloadId)>>,
+    /// It is released after the first PUT, so that the next attempt need not wait for the verification.
+    copy_slot: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(engine: &'a Engine, epoch: Epoch, purpose: Purpose) -> Self {
+    pub fn new(
+        engine: &'a Engine,
+        epoch: Epoch,
+        purpose: Purpose,
+        copy_slot: Option<OwnedSemaphorePermit>,
+    ) -> Self {
         let (pack_count, pin, first_error, pending_uploads, transient_copies) = Default::default();
         Self {
             engine,
@@ -122,6 +130,7 @@ impl<'a> Copier<'a> {
             first_error,
             pending_uploads,
             transient_copies,
+            copy_slot: Mutex::new(copy_slot),
         }
     }
 
@@ -232,13 +241,13 @@ impl<'a> Copier<'a> {
         let loaded = || items.iter().filter(|item| item.passes_through_leader());
         let has_upload = loaded().any(|item| item.task.additions.upload);
         // Before the memory is reserved, so that urgent uploads do not wait for these.
-        let _upload_permit = match has_upload && priority >= Priority::Demotion {
+        let upload_permit = match has_upload && priority >= Priority::Demotion {
             true => Some(migrator.store.packs.acquire_upload_permit().await),
             false => None,
         };
         let resource = if has_upload { Resource::UploadMemory } else { Resource::PromotionMemory };
         let loaded_bytes = loaded().map(|item| item.task.payload.size).sum();
-        let _permit = self.reserve_memory(resource, loaded_bytes).await;
+        let memory_permit = self.reserve_memory(resource, loaded_bytes).await;
         let payloads: Vec<_> =
             loaded().map(|item| (&item.task.group, &item.task.payload)).collect();
         let is_local = !payloads.is_empty() && !payloads.iter().any(|(_, p)| is_only_in_archive(p));
@@ -254,7 +263,8 @@ impl<'a> Copier<'a> {
             item.data = value.map_err(|error| self.record_error(error)).ok();
         }
         self.write_local_copies(&mut items, priority).await;
-        let pack_sizes = self.upload_pack(&mut items).await.into_iter().collect();
+        let permits = (upload_permit, memory_permit);
+        let pack_sizes = self.upload_pack(&mut items, permits).await.into_iter().collect();
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
             for location in added {
                 let target = if location.pack().is_some() { Tier::Archive } else { Tier::Nvme };
@@ -281,7 +291,8 @@ impl<'a> Copier<'a> {
         CopyReport { copies, pack_sizes }
     }
 
-    async fn upload_pack(&self, items: &mut [Item]) -> Option<(PackId, u64)> {
+    /// Drops the data of `items` and `permits` at the end of the PUT.
+    async fn upload_pack(&self, items: &mut [Item], permits: impl Sized) -> Option<(PackId, u64)> {
         let Engine { migrator, shard, upload_backoff, .. } = self.engine;
         let (mut builder, mut offsets, mut yield_offset) = (PackBuilder::default(), Vec::new(), 0);
         for (index, item) in items.iter_mut().enumerate().filter(|(_, i)| i.task.additions.upload) {
@@ -305,12 +316,18 @@ impl<'a> Copier<'a> {
         let pack =
             PackId { shard: shard.id, epoch: self.epoch, boot: migrator.member.boot, ordinal };
         let is_only_copy = offsets.iter().any(|(index, _)| items[*index].task.uploads_only_copy);
-        let result = self.engine.start_upload(pack, builder, is_only_copy).await;
+        let confirmation = match self.purpose {
+            Purpose::Demotion => Confirmation::Batched,
+            _ => Confirmation::Immediate,
+        };
+        let result = self.engine.start_upload(pack, builder, is_only_copy, confirmation).await;
+        items.iter_mut().for_each(|item| item.data = None);
+        drop((permits, self.copy_slot.lock().take()));
         let result = result.inspect_err(|_| upload_backoff.record_upload(false));
         let upload = result.map_err(|error| self.record_error(error)).ok()?;
         let size = upload.sent.size;
         match self.purpose {
-            // A client waits, so the packs of all rounds are read back together.
+            // A client waits, so the packs of all rounds are verified together.
             Purpose::Move => self.pending_uploads.lock().push(upload),
             _ => self
                 .engine

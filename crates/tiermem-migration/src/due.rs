@@ -3,20 +3,29 @@
 //! A group stays due until its work is done, so a pass may skip or fail any job.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::stream::{self, StreamExt};
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::reconciler::upload_batching::MIN_UPLOAD_BYTES;
 use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::parts::{DUE_IMMEDIATELY, list_due_payloads};
 use tiermem_shard::{Command, Touch, query};
+use tiermem_storage::pack::CONFIRMATION_BATCH_LENGTH;
+use tokio::sync::{Semaphore, mpsc};
 
+use crate::attempt::plan_batches;
 use crate::engine::{Engine, PAGE_LENGTH, STEP_GROUP_COUNT};
 use crate::job_limits::{JobLimits, sum_estimated_bytes};
 
+/// The attempts of a shard that read or send a pack.
 const UPLOAD_CONCURRENCY: usize = 3;
+/// These also wait for the confirmation of their packs, or cut over after the previous one.
+const ATTEMPT_CONCURRENCY: usize = UPLOAD_CONCURRENCY + 3 * CONFIRMATION_BATCH_LENGTH;
 const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
 /// The status counts at most this many due groups of a shard.
 const MAX_COUNTED_GROUPS: usize = 1 << 16;
@@ -72,9 +81,28 @@ impl Engine {
 
     /// Returns whether it has left nothing due.
     async fn process_due_groups(&self) -> Result<bool> {
+        let (sender, receiver) = mpsc::channel(1);
+        let (has_no_promotion, are_jobs_complete) =
+            futures::join!(self.scan_due_groups(sender), self.run_due_batches(receiver));
+        Ok(has_no_promotion? && are_jobs_complete)
+    }
+
+    /// Returns whether all jobs of `batches` have completed.
+    async fn run_due_batches(&self, mut batches: mpsc::Receiver<Vec<Job>>) -> bool {
+        let copy_slots = Arc::new(Semaphore::new(UPLOAD_CONCURRENCY));
+        stream::poll_fn(|context| batches.poll_recv(context))
+            .then(|jobs| copy_slots.clone().acquire_owned().map(|copy_slot| (jobs, copy_slot.ok())))
+            .map(|(jobs, copy_slot)| self.run_batch_in_slot(jobs, copy_slot))
+            .buffer_unordered(ATTEMPT_CONCURRENCY)
+            .fold(true, |is_complete, remainder| async move { is_complete && remainder.is_empty() })
+            .await
+    }
+
+    /// Sends the jobs of all due groups to `batches`. Returns whether there was no promotion.
+    async fn scan_due_groups(&self, batches: mpsc::Sender<Vec<Job>>) -> Result<bool> {
         let pass_time = self.member.get_aging_time();
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
-        let mut collected_groups = BTreeSet::new();
+        let (mut collected_groups, mut job_bytes) = (BTreeSet::new(), 0);
         loop {
             let rows = self.shard.take_snapshot().rows;
             let page = query::list_due_groups(&rows, cursor.as_ref(), pass_time, PAGE_LENGTH);
@@ -91,11 +119,12 @@ impl Engine {
             if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
                 collected_groups.clear();
                 self.defer_small_uploads(&mut jobs).await?;
-                let has_backlog =
-                    sum_estimated_bytes(&jobs) > PACK_BYTES && !self.upload_backoff.is_active();
+                job_bytes += sum_estimated_bytes(&jobs);
+                let has_backlog = job_bytes > PACK_BYTES && !self.upload_backoff.is_active();
                 self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
-                let remainder = self.run_jobs(std::mem::take(&mut jobs), UPLOAD_CONCURRENCY).await;
-                is_complete &= remainder.is_empty();
+                for batch in plan_batches(std::mem::take(&mut jobs)) {
+                    batches.send(batch).await.expect("the receiver outlives the scan");
+                }
             }
             if cursor.is_none() {
                 return Ok(is_complete);

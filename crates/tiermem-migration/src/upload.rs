@@ -11,7 +11,7 @@ use tiermem_proto::{Error, PackId, Result};
 use tiermem_shard::uploads::inventory::PackContents;
 use tiermem_shard::uploads::{UploadStep, list_abandoned_uploads};
 use tiermem_shard::{Command, Outcome};
-use tiermem_storage::pack::{OpenRequests, PackBuilder, SentPack};
+use tiermem_storage::pack::{Confirmation, OpenRequests, PackBuilder, SentPack};
 use tokio::time::Instant;
 
 use crate::engine::Engine;
@@ -35,6 +35,7 @@ impl Engine {
         pack: PackId,
         builder: PackBuilder,
         is_only_copy: bool,
+        confirmation: Confirmation,
     ) -> Result<PendingUpload> {
         match is_only_copy {
             true => self.migrator.ownership.authorize_marked_upload().await?,
@@ -49,7 +50,7 @@ impl Engine {
         reach_failpoint(self.member.id, "Upload.before_put").await;
         let contents = PackContents::from_groups(builder.list_groups());
         let open_requests = OpenRequests::default();
-        let result = self.store.packs.send_pack(pack, builder, &open_requests).await;
+        let result = self.store.packs.send_pack(pack, builder, confirmation, &open_requests).await;
         let unmarked_time = is_only_copy.then(Instant::now);
         if result.is_ok() {
             self.last_upload.record_change();
@@ -61,12 +62,19 @@ impl Engine {
         Ok(PendingUpload { pack, sent: result?, contents, open_requests, unmarked_time })
     }
 
-    /// Reads the pack of `upload` back, and records its end.
+    /// Verifies the pack of `upload`, and records its end.
     pub(crate) async fn finish_upload(&self, upload: PendingUpload) -> Result<()> {
         let PendingUpload { pack, sent, contents, open_requests, unmarked_time } = upload;
         let verification = async {
-            if let Some(put_time) = unmarked_time {
-                self.migrator.ownership.require_marker(put_time).await?;
+            let ownership = &self.migrator.ownership;
+            let marker_result = match unmarked_time {
+                Some(put_time) if sent.has_own_check => ownership.require_marker(put_time).await,
+                Some(put_time) => ownership.check_and_require_marker(put_time).await,
+                None => Ok(()),
+            };
+            if let Err(error) = marker_result {
+                self.store.packs.abandon_upload(sent).await;
+                return Err(error);
             }
             self.store.packs.verify_upload(sent, &open_requests).await
         };

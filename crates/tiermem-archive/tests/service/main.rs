@@ -7,4 +7,5 @@ mod other_services;
 mod pack_store;
 mod protocol;
 mod recovery;
+mod uploads;
 mod wrong_clock;

@@ -27,6 +27,8 @@ pub struct Bucket {
     pub versions: Vec<(usize, Option<usize>)>,
     pub requests: Vec<Parts>,
     pub select_refusal: Option<SelectRefusal>,
+    /// Maps the checksum of a PUT to that in its reply.
+    pub select_checksum: Option<fn(&str) -> &str>,
     /// The reply to a PUT, and that to a HEAD of its key, takes this long.
     pub put_delay: std::time::Duration,
     /// The path of the endpoint, which precedes the name of the bucket.
@@ -50,6 +52,10 @@ impl Bucket {
                 .header("location", "/maintenance")
                 .body(format!("<Error><Code>{code}</Code></Error>"))
                 .unwrap();
+        }
+        let header_name = "x-amz-checksum-crc64nvme";
+        if let Some((select, value)) = self.select_checksum.zip(request.headers.get(header_name)) {
+            response = response.header(header_name, select(value.to_str().unwrap()));
         }
         let query = urlencoding::decode(request.uri.query().unwrap_or_default()).unwrap();
         let path = request.uri.path().strip_prefix(self.endpoint_path).unwrap();
@@ -147,7 +153,7 @@ pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
         let (bucket, (head, body)) = (served_bucket.clone(), request.into_parts());
         async move {
             let body = body.collect().await.unwrap().to_bytes();
-            if head.method == "PUT" {
+            if head.method == "PUT" && !head.uri.path().ends_with("/checksum-probe") {
                 bucket.lock().upload = (head.uri.path().into(), body.clone());
             }
             let (path, data) = bucket.lock().upload.clone();

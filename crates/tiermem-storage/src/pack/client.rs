@@ -15,6 +15,7 @@ use tiermem_admission::{Admission, FlowId, Permit, Resource};
 use tiermem_proto::api::ArchiveTraffic;
 use tokio::time::{Instant, sleep};
 
+use super::checksum_proof::MatchingChecksum;
 use super::health::{ArchiveHealth, ArchiveOperation};
 use super::latency::LatencyTracker;
 use super::overload::UploadLimiter;
@@ -26,6 +27,8 @@ use crate::{Result, StorageError};
 
 const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// During this part of a PUT, the completion of another upload replaces a probe.
+const SHARED_PROGRESS_DURATION: Duration = Duration::from_secs(4);
 /// The timeout of the first PUT attempt is this plus the transfer time at the rate below. It
 /// doubles with each attempt.
 const BASE_PUT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -48,12 +51,14 @@ pub(super) struct ArchiveClient {
     pub upload_limiter: UploadLimiter,
     pub health: ArchiveHealth,
     pub admission: Admission,
+    /// Records each completed upload of a pack.
+    completed_uploads: Progress,
 }
 
 impl ArchiveClient {
     pub fn new(store: Arc<dyn ObjectStore>, admission: Admission) -> Self {
-        let (latency, traffic, upload_limiter, health) = Default::default();
-        Self { store, latency, traffic, upload_limiter, health, admission }
+        let (latency, traffic, upload_limiter, health, completed_uploads) = Default::default();
+        Self { store, latency, traffic, upload_limiter, health, admission, completed_uploads }
     }
 
     /// Waits until a request may start. Its own timeouts begin afterwards.
@@ -221,13 +226,14 @@ impl ArchiveClient {
 
     /// Creates an object that ends with `footer`, and never replaces one. An existing object with
     /// the same footer counts as success: an earlier attempt may complete without a response.
+    /// Returns whether the reply has the checksum of `body`.
     pub async fn create(
         &self,
         path: &Path,
         body: PutPayload,
         options: &PutOptions,
         footer: &[u8],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let transfer_time = body.content_length() as u64 / MIN_PUT_BYTES_PER_SECOND;
         let first_timeout = BASE_PUT_TIMEOUT + Duration::from_secs(transfer_time);
         let (body, progress) = (&body, &Progress::default());
@@ -263,9 +269,10 @@ impl ArchiveClient {
         options: &PutOptions,
         footer: &[u8],
         progress: &Progress,
-    ) -> Result<(), AttemptError> {
+    ) -> Result<bool, AttemptError> {
         let size = body.content_length() as u64;
-        if !self.send_put(path, body, options).await? {
+        let reply = self.send_put(path, body, options).await?;
+        if reply.is_none() {
             match self.attempt_get(path, GetRange::Suffix(footer.len() as u64), progress).await {
                 Ok(existing) if existing.data == footer => {}
                 Ok(_) => {
@@ -280,15 +287,24 @@ impl ArchiveClient {
             }
         }
         self.traffic.lock().uploaded_bytes += size;
-        Ok(())
+        self.completed_uploads.record();
+        Ok(reply.is_some_and(|reply| reply.extensions.get::<MatchingChecksum>().is_some()))
     }
 
     /// A PUT reports no progress, so HEAD requests tell a slow transfer from an unreachable archive.
     async fn probe_liveness(&self, path: &Path, progress: &Progress) -> std::convert::Infallible {
         // MinIO answers no request for a key during its conditional PUT.
         let path = &Path::from(format!("{path}.probe"));
+        let put_start_time = Instant::now();
         loop {
             sleep(PROBE_INTERVAL).await;
+            let completion_time = self.completed_uploads.get_last_time();
+            if put_start_time.elapsed() < SHARED_PROGRESS_DURATION
+                && completion_time.is_some_and(|time| time.elapsed() < 2 * PROBE_INTERVAL)
+            {
+                progress.record();
+                continue;
+            }
             let probe = |_| async { Ok(self.send_head(path).await?) };
             let (overlap, probe_progress) = (self.overlap_on_stall(), Progress::default());
             let start_time = Instant::now();

@@ -24,6 +24,8 @@ use crate::{Result, StorageError};
 
 /// A request needs no check before it if one has succeeded this recently.
 pub(super) const MAX_CHECK_AGE: Duration = Duration::from_secs(1);
+/// The same for a batched upload, whose pack is deleted again if the check after it fails.
+const MAX_BATCHED_CHECK_AGE: Duration = Duration::from_secs(60);
 
 /// What the cluster map has recorded about the archive.
 #[derive(Default)]
@@ -103,11 +105,11 @@ impl PackStore {
     }
 
     /// Runs the `upload` of a pack. The first check runs beside it, unless the previous one has failed.
-    pub(super) async fn start_confirmed_upload(
+    pub(super) async fn start_confirmed_upload<T>(
         &self,
         path: &Path,
-        upload: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
+        upload: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let check = self.check_identity(ArchiveOperation::Write);
         if matches!(self.get_last_check(), Some((_, false))) {
             return check.and_then(|()| upload).await;
@@ -115,8 +117,23 @@ impl PackStore {
         match futures::join!(upload, check) {
             // No erasure would find the pack in another archive. No cluster refers to it yet, so this
             // deletion needs no validation.
-            (Ok(()), Err(error)) => self.client.delete(path).await.and(Err(error)),
+            (Ok(_), Err(error)) => self.client.delete(path).await.and(Err(error)),
             (result, _) => result,
+        }
+    }
+
+    /// Whether a batched upload needs no check beside its PUT.
+    pub(super) fn has_recent_check(&self) -> bool {
+        matches!(self.get_last_check(), Some((time, true)) if time.elapsed() < MAX_BATCHED_CHECK_AGE)
+    }
+
+    /// The check after a batch of uploads, which have followed a whole check. The recorded markers
+    /// alone tell whether any service has been replaced since then.
+    pub(super) async fn recheck_identity(&self) -> Result<()> {
+        let has_markers = !self.get_recorded_markers().1.is_empty();
+        match has_markers && self.has_recent_check() && self.check_sequence().await.is_ok() {
+            true => Ok(()),
+            false => self.check_identity(ArchiveOperation::Write).await,
         }
     }
 

@@ -1,13 +1,16 @@
 //! The archive tier: immutable, self-describing packs in an object store. Invariants:
 //! - An upload never replaces an object, and a name is derived from a [`PackId`], which is never
 //!   reused. So a late PUT or DELETE cannot affect another pack.
-//! - An upload succeeds only after the archive has returned the whole pack.
+//! - An upload succeeds only after the archive has returned the whole pack, or has proved that it
+//!   has verified its checksum.
 //! - Every returned payload has passed its checksum.
 //! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
 mod backups;
+mod checksum_proof;
 mod claims;
 mod client;
+mod confirmation;
 mod connect;
 mod deletion_queue;
 mod duplicates;
@@ -45,8 +48,10 @@ use tiermem_admission::{Admission, FlowId, Resource};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
 
+pub use self::checksum_proof::{DamagedBody, MatchingChecksum};
 pub use self::claims::{Claim, ClaimExtension, format_claim_id, parse_claim_id};
 use self::client::{ArchiveClient, FetchedRange};
+pub use self::confirmation::{CONFIRMATION_BATCH_LENGTH, Confirmation};
 pub use self::connect::{PrivateService, connect, connect_private, connect_with_variables};
 use self::deletion_queue::DeletionQueue;
 pub use self::deletion_queue::PackDeletion;
@@ -99,6 +104,8 @@ pub struct PackStore {
     received_markers: parking_lot::Mutex<(u64, SequenceMarkers)>,
     /// The end and the result of the latest [`Self::require_recent_sequence_check`].
     last_sequence_check: tokio::sync::Mutex<Option<(tokio::time::Instant, Result<()>)>>,
+    last_checksum_probe: tokio::sync::Mutex<Option<checksum_proof::ProbeResult>>,
+    unconfirmed_packs: parking_lot::Mutex<Vec<confirmation::UnconfirmedPack>>,
 }
 
 impl PackStore {
@@ -124,6 +131,8 @@ impl PackStore {
             identity: None,
             received_markers: Default::default(),
             last_sequence_check: Default::default(),
+            last_checksum_probe: Default::default(),
+            unconfirmed_packs: Default::default(),
             put_options: PutOptions {
                 mode: PutMode::Create,
                 attributes: [(Attribute::ContentType, PACK_CONTENT_TYPE)].into_iter().collect(),
@@ -157,7 +166,8 @@ impl PackStore {
         builder: PackBuilder,
         open_requests: &OpenRequests,
     ) -> Result<u64> {
-        self.verify_upload(self.send_pack(pack, builder, open_requests).await?, open_requests).await
+        let sent = self.send_pack(pack, builder, Confirmation::Immediate, open_requests).await?;
+        self.verify_upload(sent, open_requests).await
     }
 
     /// The first half of an upload. Nothing may refer to the pack before [`Self::verify_upload`].
@@ -165,6 +175,7 @@ impl PackStore {
         &self,
         pack: PackId,
         builder: PackBuilder,
+        confirmation: Confirmation,
         open_requests: &OpenRequests,
     ) -> Result<SentPack> {
         let mut options = self.put_options.clone();
@@ -174,9 +185,13 @@ impl PackStore {
         let path = format_pack_path(self.cluster_id, pack);
         let footer = footer.encode();
         let put = self.client.create(&path, body, &options, &footer);
-        self.start_confirmed_upload(&path, put.inspect_ok(|()| open_requests.start_verification()))
-            .await?;
-        Ok(SentPack { pack, size, footer: footer.to_vec() })
+        let put = put.inspect_ok(|_| open_requests.start_verification());
+        let has_own_check = confirmation == Confirmation::Immediate || !self.has_recent_check();
+        let has_matching_checksum = match has_own_check {
+            true => self.start_confirmed_upload(&path, put).await?,
+            false => put.await?,
+        };
+        Ok(SentPack { pack, size, footer, confirmation, has_matching_checksum, has_own_check })
     }
 
     /// Reads and verifies `extents`, in order. Neighboring extents share one ranged GET,

@@ -110,6 +110,11 @@ impl UploadLimiter {
         UploadPermit { limiter: self, start_time: Instant::now() }
     }
 
+    /// Whether an upload has a permit or waits for one.
+    pub fn has_uploads(&self) -> bool {
+        self.queue.try_lock().is_err() || self.state.lock().running_count > 0
+    }
+
     /// Reports a GET or HEAD that has returned `bytes` after `latency`.
     pub fn record_read(&self, latency: Duration, bytes: u64) {
         let mut state = self.state.lock();

@@ -12,6 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use object_store::client::{HttpError, HttpErrorKind};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Result, StorageError};
 
@@ -149,6 +150,14 @@ pub(super) struct Overlap<'a> {
     pub hedge: Option<(Duration, &'a (dyn Fn() -> bool + Sync))>,
 }
 
+/// Returns 0.5 to 1.5 times the exponential backoff, so that requests that fail together do not retry
+/// together. The jitter is a hash of the request and its age, which a simulation reproduces.
+fn compute_backoff(attempt_count: u32, description: &str, age: Duration) -> Duration {
+    let hash = xxh3_64_with_seed(description.as_bytes(), age.as_nanos() as u64);
+    let backoff = (INITIAL_BACKOFF * (1 << (attempt_count - 1))).min(MAX_BACKOFF);
+    backoff.mul_f64(0.5 + hash as f64 / u64::MAX as f64)
+}
+
 /// Runs `start_attempt(attempt_index)` until one attempt has a final result. The attempts report
 /// to `progress`.
 pub(super) async fn run_attempts<T, F: Future<Output = Result<T, AttemptError>>>(
@@ -211,12 +220,30 @@ pub(super) async fn run_attempts<T, F: Future<Output = Result<T, AttemptError>>>
                 Ok(value) => return Ok(value),
                 Err(AttemptError::Final(error)) => return Err(error),
                 Err(AttemptError::Transient(reason)) => {
-                    let backoff = (INITIAL_BACKOFF * (1 << (attempt_count - 1))).min(MAX_BACKOFF);
+                    let backoff = compute_backoff(attempt_count, &description(), start_time.elapsed());
                     retry_time = Some(Instant::now() + backoff);
                     last_error = Some(reason);
                 }
             },
             () = sleep_until(wake_time) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn backoffs_of_equal_requests_are_spread_around_the_exponential_one() {
+        for (attempt_count, expected_ms) in [(3, (50, 149)), (8, (400, 1199))] {
+            let backoffs = (0..10_000).map(|age_ns| {
+                compute_backoff(attempt_count, "GET claim", Duration::from_nanos(age_ns))
+                    .as_millis()
+            });
+            assert_eq!(backoffs.minmax().into_option(), Some(expected_ms));
         }
     }
 }

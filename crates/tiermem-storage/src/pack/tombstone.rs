@@ -4,7 +4,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use object_store::{ObjectMeta, ObjectStoreExt, PutMode, PutOptions, PutPayload, path::Path};
+use object_store::{
+    ObjectMeta, ObjectStoreExt, PutMode, PutOptions, PutPayload, PutResult, path::Path,
+};
 use tiermem_proto::PackId;
 
 use super::client::ArchiveClient;
@@ -35,13 +37,13 @@ impl OpenRequests {
 
 impl ArchiveClient {
     /// Sends one PUT, which the [`OpenRequests`] in `options` count until its outcome is known.
-    /// Returns false if another object or upload has `path`.
+    /// Returns `None` if another object or upload has `path`.
     pub async fn send_put(
         &self,
         path: &Path,
         body: PutPayload,
         options: &PutOptions,
-    ) -> Result<bool, AttemptError> {
+    ) -> Result<Option<PutResult>, AttemptError> {
         let OpenRequests(count) = options.extensions.get().cloned().unwrap_or_default();
         count.fetch_add(1, Ordering::Relaxed);
         self.traffic.lock().put_requests += 1;
@@ -49,8 +51,8 @@ impl ArchiveClient {
         let result = self.count_version_requests(put).await;
         let is_refused = result.as_ref().is_err_and(is_definite_refusal);
         let result = match result {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Ok(reply) => Ok(Some(reply)),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(None),
             Err(error) => Err(error.into()),
         };
         if is_refused || !matches!(result, Err(AttemptError::Transient(_))) {
@@ -72,7 +74,7 @@ impl ArchiveClient {
     pub async fn write_tombstone(&self, path: &Path, mode: PutMode) -> Result<()> {
         let options = &PutOptions::from(mode);
         let start_attempt = |_| async {
-            if self.send_put(path, PutPayload::new(), options).await? {
+            if self.send_put(path, PutPayload::new(), options).await?.is_some() {
                 return Ok(());
             }
             // S3 also reports a conflict with an upload that is running, and that may still fail.

@@ -1,20 +1,25 @@
-//! Verifies a whole pack with one request.
+//! Verifies a new or stored pack as a whole.
 
 use bytes::Bytes;
 use tiermem_proto::PackId;
 
 use super::format::{FOOTER_BYTES, Footer};
 use super::striped::ServiceSelection;
-use super::{ArchiveOperation, OpenRequests, PackStore, format_pack_path};
+use super::{ArchiveOperation, Confirmation, OpenRequests, PackStore, format_pack_path};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
 
-/// A pack that the archive has accepted, and not returned yet.
+/// A pack that the archive has accepted, and that is not verified yet.
 pub struct SentPack {
     pub(super) pack: PackId,
     /// Its length in bytes.
     pub size: u64,
     pub(super) footer: Vec<u8>,
+    pub(super) confirmation: Confirmation,
+    /// The reply to its PUT had the checksum of the request.
+    pub(super) has_matching_checksum: bool,
+    /// The identity of the archive was checked beside its PUT.
+    pub has_own_check: bool,
 }
 
 impl PackStore {
@@ -24,23 +29,64 @@ impl PackStore {
         self.fetch_verified_pack(pack, length).await.map(drop)
     }
 
-    /// Reads a new pack back, and returns its size. Some services ignore the checksum of a PUT.
+    /// Confirms that the archive of this cluster has a new pack intact, and returns its size. The pack
+    /// is read back unless the archive has proved that it has verified the checksum of the PUT.
     pub async fn verify_upload(&self, sent: SentPack, open_requests: &OpenRequests) -> Result<u64> {
-        let SentPack { pack, size, footer } = sent;
-        futures::try_join!(
-            self.compare_pack(pack, size, &footer),
-            self.check_identity(ArchiveOperation::Write)
-        )?;
+        let is_intact = sent.has_matching_checksum && self.verifies_checksums().await;
+        let is_batched = sent.confirmation == Confirmation::Batched && self.has_other_uploads();
+        let check_pack = async {
+            match (is_intact, is_batched) {
+                (false, _) => self.compare_pack(&sent).await,
+                (true, false) => self.compare_size(&sent, self.fetch_size(sent.pack).await),
+                (true, true) => Ok(()),
+            }
+        };
+        let (pack_result, archive_result) =
+            futures::join!(check_pack, self.confirm_archive(&sent, is_batched));
+        archive_result.and(pack_result)?;
         open_requests.finish_verification();
-        Ok(size)
+        Ok(sent.size)
     }
 
-    async fn compare_pack(&self, pack: PackId, length: u64, footer: &[u8]) -> Result<()> {
-        let cause = match self.fetch_verified_pack(pack, length).await {
-            Ok(data) if data.ends_with(footer) => return Ok(()),
+    /// Replaces [`Self::verify_upload`] for an upload that has failed after its PUT. The pack must not
+    /// stay in another archive.
+    pub async fn abandon_upload(&self, sent: SentPack) {
+        if !sent.has_own_check {
+            let _ = self.confirm_archive(&sent, false).await;
+        }
+    }
+
+    async fn confirm_archive(&self, sent: &SentPack, is_batched: bool) -> Result<()> {
+        let result = match is_batched {
+            true => self.confirm_in_batch(sent.pack).await.map(Some),
+            false => self.check_identity(ArchiveOperation::Write).await.map(|()| None),
+        };
+        if result.is_err() && !sent.has_own_check {
+            // No erasure would find the pack in another archive, and no cluster refers to it yet.
+            self.client.delete(&format_pack_path(self.cluster_id, sent.pack)).await?;
+        }
+        result?.map_or(Ok(()), |listed_size| self.compare_size(sent, Ok(listed_size)))
+    }
+
+    fn compare_size(&self, sent: &SentPack, stored_size: Result<u64>) -> Result<()> {
+        let cause = match stored_size {
+            Ok(size) if size == sent.size => return Ok(()),
+            Ok(size) => format!("it has {size} bytes, expected {}", sent.size),
+            Err(error) => error.to_string(),
+        };
+        self.fail_upload(sent.pack, &cause)
+    }
+
+    async fn compare_pack(&self, sent: &SentPack) -> Result<()> {
+        let cause = match self.fetch_verified_pack(sent.pack, sent.size).await {
+            Ok(data) if data.ends_with(&sent.footer) => return Ok(()),
             Ok(_) => "it has another footer".to_owned(),
             Err(error) => error.to_string(),
         };
+        self.fail_upload(sent.pack, &cause)
+    }
+
+    fn fail_upload(&self, pack: PackId, cause: &str) -> Result<()> {
         let path = format_pack_path(self.cluster_id, pack);
         let message =
             format!("the archive has accepted pack {path}, but does not return it: {cause}");

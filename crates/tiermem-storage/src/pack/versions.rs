@@ -22,6 +22,7 @@ use reqwest::{Method, StatusCode, Url};
 use serde::Deserialize;
 use tokio::time::Instant;
 
+use super::checksum_proof::ChecksumService;
 use super::client::ArchiveClient;
 use super::prefix_listing::{filter_prefix_listing, is_prefix_listing};
 use super::signing_time::SigningTimeService;
@@ -87,7 +88,8 @@ pub(super) struct BucketAccess {
     pub versioning_check_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
-/// Adds the deletion of versions, and the correction of the signing time, to the clients of `connector`.
+/// Adds the deletion of versions, the correction of the signing time and the comparison of checksums
+/// to the clients of `connector`.
 #[derive(Debug)]
 pub(super) struct VersionConnector<C> {
     pub connector: C,
@@ -96,8 +98,8 @@ pub(super) struct VersionConnector<C> {
 
 impl<C: HttpConnector> HttpConnector for VersionConnector<C> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client =
-            SigningTimeService::wrap_client(self.connector.connect(options)?, self.bucket.clone());
+        let client = HttpClient::new(ChecksumService(self.connector.connect(options)?));
+        let client = SigningTimeService::wrap_client(client, self.bucket.clone());
         Ok(HttpClient::new(VersionService { client, bucket: self.bucket.clone() }))
     }
 }

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tiermem_storage::StorageError;
+use tiermem_storage::pack::{DamagedBody, MatchingChecksum};
 
 /// The current faults of the archive.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,7 +35,7 @@ pub struct ArchiveFaults {
 /// The faults that depend on the object.
 #[derive(Clone, Debug, Default)]
 pub struct ObjectFaults {
-    /// Uploads of packs succeed, but change their first byte.
+    /// The first byte of each pack changes in transit.
     pub damages_uploads: bool,
     /// The object whose reads fail.
     pub unreadable_path: Option<String>,
@@ -44,7 +45,19 @@ pub struct ObjectFaults {
     pub max_upload_bytes: Option<usize>,
 }
 
+/// What the archive does with the checksum of a PUT.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChecksumSupport {
+    /// It neither verifies nor returns it.
+    Ignored,
+    /// It returns it without verifying it.
+    Echoed,
+    /// It refuses a damaged body, as S3 does.
+    Verified,
+}
+
 struct Shared {
+    checksum_support: Mutex<ChecksumSupport>,
     objects: InMemory,
     faults: Mutex<ArchiveFaults>,
     latency_ms: Mutex<Range<u64>>,
@@ -71,7 +84,9 @@ impl SimulatedArchive {
     }
 
     fn with_objects(objects: InMemory, seed: u64) -> Self {
+        use ChecksumSupport::{Ignored, Verified};
         let shared = Shared {
+            checksum_support: Mutex::new(if seed % 4 == 3 { Ignored } else { Verified }),
             objects,
             faults: Mutex::default(),
             object_faults: Mutex::default(),
@@ -108,6 +123,11 @@ impl SimulatedArchive {
         *self.0.object_faults.lock() = faults;
     }
 
+    /// Replaces the support for checksums, which derives from the seed.
+    pub fn set_checksum_support(&self, support: ChecksumSupport) {
+        *self.0.checksum_support.lock() = support;
+    }
+
     /// Replaces the latency of the requests that do not hang.
     pub fn set_latency(&self, latency_ms: Range<u64>) {
         *self.0.latency_ms.lock() = latency_ms;
@@ -118,11 +138,12 @@ impl SimulatedArchive {
         &self.0.objects
     }
 
-    /// Lists the stored objects, except claims, markers and the empty tombstones of fenced uploads.
+    /// Lists the stored objects, except claims, markers, probes and the empty tombstones of fenced uploads.
     pub fn list_objects(&self) -> Vec<ObjectMeta> {
         let is_pack = |object: &ObjectMeta| {
             let path = object.location.as_ref();
-            ready(object.size > 0 && !path.contains("/claims/") && !path.contains("/sequence/"))
+            let other_names = ["/claims/", "/sequence/", "/checksum-probe"];
+            ready(object.size > 0 && !other_names.iter().any(|name| path.contains(name)))
         };
         let objects = self.0.objects.list(None).try_filter(is_pack);
         let listing = objects.try_collect().now_or_never();
@@ -194,7 +215,14 @@ impl ObjectStore for SimulatedArchive {
         self.perform(|shared| async move {
             let mut data = data;
             let is_pack = data.content_length() > 0 && path.extension() == Some("pack");
-            if is_pack && shared.object_faults.lock().damages_uploads {
+            let checksum_support = *shared.checksum_support.lock();
+            if is_pack && shared.object_faults.lock().damages_uploads
+                || options.extensions.get::<DamagedBody>().is_some()
+            {
+                if checksum_support == ChecksumSupport::Verified {
+                    let reply = "status code: 400: <Code>BadDigest</Code>".into();
+                    return Err(create_error(StorageError::Unavailable(reply)));
+                }
                 let mut bytes = bytes::Bytes::from(data).to_vec();
                 bytes[0] ^= 1;
                 data = bytes.into();
@@ -205,7 +233,11 @@ impl ObjectStore for SimulatedArchive {
             if shared.faults.lock().is_full && !is_exempt || data.content_length() > max_bytes {
                 return Err(create_error(StorageError::Full("507".into())));
             }
-            shared.objects.put_opts(&path, data, options).await
+            let mut result = shared.objects.put_opts(&path, data, options).await?;
+            if checksum_support != ChecksumSupport::Ignored {
+                result.extensions.insert(MatchingChecksum);
+            }
+            Ok(result)
         })
         .await
     }

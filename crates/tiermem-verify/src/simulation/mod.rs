@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-pub use archive::{ArchiveFaults, ObjectFaults, SimulatedArchive};
+pub use archive::{ArchiveFaults, ChecksumSupport, ObjectFaults, SimulatedArchive};
 pub use client::SimulatedClient;
 pub use cluster::{Cluster, ClusterOptions};
 pub use copies::CopyKind;

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier, api};
 use tiermem_verify::simulation::{
-    ArchiveFaults, ClusterOptions, ObjectFaults, SimulatedArchive, SimulatedClient,
+    ArchiveFaults, ChecksumSupport, ClusterOptions, ObjectFaults, SimulatedArchive, SimulatedClient,
 };
 use tiermem_verify::workload::Workload;
 
@@ -565,7 +565,18 @@ fn operator_can_adopt_an_empty_archive() -> Result<()> {
 
 #[test]
 fn pack_that_is_damaged_in_transit_replaces_no_local_copy() -> Result<()> {
+    use ChecksumSupport::{Echoed, Ignored, Verified};
+    [Ignored, Echoed, Verified].into_iter().try_for_each(|support| {
+        check_damage_in_transit(support).with_context(|| format!("support={support:?}"))
+    })
+}
+
+fn check_damage_in_transit(support: ChecksumSupport) -> Result<()> {
     run_script(async |scenario| {
+        scenario.cluster.archive.set_checksum_support(support);
+        // The nodes may have probed the previous setting.
+        scenario.cluster.power_off_all();
+        scenario.wait_until_healthy().await?;
         scenario.write_turns().await?;
         let archive = &scenario.cluster.archive;
         archive.set_object_faults(ObjectFaults { damages_uploads: true, ..Default::default() });
