@@ -9,6 +9,7 @@ use tiermem_member::Warning;
 use tiermem_proto::ShardId;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_storage::log::LogWrite;
+use tiermem_storage::scheduler::LatencyClass;
 use tiermem_storage::{Result, StorageError};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, timeout_at};
@@ -132,7 +133,11 @@ pub(crate) async fn run_log_writer(
         let write_batch = || async {
             let write =
                 report_full_log(&host, host.member.environment.log.write(&batch.writes, sync));
-            if sync { host.member.slowness.measure_log_sync(write).await } else { write.await }
+            if !sync {
+                return write.await;
+            }
+            let write = host.segments.scheduler().run_foreground(LatencyClass::LogSync, 0, write);
+            host.member.slowness.measure_log_sync(write).await
         };
         report_stall(&host, retry_while_full(write_batch)).await?;
         if sync {

@@ -1,7 +1,8 @@
 //! The I/O scheduler: it admits background work at a rate that foreground latency permits.
 //!
 //! Foreground work is never queued; it only reports its latency. Background work is split into
-//! chunks, which are admitted in priority order, evenly spaced, and with few bytes in flight.
+//! chunks, which are admitted in priority order, with few bytes in flight, and evenly spaced except
+//! for the milliseconds in which the foreground is slow.
 //!
 //! Invariants:
 //! - The rate never falls below a floor, and a waiting chunk gains priority with time, so all
@@ -10,6 +11,8 @@
 
 mod congestion;
 mod controller;
+mod pacer;
+mod slowdown;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +28,7 @@ use tokio::time::Instant;
 
 pub use controller::LatencyClass;
 use controller::{Admission, RateController};
+use pacer::Pacer;
 
 /// The largest background request. A foreground request waits behind at most one.
 pub const CHUNK_BYTES: u64 = 256 << 10;
@@ -36,8 +40,6 @@ const CPU_STEP_BYTES: u64 = 32 << 10;
 const IDLE_IN_FLIGHT_BYTES: u64 = 8 * CHUNK_BYTES;
 /// A chunk that has waited this long ranks with new chunks of the next higher priority.
 const AGING_INTERVAL: Duration = Duration::from_millis(250);
-/// Unused time that carries over, because timers have a resolution of 1 ms.
-const BURST_DURATION: Duration = Duration::from_millis(2);
 /// The longest sleep of the first waiter before it looks at the rate again.
 const MAX_SLEEP: Duration = Duration::from_millis(50);
 
@@ -115,8 +117,8 @@ struct State {
     controller: RateController,
     waiters: BTreeMap<Rank, Arc<Notify>>,
     arrival_count: u64,
-    next_admission: Instant,
-    next_budget_times: [Instant; BUDGET_COUNT],
+    disk_pacer: Pacer,
+    budget_pacers: [Pacer; BUDGET_COUNT],
     in_flight_bytes: u64,
     admitted_bytes: u64,
 }
@@ -135,8 +137,8 @@ impl Default for Scheduler {
             controller: RateController::new(now),
             waiters: BTreeMap::new(),
             arrival_count: 0,
-            next_admission: now,
-            next_budget_times: [now; BUDGET_COUNT],
+            disk_pacer: Pacer::new(now),
+            budget_pacers: std::array::from_fn(|_| Pacer::new(now)),
             in_flight_bytes: 0,
             admitted_bytes: 0,
         };
@@ -176,13 +178,22 @@ impl Scheduler {
         self.state.lock().controller.record_latency(class, latency, Instant::now());
     }
 
-    /// Reports a foreground disk request of `bytes`. Its latency counts for each chunk, so that a
-    /// large request does not look like interference.
-    pub(crate) fn record_disk_request(&self, class: LatencyClass, bytes: u64, latency: Duration) {
+    /// Runs a foreground disk request of `bytes`, and reports its latency. That counts for each chunk, so
+    /// that a large request does not look like interference.
+    pub async fn run_foreground<T>(
+        &self,
+        class: LatencyClass,
+        bytes: u64,
+        request: impl Future<Output = T>,
+    ) -> T {
+        let start_time = Instant::now();
+        let output = request.await;
+        let end_time = Instant::now();
         let chunk_count = bytes.div_ceil(CHUNK_BYTES).max(1) as u32;
         let controller = &mut self.state.lock().controller;
-        controller.record_latency(class, latency / chunk_count, Instant::now());
+        controller.record_latency(class, (end_time - start_time) / chunk_count, end_time);
         controller.record_foreground_transfer(bytes);
+        output
     }
 
     /// Selects the mode, and this node's share of the rate.
@@ -259,14 +270,14 @@ impl State {
             Admission::Limited { bytes_per_second } => (Some(bytes_per_second), CHUNK_BYTES),
             Admission::Paused => return Decision::WaitUntil(now + MAX_SLEEP),
         };
-        if rate.is_some() && self.next_admission > now {
-            return Decision::WaitUntil(self.next_admission.min(now + MAX_SLEEP));
-        }
         if in_flight_bytes > 0 && self.in_flight_bytes + in_flight_bytes > in_flight_limit {
             return Decision::WaitForNotification;
         }
         if let Some(rate) = rate {
-            self.next_admission = advance_admission_time(self.next_admission, now, bytes, rate);
+            let slowdown = self.controller.get_slowdown(now);
+            if let Err(time) = self.disk_pacer.try_admit(compute_cost(bytes, rate), slowdown, now) {
+                return Decision::WaitUntil(time.min(now + MAX_SLEEP));
+            }
         }
         self.in_flight_bytes += in_flight_bytes;
         self.admitted_bytes += bytes;
@@ -276,14 +287,16 @@ impl State {
 
     /// Returns the time of the next try, unless the bytes are admitted.
     fn try_spend_budget(&mut self, budget: Budget, bytes: u64) -> Option<Instant> {
-        let (now, next_time) = (Instant::now(), &mut self.next_budget_times[budget as usize]);
+        let (now, pacer) = (Instant::now(), &mut self.budget_pacers[budget as usize]);
         match self.controller.get_admission(now) {
             _ if self.mode == SchedulerMode::Off => None,
             Admission::Unlimited => None,
             Admission::Paused => Some(now + MAX_SLEEP),
-            Admission::Limited { .. } if *next_time > now => Some(*next_time),
             Admission::Limited { bytes_per_second: rate } => {
-                *next_time = advance_admission_time(*next_time, now, bytes, rate);
+                let slowdown = self.controller.get_slowdown(now);
+                if let Err(time) = pacer.try_admit(compute_cost(bytes, rate), slowdown, now) {
+                    return Some(time);
+                }
                 if matches!(budget, Budget::IndexChange) {
                     self.controller.record_index_charge(bytes);
                 }
@@ -299,10 +312,8 @@ impl State {
     }
 }
 
-/// Returns the time of the next admission, after one of `bytes` that was permitted from `time`.
-fn advance_admission_time(time: Instant, now: Instant, bytes: u64, rate: f64) -> Instant {
-    let earliest = now.checked_sub(BURST_DURATION).unwrap_or(now);
-    time.max(earliest) + Duration::from_secs_f64(bytes as f64 / rate)
+fn compute_cost(bytes: u64, bytes_per_second: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_per_second)
 }
 
 /// Leaves the queue, after admission or cancellation.

@@ -16,6 +16,7 @@ use tiermem_config::{SchedulerConfig, SchedulerMode};
 use tokio::time::Instant;
 
 use super::congestion::{CongestionLimit, Window};
+use super::slowdown::SlowdownTracker;
 
 const MIN_WINDOW: Duration = Duration::from_millis(100);
 /// A window with fewer than `WINDOW_SAMPLE_COUNT` samples is extended up to this duration.
@@ -58,10 +59,14 @@ pub enum LatencyClass {
     Read,
     /// A synced write. The segment store reports it.
     Write,
+    /// A synced write of the Raft log, which every commit waits for.
+    LogSync,
     /// A whole client read that did not wait for the archive. It also shows contention for the
     /// CPU, the index and the network.
     Request,
 }
+
+pub(super) const CLASS_COUNT: usize = LatencyClass::Request as usize + 1;
 
 impl LatencyClass {
     /// The permitted ratio of a quantile to its baseline.
@@ -70,7 +75,8 @@ impl LatencyClass {
             Self::Request => 1.15,
             // A disk read is a small part of a request, and a chunk ahead of it doubles it.
             Self::Read => 1.5,
-            Self::Write => 2.0,
+            // A commit consists of these, and its p99 may grow by half.
+            Self::Write | Self::LogSync => 1.3,
         }
     }
 }
@@ -130,7 +136,8 @@ impl ClassState {
 }
 
 pub(super) struct RateController {
-    classes: [(LatencyClass, ClassState); 3],
+    classes: [(LatencyClass, ClassState); CLASS_COUNT],
+    slowdown: SlowdownTracker,
     is_fixed: bool,
     /// The nodes that share the disk.
     node_count: f64,
@@ -160,9 +167,11 @@ pub(super) struct RateController {
 
 impl RateController {
     pub fn new(now: Instant) -> Self {
-        let classes = [LatencyClass::Read, LatencyClass::Write, LatencyClass::Request];
+        let classes =
+            [LatencyClass::Read, LatencyClass::Write, LatencyClass::LogSync, LatencyClass::Request];
         Self {
             classes: classes.map(|class| (class, ClassState::default())),
+            slowdown: SlowdownTracker::default(),
             is_fixed: false,
             node_count: 1.0,
             disk_rate: SchedulerConfig::default().rate.as_u64() as f64,
@@ -200,13 +209,22 @@ impl RateController {
         self.rate.min(limit).max(self.get_floor()).max(urgent_rate)
     }
 
+    /// See [`SlowdownTracker::get_slowdown`].
+    pub fn get_slowdown(&self, now: Instant) -> f64 {
+        if self.is_fixed { 1.0 } else { self.slowdown.get_slowdown(now) }
+    }
+
     pub fn set_space_urgency(&mut self, urgency: f64) {
         self.space_urgency = if self.is_fixed { 0.0 } else { urgency };
     }
 
+    fn has_foreground_load(&self, now: Instant) -> bool {
+        self.last_foreground_time.is_some_and(|time| now - time < IDLE_TIMEOUT)
+    }
+
     pub fn get_admission(&mut self, now: Instant) -> Admission {
         self.advance_window(now);
-        if self.last_foreground_time.is_none_or(|time| now - time >= IDLE_TIMEOUT) {
+        if !self.has_foreground_load(now) {
             Admission::Unlimited
         } else if self.is_probing {
             Admission::Paused
@@ -233,8 +251,14 @@ impl RateController {
     }
 
     pub fn record_latency(&mut self, class: LatencyClass, latency: Duration, now: Instant) {
+        match class {
+            // Migrations write to the log too, so a sync is no evidence of foreground load.
+            LatencyClass::LogSync if !self.has_foreground_load(now) => return,
+            LatencyClass::LogSync => {}
+            _ => self.last_foreground_time = Some(now),
+        }
         self.advance_window(now);
-        self.last_foreground_time = Some(now);
+        self.slowdown.record_latency(class, latency, now);
         let state = &mut self.classes[class as usize].1;
         state.sample_count += 1;
         if state.window_samples.len() < MAX_WINDOW_SAMPLE_COUNT {

@@ -202,3 +202,44 @@ async fn lack_of_space_raises_the_rate_until_it_ends() {
         assert_eq!(scheduler.get_status().rate_bytes_per_second, expected, "urgency={urgency}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn background_work_avoids_bursts_of_slow_syncs_and_keeps_its_rate() {
+    let scheduler = &Scheduler::default();
+    scheduler.apply_config(&SchedulerConfig { rate: ByteSize::mib(25), ..Default::default() });
+    let start_time = Instant::now();
+    let is_in_burst = || start_time.elapsed().as_millis() % 500 >= 400;
+    let report_syncs = async {
+        loop {
+            // The bursts start with the background work, so feedback keeps the rate at its floor.
+            let is_slow = is_in_burst() && start_time.elapsed() > Duration::from_secs(2);
+            let latency = Duration::from_millis(if is_slow { 5 } else { 1 });
+            scheduler.record_latency(LatencyClass::Read, Duration::from_millis(1));
+            scheduler.record_latency(LatencyClass::LogSync, latency);
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let (chunk_count, burst_chunk_count) = (Cell::new(0), Cell::new(0));
+    let run_chunks = async {
+        sleep(Duration::from_secs(2)).await;
+        loop {
+            scheduler.acquire(Priority::Demotion, CHUNK_BYTES).await;
+            chunk_count.update(|count| count + 1);
+            burst_chunk_count.update(|count| count + u32::from(is_in_burst()));
+        }
+    };
+    let _ = timeout(Duration::from_secs(10), futures::future::join(report_syncs, run_chunks)).await;
+    assert!(chunk_count.get() >= 780, "chunk_count={chunk_count:?}, expected 100 a second");
+    assert!(burst_chunk_count.get() <= 16, "burst_chunk_count={burst_chunk_count:?}");
+}
+
+#[test]
+fn lasting_slowdown_costs_at_most_one_second_of_the_rate() {
+    let start_time = Instant::now();
+    let mut pacer = Pacer::new(start_time);
+    let times = (0..10_000).map(|time_ms| start_time + Duration::from_millis(time_ms));
+    let admissions =
+        times.filter(|now| pacer.try_admit(Duration::from_millis(10), 8.0, *now).is_ok());
+    let count = admissions.count();
+    assert!((900..1000).contains(&count), "count={count}");
+}

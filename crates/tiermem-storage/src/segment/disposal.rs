@@ -17,8 +17,9 @@ use crate::scheduler::Budget;
 
 /// The bytes that one truncation frees.
 pub(super) const STEP_BYTES: u64 = 2 << 20;
-/// The charge for one step.
-const STEP_CHARGE_BYTES: u64 = STEP_BYTES / 3;
+/// The charge for one step. A wave frees two bytes for each that it uploads, so deletion must be over
+/// twice as fast. At three times the rate, its discards doubled the p99 of commits.
+const STEP_CHARGE_BYTES: u64 = STEP_BYTES * 4 / 9;
 
 impl SegmentFiles {
     /// Starts the deletion of the spare file `id`, which has `length` bytes.

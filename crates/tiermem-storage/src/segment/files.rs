@@ -8,7 +8,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tiermem_proto::SegmentId;
 use tiermem_proto::fault::{Bug, is_planted};
-use tokio::time::Instant;
 
 use super::catalog::Catalog;
 use super::disposal::STEP_BYTES;
@@ -125,7 +124,7 @@ impl SegmentFiles {
         let name = FileName::Segment(id);
         if priority == Priority::Foreground {
             let read = self.disk.read(name, offset, length as usize);
-            return self.measure_latency(LatencyClass::Read, length, read).await;
+            return self.scheduler.run_foreground(LatencyClass::Read, length, read).await;
         }
         let end = offset + length;
         let chunk_starts = (offset - offset % BLOCK_BYTES..end).step_by(CHUNK_BYTES as usize);
@@ -160,7 +159,10 @@ impl SegmentFiles {
             } else {
                 self.disk.write(name, offset, buffers, Durability::Synced)
             };
-            return self.measure_latency(LatencyClass::Write, remaining_bytes, write).await;
+            return self
+                .scheduler
+                .run_foreground(LatencyClass::Write, remaining_bytes, write)
+                .await;
         }
         for chunk in split_into_chunks(buffers) {
             let chunk_bytes = remaining_bytes.min(CHUNK_BYTES);
@@ -172,18 +174,6 @@ impl SegmentFiles {
             offset += chunk_bytes;
         }
         Ok(())
-    }
-
-    async fn measure_latency<T>(
-        &self,
-        class: LatencyClass,
-        bytes: u64,
-        request: impl Future<Output = T>,
-    ) -> T {
-        let start_time = Instant::now();
-        let output = request.await;
-        self.scheduler.record_disk_request(class, bytes, start_time.elapsed());
-        output
     }
 }
 
