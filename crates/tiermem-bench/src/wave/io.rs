@@ -56,6 +56,8 @@ pub struct ArchiveCounters {
     /// Requests of all kinds, with the retries and those for claims and markers.
     pub request_count: u64,
     pub pack_put_count: u64,
+    /// The part of `request_count` that measures the latency. It does not depend on uploads.
+    pub probe_count: u64,
     pub downloaded_bytes: u64,
 }
 
@@ -70,6 +72,7 @@ impl ArchiveCounters {
                 + traffic.probe_requests
                 + traffic.claim_requests;
             total.pack_put_count += traffic.put_requests;
+            total.probe_count += traffic.probe_requests;
             total.downloaded_bytes += traffic.downloaded_bytes;
         }
         total
@@ -81,6 +84,7 @@ impl ArchiveCounters {
         (start.reachable_count == end.reachable_count).then_some(Self {
             request_count: last.request_count.checked_sub(first.request_count)?,
             pack_put_count: last.pack_put_count.checked_sub(first.pack_put_count)?,
+            probe_count: last.probe_count.checked_sub(first.probe_count)?,
             downloaded_bytes: last.downloaded_bytes.checked_sub(first.downloaded_bytes)?,
         })
     }
@@ -90,9 +94,11 @@ impl fmt::Display for ArchiveCounters {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(
             formatter,
-            "archive: {:.2} requests for each of {} PUTs of packs; {:.2} GB downloaded",
+            "archive: {:.2} requests for each of {} packs, of which {:.2} are latency probes; \
+             {:.2} GB downloaded",
             self.request_count as f64 / self.pack_put_count.max(1) as f64,
             self.pack_put_count,
+            self.probe_count as f64 / self.pack_put_count.max(1) as f64,
             self.downloaded_bytes as f64 / 1e9
         )
     }

@@ -32,8 +32,8 @@ impl PackStore {
     /// Confirms that the archive of this cluster has a new pack intact, and returns its size. The pack
     /// is read back unless the archive has proved that it has verified the checksum of the PUT.
     pub async fn verify_upload(&self, sent: SentPack, open_requests: &OpenRequests) -> Result<u64> {
-        let is_intact = sent.has_matching_checksum && self.verifies_checksums().await;
         let is_batched = sent.confirmation == Confirmation::Batched && self.has_other_uploads();
+        let is_intact = sent.has_matching_checksum && self.verifies_checksums().await;
         let check_pack = async {
             match (is_intact, is_batched) {
                 (false, _) => self.compare_pack(&sent).await,
