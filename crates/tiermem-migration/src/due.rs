@@ -2,7 +2,7 @@
 //!
 //! A group stays due until its work is done, so a pass may skip or fail any job.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -26,7 +26,10 @@ use crate::job_limits::{JobLimits, sum_estimated_bytes};
 const UPLOAD_CONCURRENCY: usize = 3;
 /// These also wait for the confirmation of their packs, or cut over after the previous one.
 const ATTEMPT_CONCURRENCY: usize = UPLOAD_CONCURRENCY + 3 * CONFIRMATION_BATCH_LENGTH;
-const JOB_LIMITS: JobLimits = JobLimits { bytes: 12 * PACK_BYTES, job_count: 4096 };
+const JOB_LIMITS: JobLimits = JobLimits { bytes: 64 * PACK_BYTES, job_count: 4096 };
+/// Above this size, jobs run in the order of their commits, which is that of their segments. Those then
+/// empty during a wave, and new commits reuse their files. In key order, they all empty at its end.
+const MIN_SORTED_BYTES: u64 = 4 * PACK_BYTES;
 /// The status counts at most this many due groups of a shard.
 const MAX_COUNTED_GROUPS: usize = 1 << 16;
 const STATUS_LOOKAHEAD: Duration = Duration::from_secs(60);
@@ -103,6 +106,7 @@ impl Engine {
         let pass_time = self.member.get_aging_time();
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
         let (mut collected_groups, mut job_bytes) = (BTreeSet::new(), 0);
+        let mut versions = BTreeMap::new();
         loop {
             let rows = self.shard.take_snapshot().rows;
             let page = query::list_due_groups(&rows, cursor.as_ref(), pass_time, PAGE_LENGTH);
@@ -114,7 +118,7 @@ impl Engine {
             let groups: Vec<_> =
                 groups.filter(|group| collected_groups.insert(group.clone())).collect();
             if !groups.is_empty() {
-                is_complete &= self.evaluate_groups(groups, &mut jobs).await?;
+                is_complete &= self.evaluate_groups(groups, &mut jobs, &mut versions).await?;
             }
             if cursor.is_none() || JOB_LIMITS.are_reached(&jobs) {
                 collected_groups.clear();
@@ -122,6 +126,10 @@ impl Engine {
                 job_bytes += sum_estimated_bytes(&jobs);
                 let has_backlog = job_bytes > PACK_BYTES && !self.upload_backoff.is_active();
                 self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
+                if sum_estimated_bytes(&jobs) > MIN_SORTED_BYTES {
+                    jobs.sort_by_cached_key(|job| versions[&job.group]);
+                }
+                versions.clear();
                 for batch in plan_batches(std::mem::take(&mut jobs)) {
                     batches.send(batch).await.expect("the receiver outlives the scan");
                 }
@@ -161,9 +169,14 @@ impl Engine {
         Ok(())
     }
 
-    /// Stores new due times, hands promotions to their task, and adds the other jobs to `jobs`.
-    /// Returns whether there was no promotion.
-    async fn evaluate_groups(&self, groups: Vec<GroupKey>, jobs: &mut Vec<Job>) -> Result<bool> {
+    /// Stores new due times, hands promotions to their task, and adds the other jobs to `jobs`, and the
+    /// versions of their groups to `versions`. Returns whether there was no promotion.
+    async fn evaluate_groups(
+        &self,
+        groups: Vec<GroupKey>,
+        jobs: &mut Vec<Job>,
+        versions: &mut BTreeMap<GroupKey, u64>,
+    ) -> Result<bool> {
         let (mut schedules, mut has_no_promotion) = (Vec::new(), true);
         let view = self.take_view()?;
         for (index, group) in groups.into_iter().enumerate() {
@@ -185,7 +198,10 @@ impl Engine {
                     self.restorations.push(group);
                     has_no_promotion = false;
                 }
-                Decision::Migrate(job) => jobs.push(job),
+                Decision::Migrate(job) => {
+                    versions.insert(group, record.version);
+                    jobs.push(job);
+                }
             }
         }
         drop(view);
