@@ -118,4 +118,6 @@ The journal records how each decision was reached, with the options that failed.
 - [The marker rule does not slow a wave](design/wave-after-marker-rule.md)
 - [Demotion waves with the earlier data path](design/wave-with-earlier-data-path.md)
 - [Demotion waves](design/wave.md)
+- [What slow commits wait for in a wave](design/wave-stalls.md)
+- [The requests of an upload](design/upload-requests.md)
 - [One thread, and a pool only under load](design/worker-threads.md)
