@@ -121,3 +121,4 @@ The journal records how each decision was reached, with the options that failed.
 - [What slow commits wait for in a wave](design/wave-stalls.md)
 - [The requests of an upload](design/upload-requests.md)
 - [One thread, and a pool only under load](design/worker-threads.md)
+- [Zone outages and the limits of a repair](design/zone-outages.md)

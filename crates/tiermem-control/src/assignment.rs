@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{NodeId, ShardId};
+use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 
 use crate::{ClusterMap, ShardAssignment};
 
@@ -36,11 +36,28 @@ pub enum ShardChange {
     FinishMoves,
     /// Changes the preferred leader.
     SetLeader(NodeId),
+    /// As `StartMove`, for a target that is the source of an unfinished move. That move ends.
+    ReverseMove(ReplicaMove),
 }
 
 impl ShardAssignment {
     pub(crate) fn get_copyset(&self) -> BTreeSet<NodeId> {
         self.replicas.iter().copied().collect()
+    }
+
+    pub(crate) fn apply_change(&mut self, change: ShardChange) {
+        match change {
+            ShardChange::StartMove(ReplicaMove { source, target })
+            | ShardChange::ReverseMove(ReplicaMove { source, target })
+                if !self.replicas.contains(&source) || self.replicas.contains(&target) => {}
+            ShardChange::StartMove(change) => self.start_move(change),
+            ShardChange::ReverseMove(change) => {
+                self.moves.retain(|earlier| earlier.source != change.target);
+                self.start_move(change);
+            }
+            ShardChange::FinishMoves => self.moves.clear(),
+            ShardChange::SetLeader(node) => self.set_leader(node),
+        }
     }
 
     /// A replaced leader is succeeded by a follower, which can take over at once.
@@ -70,19 +87,21 @@ impl ClusterMap {
     pub(crate) fn change_shard(&mut self, id: ShardId, change: ShardChange) {
         let is_possible = match change {
             ShardChange::StartMove(ReplicaMove { target: node, .. })
+            | ShardChange::ReverseMove(ReplicaMove { target: node, .. })
             | ShardChange::SetLeader(node) => self.is_up(node),
             ShardChange::FinishMoves => true,
         };
-        let Some(shard) = self.shards.get_mut(&id).filter(|_| is_possible) else { return };
-        match change {
-            ShardChange::StartMove(change @ ReplicaMove { source, target }) => {
-                if shard.replicas.contains(&source) && !shard.replicas.contains(&target) {
-                    shard.start_move(change);
-                }
-            }
-            ShardChange::FinishMoves => shard.moves.clear(),
-            ShardChange::SetLeader(node) => shard.set_leader(node),
+        if let Some(shard) = self.shards.get_mut(&id).filter(|_| is_possible) {
+            shard.apply_change(change);
         }
+    }
+
+    /// The replicas of `shard` in the order in which a caller should try them. A preferred leader may
+    /// be down for as long as it is awaited.
+    pub fn rank_replicas(&self, shard: &ShardAssignment) -> Vec<NodeId> {
+        let mut replicas = shard.replicas.clone();
+        replicas.sort_by_key(|node| self.is_awaited(*node) && self.is_down(*node));
+        replicas
     }
 
     /// Counts the `replicas` that exceed [`MAX_ZONE_REPLICAS`] in their zone. A node that this map
@@ -116,31 +135,38 @@ impl ClusterMap {
         units
     }
 
-    /// Replaces every replica whose node is not up, as far as other nodes are available. The
-    /// replacement keeps the zones apart if it can, and then is the node with the fewest replicas.
-    /// These moves restore redundancy, so no limit on concurrent moves delays them.
-    pub(crate) fn replace_unavailable_replicas(&mut self) {
-        if self.nodes.keys().all(|node| self.is_up(*node)) {
-            return;
-        }
-        let mut replica_counts: BTreeMap<NodeId, usize> =
-            self.list_up_nodes().map(|node| (node, 0)).collect();
-        let mut leader_counts = replica_counts.clone();
+    /// Counts the data shards that have each up node among their first `member_count` replicas.
+    pub(crate) fn count_replicas(&self, member_count: usize) -> BTreeMap<NodeId, usize> {
+        let mut counts = BTreeMap::from_iter(self.list_up_nodes().map(|node| (node, 0)));
         for (_, shard) in self.data_shards() {
-            for node in &shard.replicas {
-                replica_counts.entry(*node).and_modify(|count| *count += 1);
+            for node in shard.replicas.iter().take(member_count) {
+                counts.entry(*node).and_modify(|count| *count += 1);
             }
-            leader_counts.entry(shard.replicas[0]).and_modify(|count| *count += 1);
         }
+        counts
+    }
+
+    /// Replaces each preferred leader that is neither up nor awaited by the replica that leads the
+    /// fewest shards.
+    pub(crate) fn replace_unavailable_leaders(&mut self) {
+        let mut leader_counts = self.count_replicas(1);
         for shard in self.shards.values_mut() {
             let candidates = shard.replicas.iter().filter(|node| leader_counts.contains_key(node));
             if !leader_counts.contains_key(&shard.replicas[0])
+                && !self.extension.outages.awaited_nodes.contains(&shard.replicas[0])
                 && let Some(&leader) = candidates.min_by_key(|node| leader_counts[node])
             {
                 shard.set_leader(leader);
                 leader_counts.entry(leader).and_modify(|count| *count += 1);
             }
         }
+    }
+
+    /// The effect of each log entry before cluster version 6: replaces every replica whose node is
+    /// not up, as far as other nodes are available. The replacement keeps the zones apart if it can,
+    /// and then is the node with the fewest replicas.
+    pub(crate) fn replace_unavailable_replicas(&mut self) {
+        let mut replica_counts = self.count_replicas(VOTER_COUNT);
         for unit in self.list_move_units() {
             loop {
                 let replicas = &self.shards[&unit[0]].replicas;

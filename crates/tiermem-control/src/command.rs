@@ -11,7 +11,7 @@ use crate::{ClusterMap, NodeInfo, NodeRecord, NodeState, ShardChange};
 pub enum Command {
     /// Adds a node, or updates the addresses of the node with this name and marks it as up.
     Register(NodeInfo),
-    /// Reports missed heartbeats.
+    /// Reports missed heartbeats before cluster version 6.
     MarkDown(NodeId),
     /// Moves everything off a node.
     Drain(NodeId),
@@ -19,7 +19,7 @@ pub enum Command {
     ChangeShards {
         /// The version of the map on which the plan is based.
         map_version: u64,
-        /// At most one for each shard.
+        /// The changes of one shard apply in order.
         changes: Vec<(ShardId, ShardChange)>,
     },
     /// Records an operator's declaration.
@@ -89,14 +89,22 @@ pub enum Command {
     Archive(crate::ArchiveCommand),
     /// Records the progress of the hold on deletions after an accepted loss.
     AdvanceLossHold(crate::LossHold),
+    /// Records failed nodes, or a planned stop.
+    Outage(crate::OutageCommand),
 }
 
 impl ClusterMap {
-    /// Applies `command` and reassigns replicas as needed. After an error the map is unchanged.
+    /// Applies `command` and reassigns leaderships as needed. After an error the map is unchanged.
     pub fn apply(&mut self, command: Command) -> Result<(), Error> {
         let previous = self.clone();
         self.execute_command(command)?;
-        self.replace_unavailable_replicas();
+        self.prune_awaited_nodes();
+        if !self.nodes.keys().all(|node| self.is_up(*node)) {
+            self.replace_unavailable_leaders();
+            if !self.has_planned_repairs() {
+                self.replace_unavailable_replicas();
+            }
+        }
         self.record_changes(&previous);
         Ok(())
     }
@@ -112,6 +120,7 @@ impl ClusterMap {
             Command::Register(info) => self.register(info)?,
             Command::MarkDown(node) if self.is_up(node) => self.set_state(node, NodeState::Down),
             Command::MarkDown(_) => {}
+            Command::Outage(command) => self.change_outages(command),
             Command::RaiseFloors(floors) => self.extension.commit_floors.merge_floors(&floors),
             Command::Resume(newest) => self.resume_from(*newest),
             Command::Access(command) => self.change_access(command)?,
@@ -180,6 +189,9 @@ impl ClusterMap {
             Some(NodeState::Draining) => NodeState::Draining,
             _ => NodeState::Up,
         };
+        if previous_state == Some(NodeState::Down) && self.has_planned_repairs() {
+            self.extension.outages.awaited_nodes.insert(id);
+        }
         self.nodes.insert(id, NodeRecord { info, state });
         Ok(())
     }

@@ -18,6 +18,7 @@ mod loss_hold;
 mod losses;
 mod map;
 mod map_extension;
+mod outages;
 mod policy;
 mod request_log;
 mod row_repair;
@@ -31,7 +32,7 @@ pub use access::{
 pub use archive_state::{ArchiveCommand, ArchiveState};
 pub use assignment::{COPYSETS_PER_NODE, ReplicaMove, ShardChange};
 pub use backup::{ControlBackup, RestoreOrigin};
-pub use balancer::{Balancer, BalancerOptions, ShardReport};
+pub use balancer::{Balancer, BalancerOptions, RepairProgress, ShardReport, can_separate_zones};
 pub use clocks::ClockOffsets;
 pub use command::Command;
 pub use delta::{EntryVersions, MapDelta};
@@ -42,6 +43,7 @@ pub use map::{
     ClusterMap, Founder, NodeInfo, NodeRecord, NodeState, SHARDS_PER_NODE, ShardAssignment,
 };
 pub use map_extension::MapExtension;
+pub use outages::{OutageCommand, OutageDetector, Outages};
 pub use policy::{ClusterPolicy, PolicyCommand};
 pub use request_log::{OperatorRequest, RequestLog};
 pub use row_repair::RowRepair;

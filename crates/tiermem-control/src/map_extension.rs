@@ -47,6 +47,9 @@ pub struct MapExtension {
     /// The accepted losses that no longer hold the deletions in the archive.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub loss_hold: crate::LossHold,
+    /// The failed nodes whose repair is deferred.
+    #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub outages: crate::Outages,
     /// The newest version that the control log has activated.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,

@@ -10,6 +10,8 @@ use tiermem_control::{LatencySignal, NodeState};
 use tiermem_member::PeerHealth;
 use tiermem_placement::holder_space::{HolderSpace, find_overfilled_holders, select_warm_holder};
 use tiermem_placement::planner::rank_holder;
+use tiermem_placement::space::MAX_REPAIR_UTILIZATION;
+use tiermem_proto::codec::Extension;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
 use tiermem_replica::Shard;
@@ -49,6 +51,15 @@ impl PeerCall for WritePayloads {
 struct CopyPayloads {
     payloads: Vec<(GroupKey, PayloadRecord)>,
     priority: Priority,
+    extension: Extension<CopyOptions>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct CopyOptions {
+    /// The recipient refuses the copies from `MAX_REPAIR_UTILIZATION` on. Many leaders write to it at
+    /// once, so their own knowledge of its space is outdated.
+    can_defer: bool,
 }
 
 impl PeerCall for CopyPayloads {
@@ -66,8 +77,8 @@ pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
         reach_failpoint(store.member.id, "Holder.after_write").await;
         Ok(locations)
     });
-    store.member.calls.register(store, |store, CopyPayloads { payloads, priority }| async move {
-        let locations = store.store_copies(payloads, priority).await?;
+    store.member.calls.register(store, |store, call: CopyPayloads| async move {
+        let locations = store.store_copies(call).await?;
         reach_failpoint(store.member.id, "Holder.after_copy").await;
         Ok(locations)
     });
@@ -119,15 +130,18 @@ impl PayloadStore {
     }
 
     /// Makes `holder` fetch `payloads` from their copies and write them to its own segments.
-    /// Returns the fsynced locations in order, which stay usable for `HOLD_PERIOD`.
+    /// Returns the fsynced locations in order, which stay usable for `HOLD_PERIOD`. With `can_defer`, the
+    /// copies leave the last space of `holder` to commits.
     pub async fn copy_payloads(
         &self,
         holder: NodeId,
         payloads: Vec<(GroupKey, PayloadRecord)>,
         priority: Priority,
+        can_defer: bool,
     ) -> Result<Vec<Location>> {
         let bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
-        let request = CopyPayloads { payloads, priority };
+        let request =
+            CopyPayloads { payloads, priority, extension: CopyOptions { can_defer }.into() };
         self.member.call(holder, request, compute_transfer_timeout(bytes, priority)).await
     }
 
@@ -142,12 +156,15 @@ impl PayloadStore {
         self.member.call(holder, WritePayloads { writes, priority }, timeout).await
     }
 
+    /// Whether this node has reached `MAX_REPAIR_UTILIZATION`, with its running writes.
+    pub fn is_repair_space_exhausted(&self) -> bool {
+        let min_free_bytes = (1.0 - MAX_REPAIR_UTILIZATION) * self.segments.usable_bytes() as f64;
+        self.segments.available_bytes() as f64 <= min_free_bytes
+    }
+
     /// Serves [`Self::copy_payloads`].
-    async fn store_copies(
-        &self,
-        payloads: Vec<(GroupKey, PayloadRecord)>,
-        priority: Priority,
-    ) -> Result<Vec<Location>> {
+    async fn store_copies(&self, call: CopyPayloads) -> Result<Vec<Location>> {
+        let CopyPayloads { payloads, priority, extension } = call;
         let bytes = payloads.iter().map(|(_, payload)| u64::from(payload.size)).sum();
         let _permit = match priority {
             Priority::Repair | Priority::Rebalance => Some(self.reserve_repair_bytes(bytes).await),
@@ -159,6 +176,14 @@ impl PayloadStore {
         for ((group, record), data) in payloads.into_iter().zip(values) {
             let payload = Payload { id: record.id, checksum: record.checksum, data: data? };
             writes.push(SegmentWrite { group, lifetime: Lifetime::Long, payload });
+        }
+        if extension.can_defer && self.is_repair_space_exhausted() {
+            let message = format!(
+                "the NVMe tier of node {} keeps its last free_bytes={} for commits",
+                self.member.id,
+                self.segments.available_bytes()
+            );
+            return Err(Error::new(ErrorKind::TierFull, message));
         }
         Ok(self.segments.write(writes, priority).await?)
     }

@@ -83,6 +83,8 @@ struct Item {
     task: CopyTask,
     data: Option<Bytes>,
     added: Vec<Location>,
+    /// Its local copies leave the last space of their holders to commits.
+    can_defer: bool,
 }
 
 impl Item {
@@ -236,8 +238,13 @@ impl<'a> Copier<'a> {
                 copies.push((task, Vec::new()));
             }
         }
-        let mut items: Vec<Item> =
-            tasks.into_iter().map(|task| Item { task, data: None, added: Vec::new() }).collect();
+        let create_item = |task: CopyTask| {
+            // A compaction frees more space than it takes.
+            let can_defer = self.purpose != Purpose::SegmentCompaction
+                && topology.can_defer_copy(&task.payload);
+            Item { task, data: None, added: Vec::new(), can_defer }
+        };
+        let mut items: Vec<Item> = tasks.into_iter().map(create_item).collect();
         let loaded = || items.iter().filter(|item| item.passes_through_leader());
         let has_upload = loaded().any(|item| item.task.additions.upload);
         // Before the memory is reserved, so that urgent uploads do not wait for these.
@@ -413,10 +420,11 @@ impl<'a> Copier<'a> {
             Some(_) => Vec::new(),
             None => items.iter().map(|i| (i.task.group.clone(), i.task.payload.clone())).collect(),
         };
+        let can_defer = items.iter().all(|item| item.can_defer);
         let call = async {
             match writes {
                 Some(writes) => migrator.store.write_payloads(holder, writes, priority).await,
-                None => migrator.store.copy_payloads(holder, payloads, priority).await,
+                None => migrator.store.copy_payloads(holder, payloads, priority, can_defer).await,
             }
         };
         let wait_for_inactivity = async {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tiermem_control::RepairProgress;
 use tiermem_placement::parts::needs_payload_touch;
 use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
 use tiermem_replica::Shard;
@@ -99,6 +100,16 @@ impl Leadership {
     /// The files whose copies must be replaced, and the groups whose warm copy is being rebuilt.
     pub fn count_pending_repairs(&self) -> u64 {
         self.engine.count_pending_repairs().unwrap_or(1)
+    }
+
+    /// Whether the repair is copying payloads.
+    pub fn get_repair_progress(&self) -> RepairProgress {
+        self.engine.task_states.repair_progress.lock().unwrap_or(RepairProgress::Waiting)
+    }
+
+    /// A lower bound of the copies that each fresh payload has on responsive nodes.
+    pub fn count_min_copies(&self) -> Result<u32> {
+        Ok(self.engine.count_min_copies()? as u32)
     }
 }
 

@@ -78,6 +78,7 @@ mod touches;
 mod trimmed_payloads;
 mod ttl_stamps;
 mod upload;
+mod urgent_repair;
 mod view;
 
 pub use description::{create_absent_group_error, describe_group, get_serving_tier};

@@ -67,9 +67,17 @@ impl Engine {
         {
             (*rebuilt_nodes, report) = (unresponsive.clone(), TaskReport::DONE);
         }
-        // An unresponsive holder becomes unresponsive without a further event.
-        let has_new_timeout = self.inactivity_times.0.lock().len() > unresponsive.len();
-        Ok(report.run_after(has_new_timeout.then_some(RETRY_DELAY / 2)))
+        Ok(report.run_after(self.get_inactivity_check_delay(&unresponsive)))
+    }
+
+    /// The inactivity of a holder reaches its limit without an event, so a task polls while one is
+    /// not among the `unresponsive` nodes of its last view.
+    pub(crate) fn get_inactivity_check_delay(
+        &self,
+        unresponsive: &BTreeSet<NodeId>,
+    ) -> Option<Duration> {
+        let times = self.inactivity_times.0.lock();
+        times.keys().any(|node| !unresponsive.contains(node)).then_some(RETRY_DELAY / 2)
     }
 
     /// Rebuilds the warm copies of unresponsive and lost nodes while `may_continue` and space
@@ -88,11 +96,12 @@ impl Engine {
         let Topology { unresponsive, eligible, .. } = self.take_view()?.topology;
         let is_only_slow = !unresponsive.is_empty() && unresponsive.is_subset(&eligible);
         let concurrency = if is_only_slow { 1 } else { LOSS_CONCURRENCY };
-        self.replace_warm_copies(may_continue, Job::plan_rebuild, concurrency).await
+        self.scan_groups(may_continue, Job::plan_rebuild, concurrency).await
     }
 
-    /// Scans the groups, as a repair does, while `may_continue`. Returns whether all jobs have completed.
-    pub(crate) async fn replace_warm_copies(
+    /// Runs the job that `plan_job` returns for each group, while `may_continue`. Returns whether all
+    /// jobs have completed.
+    pub(crate) async fn scan_groups(
         &self,
         may_continue: impl Fn(&View) -> bool,
         plan_job: PlanJob,

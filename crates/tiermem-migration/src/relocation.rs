@@ -44,7 +44,7 @@ impl Engine {
         }
         drop(view);
         let may_continue = |view: &View| self.accepts_warm_copies(view);
-        self.replace_warm_copies(may_continue, Job::plan_relocation, MAINTENANCE_CONCURRENCY)
+        self.scan_groups(may_continue, Job::plan_relocation, MAINTENANCE_CONCURRENCY)
             .await
             .map(drop)
     }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tiermem_control::RepairProgress;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
@@ -48,14 +49,24 @@ pub(crate) fn get_last_segment(node: NodeId) -> FileId {
 }
 
 impl Engine {
-    /// Lists the files whose copies must be replaced. It reads one row for each retained node.
-    fn list_files_to_repair(&self, view: &View) -> Result<BTreeMap<FileId, FileRecord>> {
-        let (mut files, mut after) = (BTreeMap::new(), None);
+    /// The nodes with a segment that the shard refers to. It reads one row for each.
+    pub(crate) fn list_referenced_holders(&self, view: &View) -> Result<BTreeSet<NodeId>> {
+        let (mut holders, mut after) = (BTreeSet::new(), None);
         while let [(FileId::Segment(first), _)] =
             self.member.check_index(query::list_files(&view.rows, after, 1))?[..]
         {
-            let last = get_last_segment(first.node);
-            if !view.topology.retained.contains(&first.node) {
+            holders.insert(first.node);
+            after = Some(get_last_segment(first.node));
+        }
+        Ok(holders)
+    }
+
+    /// Lists the files whose copies must be replaced.
+    fn list_files_to_repair(&self, view: &View) -> Result<BTreeMap<FileId, FileRecord>> {
+        let (mut files, mut after) = (BTreeMap::new(), None);
+        for node in self.list_referenced_holders(view)? {
+            let last = get_last_segment(node);
+            if !view.topology.retained.contains(&node) {
                 files.extend(self.list_files_while(&view.rows, after, |file| file <= last)?);
             }
             after = Some(last);
@@ -90,7 +101,14 @@ impl Engine {
         if file_count == 0 {
             self.forget_restored_groups(&view)?;
         }
-        let count = (file_count + self.repaired_groups.lock().len()) as u64;
+        // An awaited former member verifies its copies only after it has rejoined the shard.
+        let membership = self.shard.get_membership();
+        let mut joining = view.topology.retained.clone();
+        joining.retain(|node| !membership.members.contains_key(node));
+        if !joining.is_empty() {
+            joining = &joining & &self.list_referenced_holders(&view)?;
+        }
+        let count = (file_count + joining.len() + self.repaired_groups.lock().len()) as u64;
         *self.task_states.repaired_position.lock() = (count == 0).then_some(position);
         Ok(count)
     }
@@ -115,6 +133,19 @@ impl Engine {
         &self,
         blocked_fingerprint: Option<u64>,
     ) -> Result<TaskReport> {
+        let report = self.replace_copies(blocked_fingerprint).await?;
+        *self.task_states.repair_progress.lock() = match report {
+            TaskReport::DONE => None,
+            _ if report == TaskReport::DONE.run_after(Duration::ZERO) => {
+                Some(RepairProgress::Running)
+            }
+            _ if self.take_view()?.topology.exhausted.is_empty() => Some(RepairProgress::Waiting),
+            _ => Some(RepairProgress::LacksSpace),
+        };
+        Ok(report)
+    }
+
+    async fn replace_copies(&self, blocked_fingerprint: Option<u64>) -> Result<TaskReport> {
         let mut state = self.task_states.repair.lock().await;
         let (files, report) = self.assess_files()?;
         let mut scopes = files.iter().map(|(file, record)| Scope::new(*file, record));
@@ -126,6 +157,7 @@ impl Engine {
         if blocked_fingerprint.map(TaskReport::blocked) == Some(report) {
             return Ok(report);
         }
+        *self.task_states.repair_progress.lock() = Some(RepairProgress::Running);
         scopes.for_each(|other| scope.merge(&other));
         scope.files.clear();
         if files.keys().all(|file| state.damaged_files.contains(file)) {
@@ -161,7 +193,12 @@ impl Engine {
         let has_lost_copies =
             files.iter().any(|(file, record)| record.is_damaged || !is_draining(file));
         self.is_restoring_redundancy.store(has_lost_copies, Ordering::Relaxed);
-        let work = Vec::from_iter(files.iter().map(|(file, record)| (*file, record.live_bytes)));
+        let mut work =
+            Vec::from_iter(files.iter().map(|(file, record)| (*file, record.live_bytes)));
+        if !view.topology.exhausted.is_empty() {
+            // A lack of space may last for hours, in which each overwrite would cause a further scan.
+            work.clear();
+        }
         Ok((files, self.report_remaining_work(&view, work)))
     }
 

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::hash::Hash;
 
-use tiermem_control::{ClusterMap, NodeState, ReplicaMove};
+use tiermem_control::{ClusterMap, NodeState, ReplicaMove, ShardAssignment};
 use tiermem_placement::holder_space::find_overfilled_holders;
 use tiermem_placement::planner::Topology;
 use tiermem_placement::reconciler::{TaskReport, compute_fingerprint};
-use tiermem_placement::space::{Pressure, combine_utilizations, count_local_bytes};
+use tiermem_placement::space::{
+    MAX_REPAIR_UTILIZATION, Pressure, combine_utilizations, count_local_bytes,
+};
 use tiermem_placement::{Context, Policy};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{AgingTime, FileId, NodeId, Result};
@@ -83,16 +85,13 @@ impl Engine {
                 if Pressure::classify(utilization) >= Pressure::High {
                     topology.full.insert(*id);
                 }
+                if utilization >= MAX_REPAIR_UTILIZATION {
+                    topology.exhausted.insert(*id);
+                }
             }
         }
-        let moves = map.shards.get(&self.shard.id).map_or(&[][..], |shard| &shard.moves);
-        nodes.classify_holders(&mut topology, &holders, moves);
-        let is_unresponsive = |id: &_| !migrator.member.get_peer_health(*id).is_fast();
-        let unresponsive = topology.retained.iter().copied().filter(is_unresponsive).collect();
-        topology.unresponsive = self.inactivity_times.update_nodes(
-            unresponsive,
-            migrator.member.policy.get_config().cluster.failure_timeout,
-        );
+        nodes.classify_holders(&mut topology, &holders, map.shards.get(&self.shard.id));
+        self.classify_unresponsive_holders(&mut topology, &nodes);
         let extension = self.member.check_index(query::get_shard_extension(&snapshot.rows))?;
         Ok(View {
             cluster_version: extension.cluster_version,
@@ -105,16 +104,39 @@ impl Engine {
         })
     }
 
+    /// Sets `unresponsive` and `unreachable` of `topology`, whose `retained` must be complete.
+    fn classify_unresponsive_holders(&self, topology: &mut Topology, nodes: &Nodes<'_>) {
+        let get_health = |id: &NodeId| self.member.get_peer_health(*id);
+        // A leader hears only from the members of its shard.
+        let members = topology.retained.intersection(&nodes.members).copied();
+        let suspects =
+            members.filter(|id| !get_health(id).is_fast() && !nodes.map.has_planned_stop(*id));
+        let failure_timeout = self.member.policy.get_config().cluster.failure_timeout;
+        topology.unresponsive =
+            self.inactivity_times.update_nodes(suspects.collect(), failure_timeout);
+        for id in &topology.retained {
+            if (topology.unresponsive.contains(id) || nodes.map.is_down(*id))
+                && !get_health(id).is_responsive
+            {
+                topology.unresponsive.insert(*id);
+                topology.unreachable.insert(*id);
+            }
+        }
+    }
+
     /// The report of a task that has left `work` undone. Unless the archive fails, a retry is expected
     /// to succeed only after a change of that work or of the holders in `view`.
     pub(crate) fn report_remaining_work(&self, view: &View, work: impl Hash) -> TaskReport {
         if self.store.packs.get_health().has_failure() {
             return TaskReport::FAILED;
         }
-        let Topology { eligible, retained, unresponsive, draining, full, damaged, .. } =
-            &view.topology;
-        let holders =
-            ([eligible, retained, unresponsive, draining, full], view.get_pressure() as u8);
+        let Topology {
+            eligible, retained, unresponsive, draining, full, exhausted, damaged, ..
+        } = &view.topology;
+        let holders = (
+            [eligible, retained, unresponsive, draining, full, exhausted],
+            view.get_pressure() as u8,
+        );
         TaskReport::blocked(compute_fingerprint((work, holders, damaged)))
     }
 
@@ -147,25 +169,40 @@ struct Nodes<'a> {
 
 impl Nodes<'_> {
     /// Decides whose copies stay and whose must move. `topology.eligible` must be complete.
-    /// `holders` are the members that may take copies, and `moves` are those of the shard.
-    fn classify_holders(&self, topology: &mut Topology, holders: &[NodeId], moves: &[ReplicaMove]) {
+    /// `holders` are the members that may take copies, and `shard` is the assignment in the map.
+    fn classify_holders(
+        &self,
+        topology: &mut Topology,
+        holders: &[NodeId],
+        shard: Option<&ShardAssignment>,
+    ) {
         let Self { map, members, lost } = self;
         for id in members.difference(lost) {
             let state = map.nodes.get(id).map(|node| node.state);
             if state == Some(NodeState::Draining) {
                 topology.draining.insert(*id);
-            } else if holders.contains(id) || matches!(state, Some(NodeState::Up) | None) {
+            } else if holders.contains(id)
+                || map.is_awaited(*id)
+                || matches!(state, Some(NodeState::Up) | None)
+            {
                 topology.retained.insert(*id);
             }
         }
+        // A former member keeps its copies if it is going to be a member again.
+        let returning = shard.into_iter().flat_map(|shard| {
+            let desired = shard.replicas.iter().copied().filter(|id| map.is_up(*id));
+            desired.chain(map.list_reversible_moves(shard).map(|change| change.source))
+        });
+        topology.retained.extend(returning.filter(|id| !lost.contains(id)));
         // A node that has left the shard serves its copies until it is down or lost.
         let others = map.nodes.iter().filter(|(id, record)| {
             matches!(record.state, NodeState::Up | NodeState::Draining)
                 && !members.contains(id)
                 && !lost.contains(id)
+                && !topology.retained.contains(id)
         });
         topology.draining.extend(others.map(|(id, _)| *id));
-        for &ReplicaMove { source, target } in moves {
+        for &ReplicaMove { source, target } in shard.iter().flat_map(|shard| &shard.moves) {
             topology.successors.insert(source, target);
             // The copies of a draining member are safe, so they can wait for its successor.
             let is_waiting = members.contains(&source)
@@ -215,7 +252,9 @@ mod tests {
             };
             let mut topology = Topology::default();
             let change = has_successor.then_some(ReplicaMove { source, target });
-            nodes.classify_holders(&mut topology, &[], change.as_slice());
+            let (range, replicas) = Default::default();
+            let shard = ShardAssignment { range, replicas, moves: Vec::from_iter(change) };
+            nodes.classify_holders(&mut topology, &[], Some(&shard));
             let actual = (topology.retained.contains(&source), topology.draining.contains(&source));
             assert_eq!(actual, expected, "case: {case_name}");
         }

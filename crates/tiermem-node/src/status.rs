@@ -1,7 +1,7 @@
 //! Describes a node to clients and operators.
 
 use tiermem_consensus::RecoveryState;
-use tiermem_control::NodeState;
+use tiermem_control::{NodeState, RepairProgress};
 use tiermem_holder::get_scrub_status;
 use tiermem_member::Warning;
 use tiermem_proto::codec::version::Feature;
@@ -45,7 +45,7 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         shard_id: id.0,
         start_key: shard.range.start.clone(),
         end_key: shard.range.end.clone(),
-        replica_ids: convert_ids(shard.replicas.iter().copied()),
+        replica_ids: convert_ids(map.rank_replicas(shard)),
         leader_id: node
             .replicas
             .get_shard(id)
@@ -201,6 +201,10 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         node.migrator.get_leadership(shard).map_or(1, |engine| engine.count_pending_repairs());
     status.pending_repair_count +=
         unchecked_count as u64 + repair_count.max(record.damaged_file_count);
+    if let Ok(leadership) = node.migrator.get_leadership(shard) {
+        status.min_copy_count = leadership.count_min_copies().ok();
+        status.lacks_repair_space = leadership.get_repair_progress() == RepairProgress::LacksSpace;
+    }
     status.group_count = record.group_count;
     status.fresh_bytes = record.usage.fresh_bytes;
     status.warm_bytes = record.usage.warm_bytes;

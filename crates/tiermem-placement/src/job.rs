@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use tiermem_proto::{AgingTime, FileId, GroupKey};
 use tiermem_shard::parts::PartUpdate;
 use tiermem_shard::{
-    DurableTier, FileRecord, GroupRecord, PayloadRecord, Requirement, Slot, query,
+    DurableTier, FileRecord, GroupRecord, LOCAL_COPY_COUNT, PayloadRecord, Requirement, Slot, query,
 };
 use tiermem_storage::{Result, index::IndexRead};
 
@@ -122,6 +122,8 @@ pub struct Job {
     pub(crate) compacted: BTreeSet<FileId>,
     /// Warm copies move to the warm holder.
     pub(crate) relocates: bool,
+    /// A repair covers only the payloads with a single readable copy.
+    pub(crate) is_urgent: bool,
     /// An automatic demotion is cancelled if the `last_access_time` of the group differs.
     pub(crate) access_time: AgingTime,
     /// An automatic demotion is also cancelled if the requirement of the group differs.
@@ -162,6 +164,7 @@ impl Job {
             repack_above: None,
             compacted: BTreeSet::new(),
             relocates: false,
+            is_urgent: false,
             access_time: record.placement.last_access_time,
             requirement: record.placement.requirement,
             hold_time: record.placement.hold_time,
@@ -267,6 +270,21 @@ impl Job {
         job.estimate_bytes(index, |job, payload| job.covers(payload, topology))
     }
 
+    /// Gives a second readable copy to the payloads of a group that have only one. `None` if the group
+    /// has no such payload.
+    pub fn plan_urgent_repair(
+        index: &dyn IndexRead,
+        group: &GroupKey,
+        record: &GroupRecord,
+        topology: &Topology,
+    ) -> Result<Option<Self>> {
+        if record.usage.fresh_bytes == 0 {
+            return Ok(None);
+        }
+        let job = Self { is_urgent: true, ..Self::new(group, record, Purpose::Repair) };
+        job.estimate_bytes(index, |job, payload| job.covers(payload, topology))
+    }
+
     /// Gives a new local copy to the warm payloads whose holder is unresponsive. The old copy is
     /// dropped only once the new one exists. `None` if the group has no such payload.
     pub fn plan_rebuild(
@@ -320,6 +338,11 @@ impl Job {
 
     /// Whether the job may change the locations of `payload`.
     pub(crate) fn covers(&self, payload: &PayloadRecord, topology: &Topology) -> bool {
+        if self.is_urgent {
+            // A staged copy ends the danger before the cutover has dropped the copy that it replaces.
+            let local_copies = payload.locations.iter().filter(|copy| copy.holder().is_some());
+            return topology.is_endangered(payload) || local_copies.count() > LOCAL_COPY_COUNT;
+        }
         let is_affected = |file| match self.purpose {
             Purpose::Repair => topology.needs_repair(file),
             _ => self.compacted.contains(&file),

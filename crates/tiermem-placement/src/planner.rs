@@ -20,6 +20,10 @@ pub struct Topology {
     /// Retained nodes that have been slow or unresponsive for so long that their warm copies are
     /// rebuilt.
     pub unresponsive: BTreeSet<NodeId>,
+    /// The part of `unresponsive` that is not just slow, so that its copies cannot be read.
+    pub unreachable: BTreeSet<NodeId>,
+    /// Nodes that have reached [`MAX_REPAIR_UTILIZATION`](crate::space::MAX_REPAIR_UTILIZATION).
+    pub exhausted: BTreeSet<NodeId>,
     /// Nodes whose copies are readable and must move. Copies on all other nodes are lost.
     pub draining: BTreeSet<NodeId>,
     /// The node that replaces each node that has left the shard. It takes over its copies, or else
@@ -57,6 +61,25 @@ impl Topology {
             let is_draining = copy.holder().is_some_and(|node| self.draining.contains(&node));
             self.damaged.contains(&copy.file) || (self.needs_repair(copy.file) && !is_draining)
         })
+    }
+
+    /// Whether the copies on `node` can be read now.
+    pub fn is_readable(&self, node: NodeId) -> bool {
+        !self.is_lost(node) && !self.unreachable.contains(&node)
+    }
+
+    /// Whether `payload` has no archive copy, and at most one readable local copy.
+    pub fn is_endangered(&self, payload: &PayloadRecord) -> bool {
+        let intact = payload.locations.iter().filter(|copy| !self.damaged.contains(&copy.file));
+        let readable = intact.filter_map(Location::holder).filter(|node| self.is_readable(*node));
+        !payload.is_inline() && !self.is_backed(payload) && readable.count() <= 1
+    }
+
+    /// Whether a new copy of `payload` replaces one on another node, and can wait for space.
+    pub fn can_defer_copy(&self, payload: &PayloadRecord) -> bool {
+        let mut holders = payload.locations.iter().filter_map(Location::holder);
+        (holders.any(|node| !self.retained.contains(&node)) || self.needs_rebuild(payload))
+            && !self.is_endangered(payload)
     }
 
     /// Whether `payload` has an intact archive copy.
@@ -188,7 +211,16 @@ fn list_local_copies(
         };
         Some((condition, node, *copy))
     };
-    payload.locations.iter().filter_map(describe_copy).collect()
+    let mut copies = Vec::from_iter(payload.locations.iter().filter_map(describe_copy));
+    // One replacement ends the danger. The other unreachable copy stays, because its node may return.
+    if !topology.unreachable.is_empty()
+        && copies.iter().all(|copy| copy.0 == Condition::Intact)
+        && topology.is_endangered(payload)
+        && let Some(copy) = copies.iter_mut().find(|copy| topology.unreachable.contains(&copy.1))
+    {
+        copy.0 = Condition::Leaving;
+    }
+    copies
 }
 
 /// Ranks `warm_holder` first, and the other nodes by rendezvous hashing. The small payloads of a group
@@ -249,9 +281,16 @@ pub fn plan_additions(
     if missing_count == 0 || payload.is_inline() || (needs_restore && !goal.restore) {
         return Additions { upload, ..Additions::default() };
     }
+    let can_defer = !topology.exhausted.is_empty() && topology.can_defer_copy(payload);
+    // A node that replaces its own copy needs no further space.
+    let lacks_space = |node: &NodeId| {
+        can_defer && topology.exhausted.contains(node) && get_condition(*node).is_none()
+    };
     for _ in 0..missing_count {
         let candidates = topology.eligible.iter().copied().filter(|node| {
-            !holders.contains(node) && (!is_relocated || topology.warm_holder == Some(*node))
+            !holders.contains(node)
+                && !lacks_space(node)
+                && (!is_relocated || topology.warm_holder == Some(*node))
         });
         // All members share the rebuild of a lost node's warm copies. They move to the warm holder later.
         let is_spread = needs_restore && copies.iter().any(|copy| topology.is_lost(copy.1));

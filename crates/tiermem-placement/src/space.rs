@@ -6,6 +6,9 @@
 use tiermem_shard::{LOCAL_COPY_COUNT, Usage};
 
 pub(crate) const TARGET_UTILIZATION: f64 = 0.7;
+/// From this utilization on, a node takes no copy that can wait, and leaves its space to commits. It
+/// exceeds the start of eviction, so with a durable archive such a copy only waits for that.
+pub const MAX_REPAIR_UTILIZATION: f64 = 0.9;
 
 /// How full the NVMe tier is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

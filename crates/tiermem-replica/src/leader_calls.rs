@@ -57,7 +57,9 @@ impl ReplicaHost {
         shard: ShardId,
         mut send_call: impl FnMut(NodeId) -> F,
     ) -> Result<T> {
-        let replicas = self.member.get_map().shards.get(&shard).map(|shard| shard.replicas.clone());
+        let map = self.member.get_map();
+        let replicas = map.shards.get(&shard).map(|shard| map.rank_replicas(shard));
+        drop(map);
         let mut remaining = replicas.unwrap_or_default();
         let mut hint = self.get_shard(shard).and_then(|shard| shard.get_leader());
         let mut last_error = Error::not_leader(None);

@@ -223,10 +223,10 @@ async fn collect_cluster_status(
     service: Arc<NodeService>,
     credentials: &ClientCredentials,
 ) -> Result<ClusterStatus, Error> {
-    let (local, prices) =
-        (describe_process(service.clone()).await?, &service.get_effective_config().prices);
+    let (local, config) =
+        (describe_process(service.clone()).await?, service.get_effective_config());
     let Ok(map) = service.fetch_client_map().await else {
-        return Ok(summarize_cluster(vec![local], &BTreeMap::new(), prices));
+        return Ok(summarize_cluster(vec![local], &BTreeMap::new(), &config.prices));
     };
     let (local, map) = (&local, &map);
     let permits = &Semaphore::new(MAX_CONCURRENT_STATUS_CALLS);
@@ -243,7 +243,7 @@ async fn collect_cluster_status(
         };
         merge_node_status(*id, record, map, reported)
     });
-    Ok(describe_cluster(map, join_all(nodes).await, prices))
+    Ok(describe_cluster(map, join_all(nodes).await, &config))
 }
 
 fn compute_status_timeout(state: NodeState, node_count: usize) -> Duration {

@@ -51,6 +51,7 @@ pub use tiermem_storage::{Workers, is_catching_panics};
 
 pub use self::error::ServerError;
 pub use self::options::ServerOptions;
+pub use self::status::{describe_cluster, merge_node_status};
 
 /// How long clients have to receive their last replies.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,10 +1,11 @@
 //! Sums the status of all nodes into that of the cluster. There is no I/O here.
 
 mod health;
+mod tolerance;
 
 use std::collections::BTreeMap;
 
-use tiermem_config::Prices;
+use tiermem_config::{Config, Prices};
 use tiermem_control::{ClusterMap, NodeRecord, NodeState};
 use tiermem_node::name_state;
 use tiermem_proto::NodeId;
@@ -19,7 +20,7 @@ pub(crate) use self::health::list_node_conditions;
 const BYTES_PER_GB: f64 = 1e9;
 
 /// Combines the registry entry of a node with what its endpoint has reported.
-pub(crate) fn merge_node_status(
+pub fn merge_node_status(
     id: NodeId,
     record: &NodeRecord,
     map: &ClusterMap,
@@ -48,20 +49,24 @@ pub(crate) fn merge_node_status(
 }
 
 /// `nodes` has the result of [`merge_node_status`] for each node of `map`.
-pub(crate) fn describe_cluster(
+pub fn describe_cluster(
     map: &ClusterMap,
     nodes: Vec<NodeStatus>,
-    prices: &Prices,
+    config: &Config,
 ) -> ClusterStatus {
     let shards = (map.shards.iter())
         .map(|(id, shard)| (id.0, shard.replicas.iter().map(|node| node.0).collect()))
         .collect();
+    let (tolerance, conditions) = tolerance::assess_tolerance(map, &nodes, &config.cluster);
+    let mut status = summarize_cluster(nodes, &shards, &config.prices);
+    status.conditions.extend(conditions);
     ClusterStatus {
+        tolerance: Some(tolerance),
         cluster_id: map.cluster_id.to_string(),
         time_scale: map.clock.scale,
         shard_count: map.data_shards().count() as u32,
         pending_split_count: map.split_requests.len() as u32,
-        ..summarize_cluster(nodes, &shards, prices)
+        ..health::summarize_conditions(status, true)
     }
 }
 
@@ -72,14 +77,7 @@ pub(crate) fn summarize_cluster(
     shards: &BTreeMap<u32, Vec<u32>>,
     prices: &Prices,
 ) -> ClusterStatus {
-    let mut replicas_by_shard: BTreeMap<u32, Replicas> =
-        shards.keys().map(|shard_id| (*shard_id, Replicas::new())).collect();
-    for node in &nodes {
-        for replica in &node.replicas {
-            replicas_by_shard.entry(replica.shard_id).or_default().insert(node.node_id, replica);
-        }
-    }
-
+    let replicas_by_shard = group_replicas(&nodes, shards.keys().copied());
     let mut status = health::assess_health(&nodes, shards, &replicas_by_shard);
     let mut pack_bytes = 0;
     for replicas in replicas_by_shard.values() {
@@ -114,6 +112,20 @@ pub(crate) fn summarize_cluster(
 
 /// The replicas of one shard that answered, by node ID.
 type Replicas<'a> = BTreeMap<u32, &'a ReplicaStatus>;
+
+/// The replicas on `nodes` by shard ID, with an entry for each of `shard_ids`.
+fn group_replicas(
+    nodes: &[NodeStatus],
+    shard_ids: impl Iterator<Item = u32>,
+) -> BTreeMap<u32, Replicas<'_>> {
+    let mut replicas = BTreeMap::from_iter(shard_ids.map(|shard_id| (shard_id, Replicas::new())));
+    for node in nodes {
+        for replica in &node.replicas {
+            replicas.entry(replica.shard_id).or_default().insert(node.node_id, replica);
+        }
+    }
+    replicas
+}
 
 /// A deposed leader may not know yet that it is, so the highest term decides.
 fn find_leader<'a>(replicas: &Replicas<'a>) -> Option<&'a ReplicaStatus> {

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use serde_json::{Value, json};
 use tiermem_client::api::{
-    ArchiveTraffic, ClusterStatus, HealthCondition, MigrationFlow, MigrationStatus, NodeStatus,
-    ReplicaStatus, ScrubCounters, ScrubStatus, TierStatus,
+    ArchiveTraffic, ClusterStatus, FailureTolerance, HealthCondition, MigrationFlow,
+    MigrationStatus, NodeStatus, ReplicaStatus, ScrubCounters, ScrubStatus, TierStatus,
 };
 
 use crate::connection::ReportArguments;
@@ -87,6 +87,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
         ("cluster", status.cluster_id.clone()),
         ("health", health.into()),
         ("nodes", format!("{reachable_count} of {} reachable", status.nodes.len())),
+        ("survives", status.tolerance.as_ref().map_or("unknown".into(), format_tolerance)),
         ("shards", format!("{} ({} splitting)", status.shard_count, status.pending_split_count)),
         ("groups", if_complete(status.group_count.to_string())),
         ("payloads", if_complete(format!("{fresh} fresh, {warm} warm, {cold} cold"))),
@@ -112,6 +113,23 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     }
     print_line("")?;
     print_costs(status)
+}
+
+fn format_tolerance(tolerance: &FailureTolerance) -> String {
+    let nodes = match tolerance.node_count {
+        0 => None,
+        1 => Some("any 1 node".to_owned()),
+        count => Some(format!("any {count} nodes")),
+    };
+    let zones = match &tolerance.zones[..] {
+        [] => None,
+        _ if tolerance.critical_zones.is_empty() => Some("any 1 zone".to_owned()),
+        zones => Some(format!("zone {}", zones.join(" or "))),
+    };
+    match Vec::from_iter(nodes.into_iter().chain(zones)) {
+        failures if failures.is_empty() => "no further failure".into(),
+        failures => format!("the failure of {}", failures.join(", or of ")),
+    }
 }
 
 fn list_scrub_counters(scrub: &ScrubStatus) -> [(&'static str, ScrubCounters); 4] {
@@ -167,6 +185,8 @@ fn describe_cluster(status: &ClusterStatus) -> Value {
         cold_bytes, three_copy_monthly_cost, archive_request_cost, time_scale, shard_count,
         pending_split_count;
         "conditions": describe_conditions(&status.conditions),
+        "tolerance": status.tolerance.as_ref().map(|tolerance| describe_fields!(tolerance;
+            node_count, zones, critical_zones, single_copy_shard_count)),
         "monthly_cost": sum_monthly_cost(status),
         "backups": describe_fields!(status.backups.unwrap_or_default();
             enabled, age_us, max_age_us, missing_shard_count, is_map_outdated, stored_bytes, monthly_cost),

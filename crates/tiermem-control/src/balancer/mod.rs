@@ -1,13 +1,14 @@
 //! The desired-state loop of the control leader: it compares the map with the reports of the shard
-//! leaders, and plans moves of replicas and changes of leaders.
+//! leaders, and plans repairs, then moves of replicas and changes of leaders for the balance.
 //!
-//! All state here may be lost at any time. Invariants:
-//! - A shard changes only while it has five active voters and nothing awaits repair, and by one
-//!   replica at a time.
-//! - A node takes part in at most `max_moves_per_node` planned moves, and repairs count toward them.
+//! All state here may be lost at any time. Invariants of the changes for the balance:
+//! - A shard changes by one replica at a time, and only while it has five active voters and its
+//!   repair is complete or needs more space.
+//! - A node takes part in at most `max_moves_per_node` running moves, and repairs count toward them.
 //! - Measured bytes and load change a shard at most once in `balance_interval`.
 
 mod leaders;
+mod repairs;
 mod replicas;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,21 @@ pub struct ShardReport {
     pub local_bytes: u64,
     /// Reads and writes since the previous report.
     pub requests_per_second: f32,
+    /// It is meaningful unless `is_converged`. A heartbeat carries it in its extension.
+    #[serde(skip)]
+    pub progress: RepairProgress,
+}
+
+/// Whether a group is approaching its desired state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RepairProgress {
+    /// Members are changing, or payloads are being copied.
+    #[default]
+    Running,
+    /// The desired replicas are its voters, and it waits for a failed node or the archive.
+    Waiting,
+    /// The desired replicas are its active voters, and have no space for the missing copies.
+    LacksSpace,
 }
 
 /// The settings of the balancer.
@@ -92,6 +108,10 @@ pub struct Balancer {
     observations: BTreeMap<ShardId, Observation>,
     /// The NVMe capacity in bytes that each node has reported.
     capacities: BTreeMap<NodeId, u64>,
+    /// The nodes that have no space for repairs.
+    exhausted_nodes: BTreeSet<NodeId>,
+    /// For each shard with unfinished moves, its version and when the balancer first saw that.
+    move_starts: BTreeMap<ShardId, (u64, Duration)>,
     /// The map version, the number of changeable shards and available nodes, and the time of the
     /// last round that found nothing to do.
     idle_round: Option<((u64, usize, usize), Duration)>,
@@ -105,8 +125,26 @@ struct Round<'a> {
     observations: &'a BTreeMap<ShardId, Observation>,
     capacities: &'a BTreeMap<NodeId, u64>,
     responsive_nodes: &'a BTreeSet<NodeId>,
+    exhausted_nodes: &'a BTreeSet<NodeId>,
+    /// The shards whose moves count toward the limits.
+    moving_shards: BTreeSet<ShardId>,
     mobilities: BTreeMap<ShardId, Mobility>,
     max_moves_per_node: usize,
+}
+
+/// Whether the balancer would move a replica out of a zone with a majority of its group, if all groups
+/// were healthy. `capacities` has the NVMe capacity of each node in bytes.
+pub fn can_separate_zones(map: &ClusterMap, capacities: &BTreeMap<NodeId, u64>) -> bool {
+    replicas::can_separate_zones(&Round {
+        map,
+        observations: &BTreeMap::new(),
+        capacities,
+        responsive_nodes: &map.list_up_nodes().collect(),
+        exhausted_nodes: &BTreeSet::new(),
+        moving_shards: BTreeSet::new(),
+        mobilities: map.shards.keys().map(|id| (*id, Mobility::Free)).collect(),
+        max_moves_per_node: 1,
+    })
 }
 
 impl Balancer {
@@ -118,8 +156,24 @@ impl Balancer {
     /// Starts without observations, so it changes nothing before reports arrive.
     pub fn new(options: BalancerOptions) -> Self {
         let latest_split = (ShardId::CONTROL, Duration::ZERO);
-        let (observations, capacities) = Default::default();
-        Self { options, observations, capacities, idle_round: None, latest_split }
+        let (observations, capacities, exhausted_nodes, move_starts) = Default::default();
+        Self {
+            options,
+            observations,
+            capacities,
+            exhausted_nodes,
+            move_starts,
+            idle_round: None,
+            latest_split,
+        }
+    }
+
+    /// Records whether `node` has no space for repairs. It is then the last choice as a target.
+    pub fn record_exhaustion(&mut self, node: NodeId, is_exhausted: bool) {
+        match is_exhausted {
+            true => self.exhausted_nodes.insert(node),
+            false => self.exhausted_nodes.remove(&node),
+        };
     }
 
     /// Sets the NVMe capacity of `node`, in proportion to which it gets shards and bytes.
@@ -144,7 +198,7 @@ impl Balancer {
         responsive_nodes: &BTreeSet<NodeId>,
         now: Duration,
     ) -> Option<Command> {
-        let (mut changes, mut mobilities) = (Vec::new(), BTreeMap::new());
+        let (mut finished_shards, mut mobilities) = (BTreeSet::new(), BTreeMap::new());
         for (id, observation) in &mut self.observations {
             let (version, report) = (map.get_shard_version(*id), observation.report);
             if observation.change.0 != version {
@@ -152,12 +206,16 @@ impl Balancer {
             }
             let is_current =
                 report.map_version >= version && now - observation.report_time < REPORT_LIFETIME;
-            let Some(shard) = map.shards.get(id).filter(|_| is_current && report.is_converged)
-            else {
+            // Only a move to another node can give space to a shard that lacks it.
+            let is_stable = report.is_converged || report.progress == RepairProgress::LacksSpace;
+            let Some(shard) = map.shards.get(id).filter(|_| is_current && is_stable) else {
                 continue;
             };
-            if !shard.moves.is_empty() {
-                changes.push((*id, ShardChange::FinishMoves));
+            if map.list_reversible_moves(shard).next().is_some() {
+                continue;
+            }
+            if report.is_converged && !shard.moves.is_empty() {
+                finished_shards.insert(*id);
             } else if shard.replicas.iter().all(|node| map.is_up(*node)) {
                 let is_recent = now - observation.change.1 < self.options.balance_interval;
                 mobilities.insert(*id, if is_recent { Mobility::BySize } else { Mobility::Free });
@@ -167,15 +225,24 @@ impl Balancer {
         let is_idle = self.idle_round.is_some_and(|(idle_state, time)| {
             idle_state == state && now - time < IDLE_PLANNING_INTERVAL
         });
-        if !is_idle && !self.is_waiting_for_splits(map, now) {
-            let mut round = Round {
-                map,
-                observations: &self.observations,
-                capacities: &self.capacities,
-                responsive_nodes,
-                mobilities,
-                max_moves_per_node: self.options.max_moves_per_node,
-            };
+        // A node that has returned looks light until it has its replicas back.
+        let has_returns = map.extension.outages.awaited_nodes.iter().any(|node| map.is_up(*node));
+        let should_balance = !is_idle && !has_returns && !self.is_waiting_for_splits(map, now);
+        let moving_shards = self.list_moving_shards(map, now);
+        let mut round = Round {
+            map,
+            observations: &self.observations,
+            capacities: &self.capacities,
+            responsive_nodes,
+            exhausted_nodes: &self.exhausted_nodes,
+            moving_shards,
+            mobilities,
+            max_moves_per_node: self.options.max_moves_per_node,
+        };
+        let mut changes = repairs::plan_repairs(&round, &finished_shards);
+        let has_repairs = !changes.is_empty();
+        changes.extend(finished_shards.into_iter().map(|id| (id, ShardChange::FinishMoves)));
+        if should_balance && !has_repairs {
             for plan_changes in [replicas::plan_moves, leaders::plan_leaders] {
                 changes.extend(plan_changes(&round));
                 changes.iter().for_each(|(id, _)| _ = round.mobilities.remove(id));
@@ -183,6 +250,28 @@ impl Balancer {
             self.idle_round = changes.is_empty().then_some((state, now));
         }
         (!changes.is_empty()).then_some(Command::ChangeShards { map_version: map.version, changes })
+    }
+
+    /// The shards with running moves. A shard that waits, or has had no leader for some seconds, causes
+    /// no load, and must not keep others from moving.
+    fn list_moving_shards(&mut self, map: &ClusterMap, now: Duration) -> BTreeSet<ShardId> {
+        let (previous_starts, mut shards) =
+            (std::mem::take(&mut self.move_starts), BTreeSet::new());
+        for (&id, _) in map.shards.iter().filter(|(_, shard)| !shard.moves.is_empty()) {
+            let version = map.get_shard_version(id);
+            let start = previous_starts.get(&id).filter(|start| start.0 == version);
+            let start_time = start.map_or(now, |start| start.1);
+            self.move_starts.insert(id, (version, start_time));
+            let observation = self.observations.get(&id);
+            let is_waiting = observation.is_some_and(|Observation { report, .. }| {
+                report.map_version >= version && report.progress != RepairProgress::Running
+            });
+            let report_time = observation.map(|seen| seen.report_time).unwrap_or_default();
+            if !is_waiting && now - start_time.max(report_time) < REPORT_LIFETIME {
+                shards.insert(id);
+            }
+        }
+        shards
     }
 
     /// A shard that moved before its splits would overload its new node, and move a second time.

@@ -35,14 +35,16 @@ struct Planner<'a> {
     move_counts: BTreeMap<NodeId, usize>,
 }
 
-pub(super) fn plan_moves(round: &Round<'_>) -> Vec<(ShardId, ShardChange)> {
+/// Returns the planner of `round`, and the units that may move.
+fn create_planner<'a>(round: &'a Round<'a>) -> (Planner<'a>, Vec<Unit>) {
     let distribution = round.weigh_replicas();
     let zones = round.map.list_up_nodes().map(|node| &round.map.nodes[&node].info.zone);
     let zone_capacity = zones.collect::<BTreeSet<_>>().len() * MAX_ZONE_REPLICAS;
     let unavoidable_excess = VOTER_COUNT.saturating_sub(zone_capacity);
     let (mut units, mut move_counts) = (Vec::new(), BTreeMap::new());
     for shards in round.map.list_move_units() {
-        for ReplicaMove { source, target } in &round.map.shards[&shards[0]].moves {
+        let moving_shard = round.moving_shards.get(&shards[0]).map(|id| &round.map.shards[id]);
+        for ReplicaMove { source, target } in moving_shard.iter().flat_map(|shard| &shard.moves) {
             [source, target].iter().for_each(|node| *move_counts.entry(**node).or_default() += 1);
         }
         let weight = shards.iter().filter_map(|id| distribution.shards.get(id).copied()).sum();
@@ -54,7 +56,26 @@ pub(super) fn plan_moves(round: &Round<'_>) -> Vec<(ShardId, ShardChange)> {
             units.push(Unit { shards, weight, mobility, zone_excess, replicas });
         }
     }
-    let mut planner = Planner { round, distribution, move_counts };
+    (Planner { round, distribution, move_counts }, units)
+}
+
+/// Whether any allowed move lowers the zone excess of a unit.
+pub(super) fn can_separate_zones(round: &Round<'_>) -> bool {
+    let (planner, units) = create_planner(round);
+    let targets = planner.list_targets();
+    units.iter().filter(|unit| unit.zone_excess > 0).any(|unit| {
+        let separates_zones = |source, target| {
+            matches!(planner.rate_move(unit, ReplicaMove { source, target }), Some((true, _)))
+        };
+        let mut targets = targets.iter().filter(|target| !unit.replicas.contains(target));
+        unit.replicas.iter().all(|node| round.map.is_up(*node))
+            && targets
+                .any(|target| unit.replicas.iter().any(|source| separates_zones(*source, *target)))
+    })
+}
+
+pub(super) fn plan_moves(round: &Round<'_>) -> Vec<(ShardId, ShardChange)> {
+    let (mut planner, mut units) = create_planner(round);
     let mut changes = Vec::new();
     for target in planner.list_targets() {
         units.retain(|unit| unit.replicas.iter().any(|node| planner.can_leave(unit, *node)));
@@ -125,7 +146,11 @@ impl Planner<'_> {
         let Distribution { nodes, mean, .. } = &self.distribution;
         let (source, target) = (nodes[&change.source], nodes[&change.target]);
         let crosses_mean = weight.dot(source - *mean) > 0.0 && weight.dot(*mean - target) > 0.0;
-        let gain = unit.mobility.compute_gain(weight, source, target).filter(|_| crosses_mean);
+        let has_space = !self.round.exhausted_nodes.contains(&change.target);
+        let gain = unit
+            .mobility
+            .compute_gain(weight, source, target)
+            .filter(|_| crosses_mean && has_space);
         let get_zone = |node: NodeId| &map.nodes[&node].info.zone;
         if get_zone(change.source) != get_zone(change.target) && (gain.is_some() || excess > 0) {
             let others = unit.replicas.iter().copied();

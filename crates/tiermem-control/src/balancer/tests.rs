@@ -1,3 +1,5 @@
+mod outages;
+
 use tiermem_proto::BootId;
 
 use super::*;
@@ -57,8 +59,14 @@ impl Model {
             let (local_bytes, requests_per_second) =
                 self.measurements.get(&shard).copied().unwrap_or_default();
             let map_version = self.map.version;
-            let report =
-                ShardReport { shard, map_version, is_converged, local_bytes, requests_per_second };
+            let report = ShardReport {
+                shard,
+                map_version,
+                is_converged,
+                local_bytes,
+                requests_per_second,
+                progress: RepairProgress::Running,
+            };
             self.balancer.record_report(report, self.now);
         }
         let nodes = self.map.list_up_nodes().collect();

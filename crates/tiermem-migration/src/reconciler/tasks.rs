@@ -1,12 +1,13 @@
 //! Maps each task to the function of the engine that performs it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tiermem_holder::MAX_START_DELAY;
 use tiermem_placement::reconciler::upload_batching::UploadBatcher;
 use tiermem_placement::reconciler::{Task, TaskReport};
-use tiermem_proto::{AgingTime, Result};
+use tiermem_proto::{AgingTime, NodeId, Result};
 use tokio::sync::Mutex;
 
 use crate::engine::{Engine, TICK};
@@ -26,6 +27,10 @@ const BUSY_DURATION: Duration = Duration::from_secs(1);
 pub(crate) struct TaskStates {
     pub housekeeping: Mutex<Option<HousekeepingState>>,
     pub repair: Mutex<RepairState>,
+    /// The state of the repair task, or `None` while it has no file to repair.
+    pub repair_progress: parking_lot::Mutex<Option<tiermem_control::RepairProgress>>,
+    /// Unreadable holders without which every fresh payload is known to have two copies.
+    pub compensated_holders: parking_lot::Mutex<BTreeSet<NodeId>>,
     pub rebuild: Mutex<RebuiltNodes>,
     pub eviction: Mutex<Option<EvictionState>>,
     pub upload_batcher: Mutex<UploadBatcher>,
@@ -56,6 +61,7 @@ impl Engine {
     /// The delay of the first run of each task in a term. The queues of groups request the others.
     pub(super) fn list_first_runs(&self) -> impl Iterator<Item = (Task, Duration)> {
         let immediate_tasks = [
+            Task::UrgentRepair,
             Task::Repair,
             Task::Housekeeping,
             Task::WarmRebuild,
@@ -94,6 +100,7 @@ impl Engine {
         }
         // Each future is boxed, so that a short run does not allocate the size of the largest.
         let run = match task {
+            Task::UrgentRepair => self.repair_single_copies(blocked_fingerprint).boxed(),
             Task::Repair => self.repair_files(blocked_fingerprint).boxed(),
             Task::Touches => self.persist_touches().boxed(),
             Task::NvmePromotion => self.promote_touched_groups().boxed(),

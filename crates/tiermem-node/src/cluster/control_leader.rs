@@ -1,4 +1,4 @@
-//! The loop of the control leader: failure detection, growth splits and balancing.
+//! The loop of the control leader: failure detection, growth splits, repairs and balancing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{
-    Balancer, BalancerOptions, Command, NodeInfo, NodeState, SHARDS_PER_NODE, ShardReport,
+    Balancer, BalancerOptions, Command, NodeInfo, NodeState, OutageCommand, OutageDetector,
+    SHARDS_PER_NODE, ShardReport,
 };
 use tiermem_member::MAX_STORED_TIME_LEAD;
 use tiermem_proto::{NodeId, ShardId};
@@ -27,6 +28,9 @@ pub(super) struct NodeReport {
     /// `nvme.capacity`
     pub capacity_bytes: u64,
     pub is_slow: bool,
+    /// It has no space for repairs. A heartbeat carries this in its extension.
+    #[serde(skip)]
+    pub is_exhausted: bool,
 }
 
 /// What the heartbeats have brought since the last round.
@@ -55,6 +59,7 @@ impl FailureDetector {
 struct ControlLeader {
     node: Arc<Node>,
     balancer: Balancer,
+    outage_detector: OutageDetector,
     now: Duration,
     /// The time at which this node last became the leader.
     election_time: Duration,
@@ -108,7 +113,8 @@ impl ControlLeader {
     fn new(node: Arc<Node>) -> Self {
         let balancer = Balancer::new(get_balancer_options(&node));
         let now = Duration::ZERO;
-        Self { node, balancer, now, election_time: now, contact_times: BTreeMap::new() }
+        let (outage_detector, contact_times) = Default::default();
+        Self { node, balancer, outage_detector, now, election_time: now, contact_times }
     }
 
     fn compute_max_inactivity(&self) -> Duration {
@@ -122,6 +128,7 @@ impl ControlLeader {
         senders: BTreeMap<NodeId, NodeInfo>,
     ) -> tiermem_proto::Result<()> {
         propose_commands(control, self.plan_registry_changes(senders)).await?;
+        propose_commands(control, self.detect_failures()).await?;
         if !crate::split::may_have_dropped_backups(&self.node) {
             let splits = self.node.member.get_map().plan_growth_splits(SHARDS_PER_NODE.into());
             propose_commands(control, splits).await?;
@@ -132,6 +139,7 @@ impl ControlLeader {
         let mut responsive_nodes: BTreeSet<NodeId> = contacts.map(|(id, _)| *id).collect();
         for (id, report) in &*self.node.failure_detector.node_reports.lock() {
             self.balancer.record_capacity(*id, report.capacity_bytes);
+            self.balancer.record_exhaustion(*id, report.is_exhausted);
             if report.is_slow {
                 responsive_nodes.remove(id);
             }
@@ -142,12 +150,21 @@ impl ControlLeader {
         propose_commands(control, command).await
     }
 
+    fn detect_failures(&mut self) -> Vec<Command> {
+        // The nodes need some heartbeats to find a new leader.
+        if self.now - self.election_time <= 2 * self.compute_max_inactivity() {
+            return Vec::new();
+        }
+        let (member, now) = (&self.node.member, self.now);
+        let measure_inactivity = |id| now - *self.contact_times.get(&id).unwrap_or(&now);
+        let timeout = member.policy.get_config().cluster.failure_timeout;
+        self.outage_detector.plan_commands(&member.get_map(), measure_inactivity, timeout, now)
+    }
+
     /// Compares the map with the heartbeats of one round, the declarations and the configuration.
     fn plan_registry_changes(&mut self, mut senders: BTreeMap<NodeId, NodeInfo>) -> Vec<Command> {
         let node = &self.node;
         let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
-        // The nodes need some heartbeats to find a new leader.
-        let is_established = self.now - self.election_time > 2 * self.compute_max_inactivity();
         let mut commands = Vec::new();
         // No map may have a lost node without the floors of its declaration.
         let floors = node.member.cluster.list_unrecorded_floors();
@@ -165,15 +182,12 @@ impl ControlLeader {
                 if record.state == NodeState::Down || info != record.info {
                     commands.push(Command::Register(info));
                 }
-            } else if record.state == NodeState::Up
-                && is_established
-                && self.now - *contact_time
-                    > node.member.policy.get_config().cluster.failure_timeout
-            {
-                commands.push(Command::MarkDown(id));
             }
         }
         let Some(wall_time_us) = node.member.get_confirmed_time_us() else { return commands };
+        if map.extension.outages.planned_stops.values().any(|end_us| *end_us <= wall_time_us) {
+            commands.push(Command::Outage(OutageCommand::ExpireStops { time_us: wall_time_us }));
+        }
         let lead = Duration::from_micros(map.clock.wall_origin_us.saturating_sub(wall_time_us));
         let has_future_origin = lead > MAX_STORED_TIME_LEAD;
         if has_future_origin && !node.member.clock.is_stable() {

@@ -11,9 +11,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::VOTER_COUNT;
 use tiermem_consensus::quorum::LostNodes;
-use tiermem_control::{ClusterMap, MapDelta, NodeInfo, NodeState, ShardReport};
+use tiermem_control::{ClusterMap, MapDelta, NodeInfo, NodeState, RepairProgress, ShardReport};
 use tiermem_member::get_ownership;
 use tiermem_placement::space::count_local_bytes;
+use tiermem_proto::codec::Extension;
 use tiermem_proto::{NodeId, Result, ShardId};
 use tiermem_replica::Shard;
 use tiermem_shard::query;
@@ -61,6 +62,16 @@ pub(crate) struct Heartbeat {
     map_version: u64,
     node_report: NodeReport,
     reports: Vec<ShardReport>,
+    extension: Extension<HeartbeatExtension>,
+}
+
+/// The fields of the reports that cluster version 5 lacks, and ignores.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct HeartbeatExtension {
+    is_exhausted: bool,
+    /// Omits the default value.
+    progress: BTreeMap<ShardId, RepairProgress>,
 }
 
 impl PeerCall for Heartbeat {
@@ -100,7 +111,11 @@ pub(super) fn compute_idle_heartbeat_interval(node: &Node) -> Duration {
 }
 
 fn answer_heartbeat(node: &Node, heartbeat: Heartbeat) -> HeartbeatReply {
-    let Heartbeat { from, info, map_version, node_report, reports } = heartbeat;
+    let Heartbeat { from, info, map_version, mut node_report, mut reports, extension } = heartbeat;
+    node_report.is_exhausted = extension.is_exhausted;
+    for report in &mut reports {
+        report.progress = extension.progress.get(&report.shard).copied().unwrap_or_default();
+    }
     node.failure_detector.record_reports(reports);
     node.failure_detector.record_heartbeat(from, info, node_report);
     HeartbeatReply {
@@ -128,8 +143,15 @@ pub(super) async fn send_heartbeat(
     let node_report = NodeReport {
         capacity_bytes: node.member.config.nvme.capacity.as_u64(),
         is_slow: node.member.slowness.is_slow(),
+        is_exhausted: node.store.is_repair_space_exhausted(),
     };
-    let request = Heartbeat { from: node.member.id, info, map_version, node_report, reports };
+    let stalled = reports.iter().filter(|report| report.progress != RepairProgress::default());
+    let extension = Extension(HeartbeatExtension {
+        is_exhausted: node_report.is_exhausted,
+        progress: stalled.map(|report| (report.shard, report.progress)).collect(),
+    });
+    let request =
+        Heartbeat { from: node.member.id, info, map_version, node_report, reports, extension };
     let reply: HeartbeatReply = node.member.call(to, request, HEARTBEAT_TIMEOUT).await?;
     if reply.control_leader == Some(to) {
         *node.peer_contact.0.lock() = Instant::now();
@@ -186,13 +208,20 @@ fn describe_led_shard(
         (&view.applied.membership.members, &map.shards.get(&shard.id)?.replicas);
     let mut is_converged = view.active_voter_count == VOTER_COUNT
         && members.keys().all(|member| replicas.contains(member));
-    let mut local_bytes = 0;
+    let (mut local_bytes, mut progress) = (0, RepairProgress::Waiting);
     if shard.id != ShardId::CONTROL {
         let record = node.member.check_index(query::get_shard(&shard.take_snapshot().rows)).ok()?;
         local_bytes =
             count_local_bytes(record.usage, node.member.policy.get_config().policy.warm_copy_count);
-        is_converged =
-            is_converged && node.migrator.get_leadership(shard).ok()?.count_pending_repairs() == 0;
+        let leadership = node.migrator.get_leadership(shard).ok()?;
+        is_converged = is_converged && leadership.count_pending_repairs() == 0;
+        progress = leadership.get_repair_progress();
+    }
+    let is_reconfiguring = members.keys().any(|member| !replicas.contains(member));
+    if is_converged || is_reconfiguring {
+        progress = RepairProgress::Running;
+    } else if progress == RepairProgress::LacksSpace && view.active_voter_count < VOTER_COUNT {
+        progress = RepairProgress::Waiting;
     }
     let map_version = map.version;
     Some(ShardReport {
@@ -201,6 +230,7 @@ fn describe_led_shard(
         is_converged,
         local_bytes,
         requests_per_second,
+        progress,
     })
 }
 

@@ -21,6 +21,8 @@ pub enum Event {
 /// A background task of one shard. Of the tasks that are due, the earlier variant starts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Task {
+    /// Gives a second copy to the payloads of which only one can be read.
+    UrgentRepair,
     /// Replaces the copies in damaged files and on nodes that have failed or left.
     Repair,
     /// Persists touches, and queues their promotions.
@@ -78,6 +80,7 @@ impl Task {
         use Event::{Apply, Archive, Cluster, Holders};
         match self {
             Self::Repair | Self::DueGroups => &[Apply, Cluster, Holders, Archive],
+            Self::UrgentRepair => &[Cluster, Holders],
             Self::WarmRebuild => &[Cluster, Holders, Archive],
             Self::Eviction => &[Apply, Cluster, Holders],
             Self::PackCollection => &[Apply, Cluster, Archive],
@@ -108,7 +111,7 @@ impl Task {
         match self {
             Self::Repair | Self::WarmRebuild | Self::DueGroups | Self::PackCollection => 32,
             Self::RemovalCheck | Self::FirstListing => 16,
-            Self::WarmRelocation | Self::PackListing | Self::PackScrub => 4,
+            Self::UrgentRepair | Self::WarmRelocation | Self::PackListing | Self::PackScrub => 4,
             _ => usize::MAX,
         }
     }

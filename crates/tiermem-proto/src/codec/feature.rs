@@ -155,6 +155,9 @@ impl Feature {
     /// Map: the leader serves the peer call of `archive hold`.
     pub const ARCHIVE_HOLDS: Self = Self(ClusterVersion::V6);
 
+    /// Map: the control leader plans the replacement of replicas, and records outages in the map.
+    pub const PLANNED_REPAIRS: Self = Self(ClusterVersion::V6);
+
     /// Map: it keeps the IDs of all claims of its history.
     pub const RETIRED_CLAIMS: Self = Self(ClusterVersion::V6);
 

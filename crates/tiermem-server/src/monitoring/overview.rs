@@ -17,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use prost::Message;
 use serde::Serialize;
 use serde_json::json;
-use tiermem_config::Prices;
+use tiermem_config::Config;
 use tiermem_control::{ClusterMap, NodeRecord, NodeState};
 use tiermem_node::name_state;
 use tiermem_placement::Policy;
@@ -88,7 +88,7 @@ impl Collector {
     pub async fn get_overview(
         &mut self,
         map: &ClusterMap,
-        prices: &Prices,
+        config: &Config,
         range_index: usize,
     ) -> Bytes {
         if let Some((time, response)) = &self.caches[range_index].response
@@ -99,7 +99,7 @@ impl Collector {
         let (now, step_seconds) = (get_unix_time().as_secs(), RANGES[range_index].1);
         let (nodes, points) = self.collect_reports(map, range_index).await;
         let (nodes, statuses): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
-        let status = describe_cluster(map, statuses, prices);
+        let status = describe_cluster(map, statuses, config);
         let cache = &mut self.caches[range_index];
         merge_points(&mut cache.points, points, now);
         trim_series(&mut cache.points, now, step_seconds);

@@ -187,8 +187,8 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
             let range_index = parse_query::<HistoryQuery>(request)?.find_range_index()?;
             let mut collector = monitor.collector.lock().await;
             let map = service.get_map()?;
-            let prices = &service.get_effective_config().prices;
-            Ok(create_response(JSON, collector.get_overview(&map, prices, range_index).await))
+            let config = service.get_effective_config();
+            Ok(create_response(JSON, collector.get_overview(&map, &config, range_index).await))
         }
         "/api/node" => {
             let query: HistoryQuery = parse_query(request)?;

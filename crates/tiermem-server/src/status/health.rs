@@ -123,19 +123,25 @@ pub(super) fn assess_health(
     {
         hold.remedy = remedy;
     }
+    summarize_conditions(ClusterStatus { conditions, ..Default::default() }, !shards.is_empty())
+}
+
+/// Derives the other fields about health from the `conditions` of `status`.
+pub(super) fn summarize_conditions(status: ClusterStatus, has_cluster: bool) -> ClusterStatus {
+    let conditions = &status.conditions;
     let [problems, warnings] = [true, false].map(|is_problem| {
         let selected = conditions.iter().filter(|condition| condition.is_problem == is_problem);
         selected.map(format_condition).collect::<Vec<_>>()
     });
     let health = match () {
-        () if shards.is_empty() => "unavailable",
+        () if !has_cluster => "unavailable",
         () if conditions.iter().any(|c| UNAVAILABLE_CODES.contains(&&*c.code)) => "unavailable",
         () if !problems.is_empty() => "degraded",
         () if !warnings.is_empty() => "warning",
         () => "healthy",
     };
     let (healthy, health) = (problems.is_empty(), health.into());
-    ClusterStatus { healthy, health, problems, warnings, conditions, ..Default::default() }
+    ClusterStatus { healthy, health, problems, warnings, ..status }
 }
 
 /// The command that resumes all shards if the start waits for an unreachable member of the control
@@ -206,10 +212,7 @@ fn list_shard_conditions(
     for (shard_id, replicas) in replicas_by_shard {
         let mapped_voters = shards.get(shard_id).map_or(&[][..], Vec::as_slice);
         for problem in find_problems(replicas, mapped_voters, &nodes_by_id) {
-            shards_by_problem.entry(problem).or_default().push(match ShardId(*shard_id) {
-                ShardId::CONTROL => "0 (control)".to_owned(),
-                shard => shard.to_string(),
-            });
+            shards_by_problem.entry(problem).or_default().push(name_shard(ShardId(*shard_id)));
         }
     }
     let describe_problem = |(problem, shard_names): (Problem, Vec<String>)| {
@@ -286,7 +289,14 @@ fn find_problems(
     problems
 }
 
-fn format_names(noun: &str, names: &[String]) -> String {
+pub(super) fn name_shard(id: ShardId) -> String {
+    match id {
+        ShardId::CONTROL => "0 (control)".to_owned(),
+        shard => shard.to_string(),
+    }
+}
+
+pub(super) fn format_names(noun: &str, names: &[String]) -> String {
     let listed = names[..names.len().min(MAX_LISTED_NAMES)].join(", ");
     match names.len() {
         1 => format!("{noun} {listed}"),

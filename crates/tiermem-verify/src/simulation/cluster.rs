@@ -54,6 +54,8 @@ pub struct ClusterOptions {
     pub seed: u64,
     /// The number of founders.
     pub node_count: usize,
+    /// Machine `index` is in the zone `zone-{index % zone_count}`. With 0, no machine has a zone.
+    pub zone_count: usize,
     /// The number of data shards.
     pub shard_count: u32,
     /// The configuration of every node.
@@ -80,6 +82,7 @@ impl ClusterOptions {
         Self {
             seed,
             node_count: 5,
+            zone_count: 0,
             shard_count: 1,
             initial_configs: Vec::new(),
             config,
@@ -261,7 +264,8 @@ impl Cluster {
                 endpoint: self.format_address(index),
                 peer_address: self.format_address(index),
                 name,
-                zone: String::new(),
+                zone: (index.checked_rem(self.options.zone_count))
+                    .map_or_else(String::new, |zone_index| format!("zone-{zone_index}")),
             },
             boot: boot.id,
             stored_addresses: self.list_stored_addresses(),

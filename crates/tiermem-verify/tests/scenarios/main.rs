@@ -44,3 +44,4 @@ mod tenants;
 mod token_limits;
 mod unequal_nodes;
 mod warm_copies;
+mod zone_outages;

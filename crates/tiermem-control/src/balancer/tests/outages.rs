@@ -1,0 +1,192 @@
+//! Failures of nodes and zones at cluster version 6.
+
+use tiermem_proto::codec::version::ClusterVersion;
+
+use super::*;
+use crate::{OutageCommand, OutageDetector, ShardAssignment};
+
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A [`Model`] with stopped nodes, whose shards report what real leaders would.
+struct OutageModel {
+    model: Model,
+    detector: OutageDetector,
+    stop_times: BTreeMap<NodeId, Duration>,
+    /// The report of a shard with unfinished moves; `None` finishes them within a round.
+    move_progress: Option<RepairProgress>,
+}
+
+impl OutageModel {
+    fn new(node_count: usize, shard_count: u32) -> Self {
+        let mut model = Model::new(node_count, shard_count, 3);
+        model.map.apply(Command::ActivateVersion(ClusterVersion::V6)).unwrap();
+        let (detector, stop_times, move_progress) = Default::default();
+        Self { model, detector, stop_times, move_progress }
+    }
+
+    fn list_zone_nodes(&self) -> BTreeSet<NodeId> {
+        self.model.map.nodes.keys().copied().filter(|node| node.0 % 3 == 0).collect()
+    }
+
+    fn stop_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.stop_times.extend(nodes.into_iter().map(|node| (node, self.model.now)));
+    }
+
+    fn start_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            self.stop_times.remove(&node);
+            self.model.map.apply(Command::Register(describe_node(node.0 as usize, 3))).unwrap();
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let Self { model: Model { map, balancer, now, .. }, detector, stop_times, .. } = self;
+        let end = *now + duration;
+        while *now < end {
+            *now += ROUND_INTERVAL;
+            let measure_inactivity = |node| *now - *stop_times.get(&node).unwrap_or(now);
+            for command in detector.plan_commands(map, measure_inactivity, FAILURE_TIMEOUT, *now) {
+                map.apply(command).unwrap();
+            }
+            for (&shard, assignment) in &map.shards {
+                let is_waiting =
+                    assignment.replicas.iter().any(|node| stop_times.contains_key(node))
+                        || map.list_reversible_moves(assignment).next().is_some();
+                let progress = (self.move_progress.filter(|_| !assignment.moves.is_empty()))
+                    .or(is_waiting.then_some(RepairProgress::Waiting));
+                let report = ShardReport {
+                    shard,
+                    map_version: map.version,
+                    is_converged: progress.is_none(),
+                    local_bytes: 0,
+                    requests_per_second: 0.0,
+                    progress: progress.unwrap_or_default(),
+                };
+                balancer.record_report(report, *now);
+            }
+            let nodes = map.list_up_nodes().filter(|node| !stop_times.contains_key(node)).collect();
+            if let Some(command) = balancer.plan_command(map, &nodes, *now) {
+                map.apply(command).unwrap();
+            }
+        }
+    }
+
+    fn list_running_voter_counts(&self) -> BTreeSet<usize> {
+        let is_running = |node: &&NodeId| !self.stop_times.contains_key(node);
+        self.model
+            .map
+            .shards
+            .values()
+            .map(|s| s.replicas.iter().filter(is_running).count())
+            .collect()
+    }
+
+    fn list_layout(&self) -> Vec<(NodeId, BTreeSet<NodeId>)> {
+        let describe_shard = |shard: &ShardAssignment| (shard.replicas[0], shard.get_copyset());
+        self.model.map.shards.values().map(describe_shard).collect()
+    }
+
+    /// The unfinished moves of data shards to each node.
+    fn count_moves(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts = BTreeMap::new();
+        for change in self.model.map.data_shards().flat_map(|(_, shard)| &shard.moves) {
+            *counts.entry(change.target).or_default() += 1;
+        }
+        counts
+    }
+}
+
+#[test]
+fn zone_outage_leaves_four_voters_and_its_end_restores_the_layout() {
+    let mut outage = OutageModel::new(45, 1080);
+    let expected = outage.list_layout();
+    outage.stop_nodes(outage.list_zone_nodes());
+    outage.run_for(5 * FAILURE_TIMEOUT);
+    assert_eq!(outage.list_running_voter_counts(), [4].into());
+    assert_eq!(outage.model.count_zone_excess(), 0);
+    assert!(outage.model.count_copysets() <= COPYSETS_PER_NODE * 45);
+    for node in outage.list_zone_nodes() {
+        outage.start_nodes([node]);
+        outage.run_for(ROUND_INTERVAL);
+    }
+    outage.run_for(3 * FAILURE_TIMEOUT);
+    assert!(outage.list_layout() == expected);
+    assert!(outage.count_moves().is_empty());
+    assert_eq!(outage.model.map.extension.outages, Default::default());
+}
+
+#[test]
+fn zone_is_replaced_after_its_timeout_and_separated_after_its_return() {
+    let mut outage = OutageModel::new(30, 0);
+    outage.stop_nodes(outage.list_zone_nodes());
+    outage.run_for(30 * FAILURE_TIMEOUT);
+    assert_eq!(outage.list_running_voter_counts(), [4].into());
+    outage.run_for(3 * FAILURE_TIMEOUT);
+    assert_eq!(outage.list_running_voter_counts(), [5].into());
+    assert!(!can_separate_zones(&outage.model.map, &BTreeMap::new()));
+    outage.start_nodes(outage.list_zone_nodes());
+    assert!(can_separate_zones(&outage.model.map, &BTreeMap::new()));
+    outage.run_for(3 * FAILURE_TIMEOUT);
+    assert_eq!(outage.model.count_zone_excess(), 0);
+}
+
+#[test]
+fn node_that_does_not_return_with_its_zone_is_replaced() {
+    let mut outage = OutageModel::new(30, 0);
+    outage.stop_nodes(outage.list_zone_nodes());
+    outage.run_for(3 * FAILURE_TIMEOUT);
+    outage.start_nodes(outage.list_zone_nodes().into_iter().skip(1));
+    outage.run_for(2 * FAILURE_TIMEOUT);
+    assert_eq!(outage.list_running_voter_counts(), [5].into());
+    assert_eq!(outage.model.count_zone_excess(), 0);
+}
+
+#[test]
+fn planned_stop_keeps_all_replicas_until_it_expires() {
+    let mut outage = OutageModel::new(30, 0);
+    let (expected, nodes) = (outage.list_layout(), outage.list_zone_nodes());
+    let stop = OutageCommand::PlanStop { nodes: nodes.clone(), end_time_us: 10 };
+    outage.model.map.apply(Command::Outage(stop)).unwrap();
+    outage.stop_nodes(nodes);
+    outage.run_for(5 * FAILURE_TIMEOUT);
+    assert!(outage.list_layout() == expected);
+    outage.model.map.apply(Command::Outage(OutageCommand::ExpireStops { time_us: 10 })).unwrap();
+    outage.run_for(FAILURE_TIMEOUT);
+    assert_eq!(outage.list_running_voter_counts(), [4].into());
+}
+
+/// Returns a model in which a zone has just been declared lost.
+fn lose_zone(node_count: usize, shard_count: u32, progress: RepairProgress) -> OutageModel {
+    let mut outage = OutageModel::new(node_count, shard_count);
+    outage.move_progress = Some(progress);
+    outage.stop_nodes(outage.list_zone_nodes());
+    for node in outage.list_zone_nodes() {
+        outage.model.map.apply(Command::DeclareLost { node, accept_data_loss: false }).unwrap();
+    }
+    outage
+}
+
+#[test]
+fn repairs_respect_the_limits_and_start_with_the_fewest_voters() {
+    let mut outage = lose_zone(45, 120, RepairProgress::Running);
+    let initial = outage.model.map.clone();
+    outage.run_for(FAILURE_TIMEOUT);
+    let counts = outage.count_moves();
+    assert!(counts.values().all(|count| *count <= OPTIONS.max_moves_per_node), "{counts:?}");
+    assert!((60..=61).contains(&counts.values().sum::<usize>()), "{counts:?}");
+    for (id, _) in outage.model.map.data_shards().filter(|(_, shard)| !shard.moves.is_empty()) {
+        let voters = initial.shards[&id].replicas.iter().filter(|node| initial.is_up(**node));
+        assert_eq!(voters.count(), 3, "shard {id}");
+    }
+}
+
+#[test]
+fn shards_that_lack_space_move_to_new_nodes() {
+    let mut outage = lose_zone(30, 0, RepairProgress::LacksSpace);
+    outage.run_for(FAILURE_TIMEOUT);
+    assert_eq!(outage.list_running_voter_counts(), [5].into());
+    outage.model.add_nodes(12);
+    outage.run_for(3 * FAILURE_TIMEOUT);
+    let (lowest, highest) = outage.model.measure_range(5, |_| 1);
+    assert!(lowest >= 7, "replicas on a node: {lowest} to {highest}");
+}

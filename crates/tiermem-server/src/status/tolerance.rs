@@ -1,0 +1,170 @@
+//! Which further failures the cluster survives now.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tiermem_config::ClusterConfig;
+use tiermem_control::{ClusterMap, NodeState, can_separate_zones};
+use tiermem_member::Warning;
+use tiermem_proto::api::{FailureTolerance, HealthCondition, NodeStatus};
+use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
+use tiermem_shard::LOCAL_COPY_COUNT;
+
+use super::health::{format_names, name_shard};
+use super::{Replicas, find_leader, group_replicas};
+
+const QUORUM_SIZE: usize = VOTER_COUNT / 2 + 1;
+/// With fewer zones, one of them has a majority of each shard.
+const MIN_ZONE_COUNT: usize = 3;
+
+/// The redundancy of one shard. The default is that of a shard without a leader.
+#[derive(Default)]
+struct Redundancy<'a> {
+    /// The zone of each voter, of both halves during joint consensus.
+    voter_zones: Vec<&'a str>,
+    /// The same for the reachable and active voters.
+    active_zones: Vec<&'a str>,
+    copy_count: Option<usize>,
+    lacks_repair_space: bool,
+}
+
+fn count_in_zone(zones: &[&str], zone: &str) -> usize {
+    zones.iter().filter(|other| **other == zone).count()
+}
+
+impl<'a> Redundancy<'a> {
+    fn measure(map: &'a ClusterMap, replicas: &Replicas) -> Option<Self> {
+        let leader = find_leader(replicas)?;
+        let get_zone = |id: &u32| map.nodes.get(&NodeId(*id)).map_or("", |node| &node.info.zone);
+        let is_active = |id: &&u32| replicas.get(id).is_some_and(|r| r.active && !r.is_halted);
+        Some(Self {
+            voter_zones: leader.voter_ids.iter().map(get_zone).collect(),
+            active_zones: leader.voter_ids.iter().filter(is_active).map(get_zone).collect(),
+            copy_count: leader.min_copy_count.map(|count| count as usize),
+            lacks_repair_space: leader.lacks_repair_space,
+        })
+    }
+
+    /// The number of active voters that may fail.
+    fn count_tolerated_failures(&self) -> usize {
+        let inactive_count = self.voter_zones.len() - self.active_zones.len();
+        let voter_count = self.voter_zones.len().min(VOTER_COUNT);
+        let spare_copy_count = self.copy_count.unwrap_or(LOCAL_COPY_COUNT).saturating_sub(1);
+        voter_count.saturating_sub(QUORUM_SIZE + inactive_count).min(spare_copy_count)
+    }
+
+    fn tolerates_zone(&self, zone: &str) -> bool {
+        self.active_zones.len() >= QUORUM_SIZE
+            && count_in_zone(&self.active_zones, zone) <= self.count_tolerated_failures()
+    }
+
+    fn has_zone_majority(&self) -> bool {
+        let zones = &self.voter_zones;
+        zones.iter().any(|zone| !zone.is_empty() && count_in_zone(zones, zone) >= QUORUM_SIZE)
+    }
+}
+
+/// Returns the tolerance of the cluster, and the conditions that explain a reduced one.
+pub(super) fn assess_tolerance(
+    map: &ClusterMap,
+    nodes: &[NodeStatus],
+    config: &ClusterConfig,
+) -> (FailureTolerance, Vec<HealthCondition>) {
+    let replicas = group_replicas(nodes, map.shards.keys().map(|id| id.0));
+    let shards = BTreeMap::from_iter(replicas.iter().map(|(id, replicas)| {
+        (ShardId(*id), Redundancy::measure(map, replicas).unwrap_or_default())
+    }));
+    let running_nodes = nodes.iter().filter(|node| node.reachable && !node.zone.is_empty());
+    let all_zones = BTreeSet::from_iter(running_nodes.map(|node| node.zone.clone()));
+    let zone_count = all_zones.len();
+    let (zones, critical_zones) = (all_zones.into_iter())
+        .partition(|zone| shards.values().all(|shard| shard.tolerates_zone(zone)));
+    let node_count = shards.values().map(Redundancy::count_tolerated_failures).min().unwrap_or(0);
+
+    let select_shards = |is_selected: fn(&Redundancy) -> bool| {
+        Vec::from_iter(shards.iter().filter(|(_, shard)| is_selected(shard)).map(|(id, _)| *id))
+    };
+    let single_copy_shards = select_shards(|shard| shard.copy_count.is_some_and(|count| count < 2));
+    let single_copy = describe_shards(
+        "single_copy",
+        &single_copy_shards,
+        "payloads may have only one readable copy",
+        "do not stop another node",
+    );
+    let lack_of_space = describe_shards(
+        "repair_lacks_space",
+        &select_shards(|shard| shard.lacks_repair_space),
+        "the repair waits, because the members keep the last 10% of their NVMe tier for commits",
+        "restart the failed nodes, add nodes, raise nvme.capacity or delete data",
+    );
+    let mut warnings =
+        Vec::from_iter(single_copy.into_iter().chain(lack_of_space).map(Warning::mark_unhealthy));
+    if zone_count >= MIN_ZONE_COUNT {
+        let majority_shards = select_shards(|shard| shard.has_zone_majority());
+        warnings.extend(describe_zone_majorities(map, nodes, config, &majority_shards));
+    }
+    warnings.extend(describe_awaited_nodes(map));
+    let tolerance = FailureTolerance {
+        node_count: node_count as u32,
+        zones,
+        critical_zones,
+        single_copy_shard_count: single_copy_shards.len() as u32,
+    };
+    (tolerance, warnings.into_iter().map(Into::into).collect())
+}
+
+fn describe_shards(
+    code: &'static str,
+    shards: &[ShardId],
+    cause: &str,
+    remedy: &str,
+) -> Option<Warning> {
+    let names = format_names("shard", &Vec::from_iter(shards.iter().copied().map(name_shard)));
+    (!shards.is_empty()).then(|| Warning::new(code, format!("{names}: {cause}"), remedy))
+}
+
+/// A majority in one zone is a problem while the balancer is going to end it. Otherwise it is a
+/// warning, because a rolling restart would wait for ever.
+fn describe_zone_majorities(
+    map: &ClusterMap,
+    nodes: &[NodeStatus],
+    config: &ClusterConfig,
+    shards: &[ShardId],
+) -> Option<Warning> {
+    let reachable_nodes = nodes.iter().filter(|node| node.reachable);
+    let capacities = reachable_nodes.map(|node| (NodeId(node.node_id), node.nvme_capacity_bytes));
+    let is_separating = |id| {
+        let shard = map.shards.get(id);
+        shard.is_some_and(|shard| map.count_zone_excess(shard.replicas.iter().copied()) == 0)
+    };
+    let can_separate = || {
+        // A node that has just returned is up after its first heartbeat.
+        let mut map = map.clone();
+        for node in nodes.iter().filter(|n| n.state == "down" && n.reachable && !n.is_disconnected)
+        {
+            map.nodes.entry(NodeId(node.node_id)).and_modify(|node| node.state = NodeState::Up);
+        }
+        can_separate_zones(&map, &capacities.collect())
+    };
+    let is_temporary = shards.iter().any(is_separating)
+        || !shards.is_empty() && config.max_moves_per_node > 0 && can_separate();
+    let remedy = match is_temporary {
+        true => "wait until the replicas have moved",
+        false if config.max_moves_per_node == 0 => "raise cluster.max_moves_per_node",
+        false => "add nodes to the smaller zones",
+    };
+    let cause = "a majority of the voters is in one zone, whose failure would stop them";
+    let warning = describe_shards("zone_majority", shards, cause, remedy)?;
+    Some(if is_temporary { warning.mark_unhealthy() } else { warning })
+}
+
+fn describe_awaited_nodes(map: &ClusterMap) -> Option<Warning> {
+    let nodes = map.nodes.iter().filter(|(id, _)| map.is_awaited(**id) && map.is_down(**id));
+    let names = Vec::from_iter(nodes.map(|(_, node)| node.info.name.clone()));
+    let cause = format!(
+        "after a zone outage or a planned stop, the full repair waits for {}",
+        format_names("node", &names)
+    );
+    let remedy =
+        "restart them, or run `tiermem node declare-lost` for those that will never return";
+    (!names.is_empty()).then(|| Warning::new("repair_deferred", cause, remedy).mark_unhealthy())
+}

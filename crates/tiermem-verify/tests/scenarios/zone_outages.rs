@@ -1,0 +1,221 @@
+//! The outage of one of three zones, and its return.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use bytesize::ByteSize;
+use futures::{StreamExt, TryStreamExt, stream};
+use tiermem_control::ClusterMap;
+use tiermem_proto::{Location, NodeId, api};
+use tiermem_server::{describe_cluster, merge_node_status};
+use tiermem_verify::simulation::ClusterOptions;
+use tiermem_verify::workload::Store;
+
+use crate::fixture::{Scenario, run_script_once, sleep_seconds, wait_until};
+
+const NODE_COUNT: usize = 9;
+const ZONE_COUNT: usize = 3;
+const FILE_BYTES: usize = 128 << 10;
+/// Their copies take 65% of the 12 MiB that each node has for commits.
+const FILLING_FILE_COUNT: usize = 187;
+
+fn create_options() -> ClusterOptions {
+    let mut options = ClusterOptions::new(0).without_inline_commits();
+    (options.node_count, options.zone_count, options.shard_count) = (NODE_COUNT, ZONE_COUNT, 9);
+    options.config.archive.durable = Some(false);
+    options.config.nvme.scrub_interval = Duration::from_secs(3600);
+    options.config.dram.capacity = ByteSize(0);
+    options
+}
+
+fn list_zone_machines(zone_index: usize) -> impl Iterator<Item = usize> {
+    (zone_index..NODE_COUNT).step_by(ZONE_COUNT)
+}
+
+fn stop_zone(scenario: &Scenario, zone_index: usize) {
+    list_zone_machines(zone_index).for_each(|index| scenario.cluster.power_off(index));
+}
+
+fn get_map(scenario: &Scenario) -> Result<ClusterMap> {
+    let services = scenario.cluster.list_machines().into_iter().filter_map(|m| m.get_service());
+    let maps = services.filter_map(|service| service.get_map().ok());
+    maps.max_by_key(|map| map.version).context("no node is running")
+}
+
+/// The result of `tiermem status`.
+fn get_status(scenario: &Scenario) -> Result<api::ClusterStatus> {
+    let (map, statuses) = (get_map(scenario)?, scenario.cluster.collect_statuses());
+    let nodes = map.nodes.iter().map(|(id, record)| {
+        let reported = statuses.iter().find(|status| status.node_id == id.0);
+        merge_node_status(*id, record, &map, reported.cloned())
+    });
+    Ok(describe_cluster(&map, nodes.collect(), &Default::default()))
+}
+
+async fn wait_for_status(
+    scenario: &Scenario,
+    description: &str,
+    condition: impl Fn(&api::ClusterStatus) -> bool,
+) -> Result<()> {
+    let is_reached = async || get_status(scenario).is_ok_and(|status| condition(&status));
+    let result = wait_until(description, 60, is_reached).await;
+    result.with_context(|| format!("problems={:?}", get_status(scenario).map(|s| s.problems)))
+}
+
+/// Stores one file in each of `count` new namespaces, as if it had been idle for `idle_time`.
+async fn write_files(
+    scenario: &Scenario,
+    prefix: &str,
+    count: usize,
+    idle_time: Duration,
+) -> Result<()> {
+    let data = Bytes::from(vec![7; FILE_BYTES]);
+    let commits = (0..count).map(|index| {
+        scenario.client.commit(api::CommitRequest {
+            namespace: format!("{prefix}-{index}"),
+            group: "group".into(),
+            puts: vec![api::Put { name: "file".into(), data: data.clone(), ..Default::default() }],
+            imported: Some(api::commit_request::Imported::IdleTimeUs(idle_time.as_micros() as u64)),
+            ..Default::default()
+        })
+    });
+    Ok(stream::iter(commits).buffer_unordered(4).try_for_each(async |_| Ok(())).await?)
+}
+
+/// The nodes with a local copy of each live payload.
+fn list_holder_sets(scenario: &Scenario) -> Vec<BTreeSet<NodeId>> {
+    let payloads = scenario.cluster.list_live_payloads().into_iter();
+    payloads.map(|(_, p)| p.locations.iter().filter_map(Location::holder).collect()).collect()
+}
+
+fn is_in_first_zone(node: NodeId) -> bool {
+    list_zone_machines(0).any(|index| index + 1 == node.0 as usize)
+}
+
+/// The fewest copies that a payload has outside the first zone.
+fn count_min_surviving_copies(scenario: &Scenario) -> Option<usize> {
+    let count_copies = |set: BTreeSet<_>| set.into_iter().filter(|n| !is_in_first_zone(*n)).count();
+    list_holder_sets(scenario).into_iter().map(count_copies).min()
+}
+
+#[test]
+fn commits_continue_although_the_survivors_cannot_hold_three_copies() -> Result<()> {
+    run_script_once(create_options(), async |scenario| {
+        scenario.cluster.skip_deletion_audits();
+        write_files(scenario, "old", FILLING_FILE_COUNT, Duration::ZERO).await?;
+        stop_zone(scenario, 0);
+        sleep_seconds(20).await;
+        ensure!(count_min_surviving_copies(scenario) >= Some(2), "a payload has a single copy");
+        write_files(scenario, "new", 12, Duration::ZERO).await?;
+        scenario.cluster.heal();
+        wait_for_status(scenario, "the cluster is healthy", |status| status.healthy).await
+    })
+}
+
+#[test]
+fn healthy_cluster_survives_the_outage_of_a_second_zone() -> Result<()> {
+    run_script_once(create_options(), async |scenario| {
+        write_files(scenario, "old", 27, Duration::ZERO).await?;
+        scenario.spawn_load();
+        stop_zone(scenario, 0);
+        sleep_seconds(20).await;
+        scenario.cluster.heal();
+        wait_for_status(scenario, "the cluster is healthy", |status| status.healthy).await?;
+        stop_zone(scenario, 1);
+        let writes = write_files(scenario, "new", 27, Duration::ZERO);
+        tokio::time::timeout(Duration::from_secs(10), writes)
+            .await
+            .context("a shard has stopped")?
+    })
+}
+
+/// The failures that `status` tolerates: a number of nodes, and a number of zones.
+fn count_tolerated_failures(status: &api::ClusterStatus) -> Option<(u32, usize)> {
+    status.tolerance.as_ref().map(|tolerance| (tolerance.node_count, tolerance.zones.len()))
+}
+
+fn has_condition(status: &api::ClusterStatus, code: &str) -> bool {
+    status.conditions.iter().any(|condition| condition.code == code)
+}
+
+#[test]
+fn returning_zone_gets_its_replicas_back_and_keeps_its_copies() -> Result<()> {
+    let mut options = create_options();
+    options.config.cluster.failure_timeout = Duration::from_secs(30);
+    run_script_once(options, async |scenario| {
+        write_files(scenario, "old", 54, Duration::ZERO).await?;
+        let list_layout = || {
+            let shards = get_map(scenario)?.shards.into_values();
+            anyhow::Ok(Vec::from_iter(
+                shards.map(|s| (s.replicas[0], BTreeSet::from_iter(s.replicas))),
+            ))
+        };
+        let (layout, holder_sets) = (list_layout()?, list_holder_sets(scenario));
+        ensure!(count_min_surviving_copies(scenario) == Some(1));
+        ensure!(count_tolerated_failures(&get_status(scenario)?) == Some((2, 3)));
+
+        stop_zone(scenario, 0);
+        wait_for_status(scenario, "it reports single copies", |s| has_condition(s, "single_copy"))
+            .await?;
+        sleep_seconds(12).await;
+        let status = get_status(scenario)?;
+        ensure!(count_min_surviving_copies(scenario) == Some(2), "a payload has a single copy");
+        ensure!(!has_condition(&status, "single_copy"), "problems={:?}", status.problems);
+        ensure!(count_tolerated_failures(&status) == Some((0, 0)));
+        let has_four_voters = |status: &_| count_tolerated_failures(status) == Some((1, 0));
+        wait_for_status(scenario, "it survives a further failure", has_four_voters).await?;
+        ensure!(has_condition(&get_status(scenario)?, "repair_deferred"));
+
+        scenario.cluster.heal();
+        wait_for_status(scenario, "the cluster is healthy", |status| status.healthy).await?;
+        sleep_seconds(10).await;
+        ensure!(list_layout()? == layout, "layout={:?}, expected {layout:?}", list_layout()?);
+        for (old, new) in holder_sets.iter().zip(list_holder_sets(scenario)) {
+            let expected_count = old.iter().filter(|node| is_in_first_zone(**node)).count() / 2;
+            ensure!(old.difference(&new).count() == expected_count, "{old:?} became {new:?}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn cluster_is_unhealthy_after_a_long_outage_until_no_zone_has_a_majority() -> Result<()> {
+    run_script_once(create_options(), async |scenario| {
+        write_files(scenario, "old", 27, Duration::ZERO).await?;
+        stop_zone(scenario, 0);
+        sleep_seconds(110).await;
+        wait_for_status(scenario, "the zone is replaced", |status| status.healthy).await?;
+        ensure!(count_min_surviving_copies(scenario) == Some(3));
+        ensure!(count_tolerated_failures(&get_status(scenario)?) == Some((2, 0)));
+        scenario.cluster.heal();
+        let is_restored = |status: &api::ClusterStatus| {
+            status.healthy && status.nodes.iter().all(|node| node.reachable)
+        };
+        wait_for_status(scenario, "the cluster is healthy", is_restored).await?;
+        ensure!(count_tolerated_failures(&get_status(scenario)?) == Some((2, 3)));
+        Ok(())
+    })
+}
+
+#[test]
+fn repair_of_a_lost_zone_leaves_space_for_commits_and_ends_on_new_nodes() -> Result<()> {
+    let mut options = create_options();
+    options.config.nvme.capacity = ByteSize::mib(40);
+    run_script_once(options, async |scenario| {
+        scenario.cluster.skip_deletion_audits();
+        write_files(scenario, "old", 3 * FILLING_FILE_COUNT, Duration::ZERO).await?;
+        list_zone_machines(0).for_each(|index| scenario.cluster.destroy(index));
+        sleep_seconds(10).await;
+        let names = list_zone_machines(0).map(|index| scenario.cluster.get_machine(index).name());
+        let request = api::DeclareLostRequest { names: names.collect(), ..Default::default() };
+        scenario.get_service(1)?.declare_lost(&request).await?;
+        sleep_seconds(30).await;
+        let lacks_space = |status: &_| has_condition(status, "repair_lacks_space");
+        wait_for_status(scenario, "the repair waits for space", lacks_space).await?;
+        write_files(scenario, "new", 18, Duration::ZERO).await?;
+        (0..ZONE_COUNT).for_each(|_| drop(scenario.cluster.add_machine()));
+        scenario.cluster.wait_until_healthy(Duration::from_secs(180)).await
+    })
+}

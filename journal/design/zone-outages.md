@@ -1,0 +1,27 @@
+# Zone outages and the limits of a repair
+
+## Problem
+
+With 30 to 45 local nodes in three zones, the loss of a zone cost no answer, but its repair did: see [ZONE-1](../bugs/zone-1-repair-fills-survivors.md)
+and [ZONE-2](../bugs/zone-2-healthy-with-zone-majority.md). With 1,024 shards it also started 1,585 moves at once.
+
+## Design
+
+A zone holds a third of the bytes, so at 63% use three copies would need 95% of the other nodes. But only the payloads with two copies in that
+zone are in danger, which is a fifth of them, and a second copy of those adds 6 points.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who replaces replicas | Applying the command; the control leader | The leader. A limit needs the progress of the moves and the free space, which are not in the log. The old rule stays for entries before version 6. |
+| Voters of a failed zone | Replace all; replace none; replace one of two | One of two. Every shard then has four working voters, and still at most two in each zone, so it survives one more node during the outage and any zone right after it. |
+| Third copies of a failed zone | At once, as far as space allows; after a timeout | After 30 times `failure_timeout`. Each copy that is made must later be moved back. |
+| When single copies are repaired | With the other copies; in their own task | Their own task, after a sixth of the timeout. It needs no new member, and would otherwise wait behind the rebuild of warm copies. |
+| Who enforces the space limit | The control leader; the shard leader; the recipient | The last two. The shard leader avoids useless attempts, but many leaders write to one node at once. A voter needs no payload space, so the control leader only prefers nodes that have some. |
+| The space limit | 70%; 90% | 90%. Eviction keeps a tier between 70% and 80%, so a lower limit would never repair a single node there. A single copy may still use the reserve, because a refused commit is better than a lost one. |
+| A returned node | The balancer refills it; its open moves are reversed | Reversed. The balancer would choose other shards, whose copies the node lacks. |
+| Its preferred leaderships | Reassign them; keep them | Keep them while it is awaited, because the warm copies follow the preferred leader. |
+| A majority in one zone | Always a problem; always a warning | A problem exactly if the balancer has a move that ends it. With very unequal zones it has none, and a rolling restart would wait for ever. |
+
+A shard whose repair lacks space no longer counts toward the limits, and the balancer may move it. Otherwise new nodes could not end the shortage.
+
+Only the chosen options were built; the others were rejected by the reasoning in the table.
