@@ -8,6 +8,7 @@ mod commands {
     pub mod record;
     pub mod simulate;
     pub mod upgrade;
+    pub mod zone_outage;
 }
 
 use clap::Parser;
@@ -31,6 +32,8 @@ enum Command {
     Failover(commands::failover::Arguments),
     /// Upgrades, rolls back and finalizes a local cluster under load, and checks the history.
     Upgrade(commands::upgrade::Arguments),
+    /// Stops one zone after the other under load, measures the repair, and checks the history.
+    ZoneOutage(commands::zone_outage::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -41,5 +44,6 @@ fn main() -> anyhow::Result<()> {
         Command::Record(arguments) => commands::record::run(arguments),
         Command::Failover(arguments) => commands::failover::run(arguments),
         Command::Upgrade(arguments) => commands::upgrade::run(arguments),
+        Command::ZoneOutage(arguments) => commands::zone_outage::run(&arguments),
     }
 }

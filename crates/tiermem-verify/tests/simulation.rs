@@ -52,6 +52,7 @@ fn seed_with_all_shapes_replays_exactly() {
         has_range_reads: true,
         has_upgrade: true,
         has_real_log: true,
+        has_zones: true,
     };
     let run = move || run_seed_with_shape(1005, shape).unwrap();
     assert_eq!(run(), std::thread::spawn(run).join().unwrap());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tiermem_launcher::{ClusterOptions, LocalCluster};
 use tiermem_verify::chaos::{
     ChaosOptions, FailoverOptions, Fault, LeaderFault, RecordOptions, UpgradeOptions,
-    measure_failover, run_chaos, run_recording, run_upgrade,
+    ZoneOutageOptions, measure_failover, run_chaos, run_recording, run_upgrade, run_zone_outages,
 };
 use tiermem_verify::history::{Event, check_history};
 
@@ -85,4 +85,19 @@ async fn shards_serve_again_after_each_leader_fault() {
 async fn two_builds_serve_together_and_roll_back_until_the_finalization() {
     let options = UpgradeOptions { binary: BINARY.into(), new_binary: None, seed: 1 };
     print!("{}", run_upgrade(&options).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_call_fails_while_one_zone_fails_after_the_other() {
+    let options = ZoneOutageOptions {
+        nodes_per_zone: 3,
+        shards: 9,
+        users: 30,
+        capacity: "512 MiB".parse().unwrap(),
+        warm_copies: 1,
+        archive_bandwidth: "100 MB".parse().unwrap(),
+        failure_timeout: Duration::from_secs(4),
+        seed: 1,
+    };
+    run_zone_outages(BINARY.as_ref(), &options).await.unwrap();
 }

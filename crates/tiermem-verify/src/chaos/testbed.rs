@@ -36,7 +36,10 @@ impl Testbed {
         let (mut network, mut proxies) = (Network::default(), Vec::new());
         for index in 0..options.node_count.unwrap_or(MIN_NODE_COUNT) {
             proxies.push(network.add_proxy(get_node_name(index)).await?);
-            options.nodes.insert(index, create_node_options(&proxies[index]));
+            let arguments = options.nodes.remove(&index).unwrap_or_default().arguments;
+            options
+                .nodes
+                .insert(index, NodeOptions { arguments, ..create_node_options(&proxies[index]) });
         }
         let mut cluster = LocalCluster::prepare(options)?;
         for (proxy, node) in proxies.iter().zip(cluster.nodes()) {

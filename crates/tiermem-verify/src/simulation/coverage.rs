@@ -29,6 +29,7 @@ pub enum CoveragePoint {
     AbandonedCommit,
     UpgradeDuringFaults,
     InterruptedLogWrite,
+    AwaitedZone,
 }
 
 impl CoveragePoint {
@@ -48,6 +49,7 @@ impl CoveragePoint {
         (Self::AbortedUpload, "commit streams without an end"),
         (Self::AbandonedCommit, "commits that their client abandoned"),
         (Self::UpgradeDuringFaults, "upgrades that were activated during the faults"),
+        (Self::AwaitedZone, "zone outages in which an awaited replica was replaced"),
         (Self::InterruptedLogWrite, "sampled recoveries of the real log with unsynced batches"),
     ];
 }

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tiermem_proto::Location;
 
 use super::copies::RestoreDrill;
-use super::{ArchiveFaults, Cluster, DiskImage, Slowdown};
+use super::{ArchiveFaults, Cluster, CoveragePoint, DiskImage, Slowdown};
 use crate::workload::WorkloadOptions;
 
 const MAX_DAMAGED_COUNT: usize = 2;
@@ -131,6 +131,9 @@ impl Nemesis {
 
     /// Injects faults for `duration`, and at least one.
     pub async fn run(&mut self, duration: Duration) {
+        if self.cluster.options.zone_count > 0 {
+            self.stop_zone().await;
+        }
         let end = self.cluster.get_elapsed_time() + duration;
         self.sleep(1000).await;
         self.inject(Fault::Restart).await;
@@ -148,6 +151,25 @@ impl Nemesis {
             self.cluster.fault_signal.notify_waiters();
             self.sleep(MAX_ANNOUNCEMENT_MS).await;
             self.inject(fault).await;
+        }
+    }
+
+    /// Cuts the power of a zone for longer than `cluster.failure_timeout`. The other faults then hit the
+    /// rest of that outage, and the return of the zone.
+    async fn stop_zone(&mut self) {
+        let (cluster, zone_count) = (self.cluster.clone(), self.cluster.options.zone_count);
+        self.sleep(5000).await;
+        let first_index = self.random.random_range(0..zone_count);
+        for index in (first_index..cluster.options.node_count).step_by(zone_count) {
+            cluster.power_off(index);
+        }
+        self.fault_count += 1;
+        tokio::time::sleep(cluster.options.config.cluster.failure_timeout).await;
+        self.sleep(5000).await;
+        if let Some(map) = cluster.get_control_service().and_then(|service| service.get_map().ok())
+            && map.shards.values().any(|shard| map.list_reversible_moves(shard).next().is_some())
+        {
+            cluster.record_coverage(CoveragePoint::AwaitedZone);
         }
     }
 
@@ -186,7 +208,8 @@ impl Nemesis {
         let cluster = self.cluster.clone();
         let machines = self.shuffle_machines();
         let (index, machine) = (machines[0], cluster.get_machine(machines[0]));
-        let can_add_machine = cluster.list_machines().len() < MAX_MACHINE_COUNT;
+        let can_add_machine =
+            cluster.list_machines().len() < MAX_MACHINE_COUNT + cluster.options.zone_count;
         tracing::info!(?fault, ?machines, "injecting");
         self.fault_count +=
             u64::from(!matches!(fault, Fault::Heal | Fault::Recover | Fault::Split));

@@ -125,6 +125,10 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
     if shape.has_real_log {
         options.log_directory = Some(Arc::new(tempfile::tempdir()?));
     }
+    if shape.has_zones {
+        (options.node_count, options.zone_count) = (9, 3);
+        options.shard_count += 1;
+    }
     if shape.has_upgrade {
         options.initial_version = ClusterVersion(options.initial_version.0 - 1);
     }

@@ -29,10 +29,12 @@ pub struct RunShape {
     pub has_upgrade: bool,
     /// Whether power losses tear the files of the real Raft log.
     pub has_real_log: bool,
+    /// Whether the cluster has nine nodes in three zones, and loses whole zones.
+    pub has_zones: bool,
 }
 
 impl RunShape {
-    /// The shape of `seed`. Bursts, large values and the real log multiply the cost of a run, so they
+    /// The shape of `seed`. Bursts, large values, zones and the real log multiply the cost of a run, so they
     /// are rare. Their periods are primes, so that they meet all other periodic options.
     pub fn from_seed(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed.rotate_left(32) ^ 0x5EED);
@@ -51,6 +53,7 @@ impl RunShape {
             has_range_reads: has_large_values || random.random_bool(0.4),
             has_upgrade: random.random_bool(0.25),
             has_real_log: seed % 17 == 3,
+            has_zones: seed % 19 == 8,
         }
     }
 }
