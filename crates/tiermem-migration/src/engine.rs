@@ -84,6 +84,8 @@ pub(crate) struct Engine {
     pub compactions: GroupQueue<BTreeSet<FileId>>,
     /// The packs that each group must leave for an erasure.
     pub pack_rewrites: GroupQueue<BTreeSet<FileId>>,
+    /// The namespaces whose warm copies are rebuilt ahead of the others, as keys without a group name.
+    pub namespace_rebuilds: GroupQueue<()>,
     /// Groups whose warm copy a repair may have dropped.
     pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
     /// Locked while reservations of DRAM are checked or changed.
@@ -130,6 +132,7 @@ impl Engine {
             dram_promotions: GroupQueue::new(&trigger, Task::DramPromotion),
             compactions: GroupQueue::new(&trigger, Task::SegmentCompaction),
             pack_rewrites: GroupQueue::new(&trigger, Task::PackRewrite),
+            namespace_rebuilds: GroupQueue::new(&trigger, Task::NamespaceRebuild),
             repaired_groups: Mutex::default(),
             dram_targets: tokio::sync::Mutex::default(),
             has_packs: AtomicBool::new(false),

@@ -4,8 +4,12 @@
 //! Such a copy exists only for latency, and reads miss their target until it is replaced. A node
 //! that was only restarting costs some GETs and loses no redundancy: the old copy is dropped after
 //! the new one is durable, and the work stops when the node answers again.
+//!
+//! The rebuild of a zone takes long, and may not fit into the other nodes. It therefore begins with the
+//! groups that were used last, and the groups of a namespace that is in use do not wait for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,19 +18,30 @@ use tiermem_placement::planner::Topology;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_proto::{GroupKey, NodeId, Result};
-use tiermem_shard::GroupRecord;
+use tiermem_shard::{GroupRecord, query};
 use tiermem_storage::index::IndexRead;
 use tokio::time::Instant;
 
-use crate::engine::{Engine, RETRY_DELAY};
+use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY, STEP_GROUP_COUNT};
 use crate::job_limits::{JobLimits, LOSS_CONCURRENCY};
 use crate::view::View;
 
 /// `cluster.failure_timeout` over the inactivity after which the rebuild starts.
 const FAILURE_TIMEOUT_DIVISOR: u32 = 6;
 
-type PlanJob =
-    fn(&dyn IndexRead, &GroupKey, &GroupRecord, &Topology) -> tiermem_storage::Result<Option<Job>>;
+/// The idle times at which the scans of a rebuild begin and end.
+const IDLE_TIME_BOUNDS: [Duration; 4] =
+    [Duration::ZERO, Duration::from_secs(86_400), Duration::from_secs(7 * 86_400), Duration::MAX];
+/// Bounds the memory of [`ActiveNamespaces`]. A forgotten namespace is only checked again.
+const MAX_ACTIVE_NAMESPACE_COUNT: usize = 1 << 14;
+
+/// The namespaces that have been used during an unfinished rebuild.
+#[derive(Default)]
+pub(crate) struct ActiveNamespaces {
+    is_rebuilding: AtomicBool,
+    /// Each key has an empty group name.
+    keys: Mutex<BTreeSet<GroupKey>>,
+}
 
 /// The unresponsive nodes whose warm copies have been rebuilt.
 pub(crate) type RebuiltNodes = BTreeSet<NodeId>;
@@ -62,12 +77,62 @@ impl Engine {
         rebuilt_nodes.retain(|node| unresponsive.contains(node));
         let may_continue = |view: &View| !view.topology.unresponsive.is_empty();
         let is_blocked = blocked_fingerprint.map(TaskReport::blocked) == Some(report);
+        let active = &self.task_states.active_namespaces;
+        if !is_blocked {
+            active.keys.lock().clear();
+        }
+        active.is_rebuilding.store(unresponsive != *rebuilt_nodes, Ordering::Relaxed);
         if unresponsive == *rebuilt_nodes
             || !is_blocked && self.rebuild_from_archive(may_continue).await?
         {
             (*rebuilt_nodes, report) = (unresponsive.clone(), TaskReport::DONE);
+            active.is_rebuilding.store(false, Ordering::Relaxed);
         }
         Ok(report.run_after(self.get_inactivity_check_delay(&unresponsive)))
+    }
+
+    /// Records a read or a commit of `group`. Its user is likely to need the other groups of its namespace.
+    pub(crate) fn record_namespace_use(&self, group: &GroupKey) {
+        let active = &self.task_states.active_namespaces;
+        if !active.is_rebuilding.load(Ordering::Relaxed) {
+            return;
+        }
+        let [tenant, namespace, _] = group.decode_names();
+        let (key, mut keys) = (GroupKey::new(&tenant, &namespace, ""), active.keys.lock());
+        if keys.len() == MAX_ACTIVE_NAMESPACE_COUNT {
+            keys.clear();
+        }
+        if keys.insert(key.clone()) {
+            self.namespace_rebuilds.push(key);
+        }
+    }
+
+    /// A failure needs no retry here, because the scan of all groups follows.
+    pub(crate) async fn rebuild_active_namespaces(&self) -> Result<TaskReport> {
+        let rebuild_page = |page: Vec<(GroupKey, ())>| async move {
+            match self.plan_namespace_rebuilds(&page) {
+                Ok(jobs) => drop(self.run_jobs(jobs, LOSS_CONCURRENCY).await),
+                Err(error) => tracing::debug!(%error, "cannot plan the rebuild of a namespace"),
+            }
+        };
+        self.namespace_rebuilds.drain_pages(STEP_GROUP_COUNT, LOSS_CONCURRENCY, rebuild_page).await;
+        Ok(TaskReport::DONE)
+    }
+
+    /// Plans the first groups of each of `namespaces`. One with more groups is unlikely to be one user.
+    fn plan_namespace_rebuilds(&self, namespaces: &[(GroupKey, ())]) -> Result<Vec<Job>> {
+        let (view, mut jobs) = (self.take_view()?, Vec::new());
+        // Eviction frees the space of these copies again, but only with a durable archive.
+        for (key, ()) in namespaces.iter().take_while(|_| view.policy.is_archive_durable()) {
+            let [tenant, namespace, _] = key.decode_names();
+            let prefix = GroupKey::encode_prefix(&tenant, &namespace, "");
+            let groups = query::list_groups_with_prefix(&view.rows, &prefix, None, PAGE_LENGTH);
+            for (group, record) in self.member.check_index(groups)? {
+                let job = Job::plan_rebuild(&view.rows, &group, &record, &view.topology);
+                jobs.extend(self.member.check_index(job)?);
+            }
+        }
+        Ok(jobs)
     }
 
     /// The inactivity of a holder reaches its limit without an event, so a task polls while one is
@@ -96,7 +161,28 @@ impl Engine {
         let Topology { unresponsive, eligible, .. } = self.take_view()?.topology;
         let is_only_slow = !unresponsive.is_empty() && unresponsive.is_subset(&eligible);
         let concurrency = if is_only_slow { 1 } else { LOSS_CONCURRENCY };
-        self.scan_groups(may_continue, Job::plan_rebuild, concurrency).await
+        // The bounds are fixed, and a group that is used meanwhile is planned by the next scan.
+        let (start_time, mut is_complete) = (self.member.get_aging_time(), true);
+        for bounds in IDLE_TIME_BOUNDS.windows(2) {
+            if self.get_shard_record()?.usage.warm_bytes == 0 {
+                break;
+            }
+            let plan_job = |rows: &dyn IndexRead,
+                            group: &GroupKey,
+                            record: &GroupRecord,
+                            topology: &Topology| {
+                let access_time = record.placement.last_access_time;
+                let is_included = access_time > start_time
+                    || (bounds[0]..bounds[1]).contains(&start_time.duration_since(access_time));
+                if is_included {
+                    Job::plan_rebuild(rows, group, record, topology)
+                } else {
+                    Ok(None)
+                }
+            };
+            is_complete &= self.scan_groups(&may_continue, plan_job, concurrency).await?;
+        }
+        Ok(is_complete)
     }
 
     /// Runs the job that `plan_job` returns for each group, while `may_continue`. Returns whether all
@@ -104,7 +190,12 @@ impl Engine {
     pub(crate) async fn scan_groups(
         &self,
         may_continue: impl Fn(&View) -> bool,
-        plan_job: PlanJob,
+        plan_job: impl Fn(
+            &dyn IndexRead,
+            &GroupKey,
+            &GroupRecord,
+            &Topology,
+        ) -> tiermem_storage::Result<Option<Job>>,
         concurrency: usize,
     ) -> Result<bool> {
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);

@@ -68,6 +68,7 @@ impl Touches {
 
 impl Engine {
     pub(crate) fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {
+        self.record_namespace_use(group);
         // No repair lowers a time in memory, so it must not be in the future.
         self.touches.record_recent_time(group, time.min(self.member.get_aging_time()));
         let must_persist = plan_touch(group, record, time, &self.policy.lock()).is_some();
@@ -88,6 +89,7 @@ impl Engine {
     }
 
     pub(crate) fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {
+        self.record_namespace_use(group);
         if is_new_group {
             // The commit has written all of the group through.
             self.store.dram.mark_resident(group, time);

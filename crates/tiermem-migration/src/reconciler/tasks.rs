@@ -16,7 +16,7 @@ use crate::housekeeping::HousekeepingState;
 use crate::override_copies::OverrideCopies;
 use crate::pack_erasure::PackErasureState;
 use crate::packs::{FIRST_LISTING_DELAY, PackState, RemovalChecks};
-use crate::rebuild::RebuiltNodes;
+use crate::rebuild::{ActiveNamespaces, RebuiltNodes};
 use crate::repair::RepairState;
 
 /// A shard that has applied an entry within this time counts as busy.
@@ -32,6 +32,7 @@ pub(crate) struct TaskStates {
     /// Unreadable holders without which every fresh payload is known to have two copies.
     pub compensated_holders: parking_lot::Mutex<BTreeSet<NodeId>>,
     pub rebuild: Mutex<RebuiltNodes>,
+    pub active_namespaces: ActiveNamespaces,
     pub eviction: Mutex<Option<EvictionState>>,
     pub upload_batcher: Mutex<UploadBatcher>,
     pub packs: Mutex<PackState>,
@@ -107,6 +108,7 @@ impl Engine {
             Task::DramPromotion => self.load_touched_groups().boxed(),
             Task::DramEntries => self.record_dram_entries().boxed(),
             Task::Housekeeping => self.update_shard().boxed(),
+            Task::NamespaceRebuild => self.rebuild_active_namespaces().boxed(),
             Task::WarmRebuild => self.rebuild_warm_copies(blocked_fingerprint).boxed(),
             Task::Restoration => self.restore_groups().boxed(),
             Task::Eviction => self.reconcile_space().boxed(),

@@ -35,6 +35,8 @@ pub enum Task {
     DramEntries,
     /// Closes attempts, collects garbage and records draining nodes.
     Housekeeping,
+    /// As `WarmRebuild`, for the namespaces that are in use.
+    NamespaceRebuild,
     /// Rebuilds the warm copies of an unresponsive holder from the archive.
     WarmRebuild,
     /// Promotes the groups that no client waits for.

@@ -64,24 +64,35 @@ async fn wait_for_status(
     result.with_context(|| format!("problems={:?}", get_status(scenario).map(|s| s.problems)))
 }
 
-/// Stores one file in each of `count` new namespaces, as if it had been idle for `idle_time`.
+/// Stores a file in a new group. With an `idle_time`, that is an import, and no use of its namespace.
+async fn write_file(
+    scenario: &Scenario,
+    namespace: String,
+    group: &str,
+    idle_time: Duration,
+) -> Result<()> {
+    let data = Bytes::from(vec![7; FILE_BYTES]);
+    let request = api::CommitRequest {
+        namespace,
+        group: group.into(),
+        puts: vec![api::Put { name: "file".into(), data, ..Default::default() }],
+        imported: (!idle_time.is_zero())
+            .then_some(api::commit_request::Imported::IdleTimeUs(idle_time.as_micros() as u64)),
+        ..Default::default()
+    };
+    Ok(scenario.client.commit(request).await.map(drop)?)
+}
+
+/// Stores one file in each of `count` new namespaces.
 async fn write_files(
     scenario: &Scenario,
     prefix: &str,
     count: usize,
     idle_time: Duration,
 ) -> Result<()> {
-    let data = Bytes::from(vec![7; FILE_BYTES]);
-    let commits = (0..count).map(|index| {
-        scenario.client.commit(api::CommitRequest {
-            namespace: format!("{prefix}-{index}"),
-            group: "group".into(),
-            puts: vec![api::Put { name: "file".into(), data: data.clone(), ..Default::default() }],
-            imported: Some(api::commit_request::Imported::IdleTimeUs(idle_time.as_micros() as u64)),
-            ..Default::default()
-        })
-    });
-    Ok(stream::iter(commits).buffer_unordered(4).try_for_each(async |_| Ok(())).await?)
+    let writes = (0..count)
+        .map(|index| write_file(scenario, format!("{prefix}-{index}"), "group", idle_time));
+    stream::iter(writes).buffer_unordered(4).try_collect().await
 }
 
 /// The nodes with a local copy of each live payload.
@@ -217,5 +228,40 @@ fn repair_of_a_lost_zone_leaves_space_for_commits_and_ends_on_new_nodes() -> Res
         write_files(scenario, "new", 18, Duration::ZERO).await?;
         (0..ZONE_COUNT).for_each(|_| drop(scenario.cluster.add_machine()));
         scenario.cluster.wait_until_healthy(Duration::from_secs(180)).await
+    })
+}
+
+#[test]
+fn warm_copies_of_recent_groups_and_active_namespaces_are_rebuilt_first() -> Result<()> {
+    let mut options = ClusterOptions { shard_count: 1, ..create_options() };
+    options.config.archive.durable = Some(true);
+    options.config.cluster.failure_timeout = Duration::from_secs(60);
+    run_script_once(options, async |scenario| {
+        let hour = Duration::from_secs(3600);
+        write_files(scenario, "recent", 2, 12 * hour).await?;
+        write_files(scenario, "old", 2, 720 * hour).await?;
+        let is_warm = async || list_holder_sets(scenario).iter().all(|set| set.len() == 1);
+        wait_until("all files are warm", 60, is_warm).await?;
+        let leader = scenario.find_leader()?;
+        let list_rebuilt_namespaces = || {
+            let is_rebuilt =
+                |copy: &Location| copy.holder().is_some_and(|n| n.0 as usize != leader + 1);
+            let payloads = scenario.cluster.list_live_payloads().into_iter();
+            let names = payloads
+                .filter(|(_, p)| p.locations.iter().any(is_rebuilt))
+                .map(|(key, _)| key.decode_names());
+            let namespaces =
+                names.filter_map(|[_, namespace, group]| (group == "group").then_some(namespace));
+            Vec::from_iter(BTreeSet::from_iter(namespaces))
+        };
+        let first_scan = scenario.breakpoints.set("Promotion.after_cutover");
+        stop_zone(scenario, leader % ZONE_COUNT);
+        let hit = first_scan.wait_for_hit().await?;
+        ensure!(list_rebuilt_namespaces() == ["recent-0", "recent-1"]);
+        write_file(scenario, "old-1".into(), "new", Duration::ZERO).await?;
+        sleep_seconds(2).await;
+        ensure!(list_rebuilt_namespaces() == ["old-1", "recent-0", "recent-1"]);
+        drop(hit);
+        wait_until("all copies are rebuilt", 5, async || list_rebuilt_namespaces().len() == 4).await
     })
 }
