@@ -8,8 +8,8 @@
 //! - Backups expire in order, so the newest one before a time is the map of that time.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,8 @@ pub(crate) struct ControlBackups {
     unchecked_ranges: parking_lot::Mutex<Vec<KeyRange>>,
     /// When this node last had no change of the map to back up.
     current_time: parking_lot::Mutex<Instant>,
+    /// The latest map whose digest has been computed, with that digest. The backup of each shard needs it.
+    digest: parking_lot::Mutex<(Weak<ClusterMap>, u64)>,
     /// Since when this boot has seen that backups are off.
     disabling_time: parking_lot::Mutex<Option<Instant>>,
 }
@@ -80,13 +82,6 @@ struct Listing {
 
 fn compute_digest(state: &ClusterMap) -> u64 {
     xxh3_64(&codec::encode(state))
-}
-
-/// The number of the newest backup of `map`, if it has all that a restore uses of `map`.
-fn find_current_version(map: &ClusterMap) -> Option<u64> {
-    let newest = map.extension.backups.last()?;
-    (newest.digest == compute_digest(&map.extract_restorable_state()))
-        .then_some(newest.object.epoch.0)
 }
 
 /// Counts the oldest of `backups` whose retention has ended.
@@ -105,6 +100,7 @@ impl ControlBackups {
             needs_cleanup: true.into(),
             unchecked_ranges: Default::default(),
             current_time: Instant::now().into(),
+            digest: Default::default(),
             disabling_time: None.into(),
         })
     }
@@ -144,10 +140,19 @@ impl ControlBackups {
         }
     }
 
+    /// The number of the newest backup of `map`, if it has all that a restore uses of `map`.
+    fn find_current_version(&self, map: &Arc<ClusterMap>) -> Option<u64> {
+        let (newest, mut digest) = (map.extension.backups.last()?, self.digest.lock());
+        if digest.0.as_ptr() != Arc::as_ptr(map) {
+            *digest = (Arc::downgrade(map), compute_digest(&map.extract_restorable_state()));
+        }
+        (newest.digest == digest.1).then_some(newest.object.epoch.0)
+    }
+
     /// The result of [`Self::back_up_map`], if that needs no call to the control leader.
     fn find_existing_backup(&self, min_version: u64) -> Option<u64> {
         let map = self.store.member.get_map();
-        find_current_version(&map)
+        self.find_current_version(&map)
             .filter(|_| self.authority.is_original() && map.version >= min_version)
     }
 
@@ -197,7 +202,7 @@ impl ControlBackups {
         let is_outdated = self.store.replicas.is_control_leader()
             && check_backups_enabled(member).is_ok()
             && !member.get_map().extension.backups.is_empty()
-            && find_current_version(&member.get_map()).is_none();
+            && self.find_current_version(&member.get_map()).is_none();
         if !is_outdated {
             *current_time = Instant::now();
         }
@@ -235,7 +240,7 @@ impl ControlBackups {
         self.authority.authorize_upload().await?;
         let map = self.read_committed_map().await?;
         check_backups_enabled(member)?;
-        let current_number = find_current_version(&map);
+        let current_number = self.find_current_version(&map);
         // The callers that have waited for the lock share one listing.
         if let Some(number) = current_number
             && last_listing.is_some_and(|listing| listing.start_time > call_time)

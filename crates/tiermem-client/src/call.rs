@@ -292,7 +292,7 @@ impl Client {
         }
         Err(state.describe_timeout(&format!(
             "the cluster at {} did not complete the request within the timeout of {:?}",
-            self.router.format_seeds(),
+            tiermem_proto::join_abbreviated(&self.router.list_seeds(), ","),
             self.options.timeout
         )))
     }

@@ -194,7 +194,8 @@ impl Client {
         // A sample implies an earlier complete routing, which the selection of an identity needs.
         let bounds = self.time_cache.lock().bounds;
         let has_sample = bounds.is_some_and(|b| b.get_current_time(MAX_ESTIMATE_AGE).is_some());
-        let known_map_version = if has_sample { self.router.get_known_map_version() } else { 0 };
+        let known_map_version =
+            if has_sample { self.router.select_request_version(true) } else { 0 };
         let request = GetRoutingRequest { known_map_version, verify_time };
         let state = RetryState::new(Semantics::Read, None);
         self.call_unary(target, state, |attempt| async move {

@@ -43,7 +43,7 @@ impl Client {
     ) -> Result<EraseResponse> {
         let mut remaining = String::from("no node has answered");
         let erase = self.erase(|pending| {
-            remaining = pending.join("; ");
+            remaining = tiermem_proto::join_abbreviated(pending, "; ");
             report_progress(pending);
         });
         let result = tokio::time::timeout(max_wait, erase).await;

@@ -30,6 +30,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// A node that is unreachable for longer than an election takes, yet still leads, is unreachable
 /// only from this client.
 const FORWARDING_DELAY: Duration = Duration::from_millis(700);
+/// The seeds that are probed in one `PROBE_INTERVAL`. Each may answer with the whole map.
+const MAX_PROBED_SEED_COUNT: usize = 16;
 
 /// The destination of one attempt.
 #[derive(Clone)]
@@ -69,6 +71,9 @@ impl RouterState {
 pub(crate) struct Router {
     pub channels: ChannelFactory,
     seed_count: usize,
+    /// Random, so that the clients of a large cluster begin with different seeds.
+    seed_offset: usize,
+    creation_time: Instant,
     allows_forwarding: bool,
     state: RwLock<RouterState>,
     probe_finished: Notify,
@@ -88,6 +93,8 @@ impl Router {
         Ok(Self {
             channels,
             seed_count,
+            seed_offset: rand::random_range(0..seed_count),
+            creation_time: Instant::now(),
             allows_forwarding,
             state: state.into(),
             probe_finished: Notify::new(),
@@ -113,7 +120,11 @@ impl Router {
             peers.extend(&state.peers[..self.seed_count]);
         }
         let problems: Vec<_> = peers.iter().filter_map(|peer| peer.describe_problem()).collect();
-        if problems.is_empty() { "no node reports a shard map".into() } else { problems.join("; ") }
+        if problems.is_empty() {
+            "no node reports a shard map".into()
+        } else {
+            tiermem_proto::join_abbreviated(&problems, "; ")
+        }
     }
 
     /// The current cluster time, once any node has reported it.
@@ -128,8 +139,9 @@ impl Router {
         self.get_cluster_time_us().filter(|_| is_confirmed)
     }
 
-    pub fn get_known_map_version(&self) -> u64 {
-        self.state.read().map.get_known_version(Instant::now())
+    /// See [`ShardMap::select_request_version`].
+    pub fn select_request_version(&self, is_connected: bool) -> u64 {
+        self.state.write().map.select_request_version(Instant::now(), is_connected)
     }
 
     pub fn set_cluster_time_us(&self, time_us: u64) {
@@ -261,7 +273,13 @@ impl Router {
         if !has_reachable_replica {
             let (seeds, others) = state.peers.split_at(self.seed_count);
             let sample = rotate(others, rand::random::<u32>() as usize).take(4);
-            seeds.iter().chain(sample).for_each(|peer| self.start_probe(peer, interval));
+            let round = self.creation_time.elapsed().div_duration_f64(PROBE_INTERVAL) as usize;
+            let first_index = match seeds.len() > MAX_PROBED_SEED_COUNT {
+                true => self.seed_offset + round * MAX_PROBED_SEED_COUNT,
+                false => 0,
+            };
+            let seeds = rotate(seeds, first_index).take(MAX_PROBED_SEED_COUNT);
+            seeds.chain(sample).for_each(|peer| self.start_probe(peer, interval));
         }
     }
 
@@ -272,7 +290,7 @@ impl Router {
             // The selection of another identity needs a complete routing.
             let known_version = match probe.0.has_foreign_identity() {
                 true => 0,
-                false => router.get_known_map_version(),
+                false => router.select_request_version(probe.0.get_connection().is_some()),
             };
             if let Some(routing) = probe.fetch_routing(known_version).await {
                 router.merge_routing(&probe.0, &routing);

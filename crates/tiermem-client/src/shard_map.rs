@@ -2,10 +2,11 @@
 //!
 //! A wrong leader costs time but never correctness, because nodes check their own leadership.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tiermem_proto::ANY_MAP_VERSION;
 use tiermem_proto::api::{Routing, routing};
 use tiermem_proto::boundary::compare_with_key;
 use tokio::time::Instant;
@@ -15,6 +16,11 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(300);
 /// A map that no node has confirmed for this long yields to one of a lower version, so that a
 /// client outlives a cluster that is created again at the same endpoints.
 const MAP_LIFETIME: Duration = Duration::from_secs(2);
+/// The least time between two requests for the whole map, for each of its shards. During a repair, the
+/// version of a large map changes several times a second, and every probe would transfer all of it.
+const DOWNLOAD_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
+/// A smaller map costs little more than a partial answer.
+const MIN_LIMITED_SHARD_COUNT: usize = 256;
 
 /// Where a call must be served.
 #[derive(Clone, Copy, Debug)]
@@ -69,20 +75,41 @@ pub(crate) struct ShardMap {
     pub deduplication_window_us: u64,
     /// In key order.
     pub shards: Vec<Shard>,
+    /// The index in `shards` of each shard ID.
+    indexes: HashMap<u32, usize>,
+    /// When a request was last allowed to get the whole map.
+    download_time: Option<Instant>,
 }
 
 impl ShardMap {
     /// The version for which a probe may get a partial answer, whose size does not depend on the
     /// size of the cluster. It is 0 while the whole map has to be confirmed.
-    pub fn get_known_version(&self, now: Instant) -> u64 {
+    fn get_known_version(&self, now: Instant) -> u64 {
         let is_recent = self.confirmation_time.is_some_and(|time| now - time < MAP_LIFETIME / 2);
         if is_recent && !self.is_contradicted { self.version } else { 0 }
+    }
+
+    /// The `known_map_version` of a request that is sent at `now`. A request without a connection may
+    /// never be answered, so it leaves a due download to the others for one more interval.
+    pub fn select_request_version(&mut self, now: Instant, is_connected: bool) -> u64 {
+        let interval = DOWNLOAD_INTERVAL_PER_SHARD * self.shards.len() as u32;
+        let interval = if is_connected { interval } else { 2 * interval };
+        if self.shards.len() >= MIN_LIMITED_SHARD_COUNT
+            && self.download_time.is_some_and(|time| now < time + interval)
+        {
+            return ANY_MAP_VERSION;
+        }
+        self.download_time = Some(now);
+        self.get_known_version(now)
     }
 
     /// Records the leaders that a replica reports. A node may know of a split before the map does.
     fn merge_partial_routing(&mut self, address: &Arc<str>, routing: &Routing, now: Instant) {
         for route in &routing.shards {
-            let shard = self.shards.iter_mut().find(|s| s.route.shard_id == route.shard_id);
+            let mut shard = self.indexes.get(&route.shard_id).map(|index| &mut self.shards[*index]);
+            if let Some(shard) = shard.as_mut().filter(|_| routing.map_version > self.version) {
+                shard.route.replica_ids.clone_from(&route.replica_ids);
+            }
             match shard.filter(|shard| shard.route.replica_ids == route.replica_ids) {
                 Some(shard) => {
                     let (reporter, leader_id) = (address.clone(), route.leader_id);
@@ -123,6 +150,7 @@ impl ShardMap {
             }
             self.shards.push(shard);
         }
+        self.indexes = routing.shards.iter().map(|route| route.shard_id).zip(0..).collect();
         true
     }
 
@@ -144,7 +172,7 @@ impl ShardMap {
                 let is_start_below = |start_key: &[u8]| compare_with_key(start_key, key).is_le();
                 self.shards.partition_point(|s| is_start_below(&s.route.start_key)).checked_sub(1)
             }
-            Target::Shard(id) => self.shards.iter().position(|shard| shard.route.shard_id == id),
+            Target::Shard(id) => self.indexes.get(&id).copied(),
             Target::AnyNode | Target::Seed => None,
         }
     }
@@ -210,6 +238,28 @@ mod tests {
         partial.shards[0].shard_id = 2;
         map.merge_routing(&"2".into(), &partial, now);
         assert_eq!(map.get_known_version(now), 0);
+    }
+
+    #[test]
+    fn large_map_is_requested_once_in_an_interval_and_follows_partial_answers() {
+        let (mut map, start) = (ShardMap::default(), Instant::now());
+        let mut whole = create_routing(9, 1);
+        whole.shards = (1..=10_000)
+            .map(|shard_id| routing::Shard { shard_id, ..whole.shards[0].clone() })
+            .collect();
+        map.merge_routing(&"1".into(), &whole, start);
+        // (time in ms, is connected, expected version)
+        let any = ANY_MAP_VERSION;
+        for (time_ms, is_connected, expected) in
+            [(0, true, 9), (900, true, any), (1100, false, any), (1100, true, 0), (3200, false, 0)]
+        {
+            let time = start + Duration::from_millis(time_ms);
+            assert_eq!(map.select_request_version(time, is_connected), expected, "at {time_ms} ms");
+        }
+        let mut partial = Routing { is_partial: true, ..create_routing(10, 1) };
+        partial.shards[0].replica_ids[4] = 6;
+        map.merge_routing(&"2".into(), &partial, start);
+        assert_eq!(map.find_shard(Target::Shard(1)).unwrap().replica_ids, [1, 2, 3, 4, 6]);
     }
 
     #[test]

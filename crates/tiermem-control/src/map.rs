@@ -1,15 +1,20 @@
 //! The cluster map.
 
 mod copysets;
+mod key_index;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId, VOTER_COUNT};
 
 use crate::SplitRequest;
 
-pub(crate) const MAX_SHARD_COUNT: u32 = 4096;
+/// Every node stores the whole map, which has up to 100 bytes for each shard.
+const MAX_SHARD_COUNT: u32 = 32_768;
+/// The limit of splits without [`Feature::LARGE_MAPS`].
+const VERSION_5_MAX_SHARD_COUNT: u32 = 4096;
 
 /// The default ratio of shards to nodes, which growth splits keep.
 pub const SHARDS_PER_NODE: u32 = 2;
@@ -97,6 +102,8 @@ pub struct ClusterMap {
     pub entry_versions: crate::EntryVersions,
     /// The fields that were added after format 3.
     pub extension: tiermem_proto::codec::Extension<crate::MapExtension>,
+    #[serde(skip)]
+    pub(crate) key_index: key_index::KeyIndex,
 }
 
 impl ClusterMap {
@@ -155,6 +162,7 @@ impl ClusterMap {
             access: Default::default(),
             entry_versions: Default::default(),
             extension: Default::default(),
+            key_index: Default::default(),
         };
         map.anchor_clocks(wall_time_us);
         map.record_first_version();
@@ -166,10 +174,12 @@ impl ClusterMap {
         self.shards.range(ShardId(1)..).map(|(id, shard)| (*id, shard))
     }
 
-    /// Finds the shard that owns the encoded `key`.
-    pub fn find_shard(&self, key: &[u8]) -> ShardId {
-        let mut shards = self.data_shards();
-        shards.find(|(_, shard)| shard.range.contains(key)).expect("shards cover all keys").0
+    pub(crate) fn supports_large_maps(&self) -> bool {
+        self.extension.cluster_version.supports(Feature::LARGE_MAPS)
+    }
+
+    pub(crate) fn get_max_shard_count(&self) -> u32 {
+        if self.supports_large_maps() { MAX_SHARD_COUNT } else { VERSION_5_MAX_SHARD_COUNT }
     }
 
     /// Finds a node by its name.

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{CommitFloors, Error, ShardId, limits};
 
-use crate::map::MAX_SHARD_COUNT;
 use crate::{ClusterMap, Command};
 
 /// The control group opens no further request while this many are open.
@@ -46,11 +45,15 @@ impl ClusterMap {
             let mut child = parent.clone();
             (parent.range.end, child.range.start) = (start_key.clone(), start_key.clone());
             self.shards.insert(id, child);
+            self.key_index = Default::default();
         }
     }
 
     /// Adds the shards that only `other`, a map of the same cluster, has.
     pub fn merge_shards(&mut self, other: &Self) {
+        if self.shards.keys().eq(other.shards.keys()) {
+            return;
+        }
         for (id, shard) in other.data_shards() {
             self.insert_shard(id, &shard.range.start);
         }
@@ -98,7 +101,7 @@ impl ClusterMap {
     pub fn plan_growth_splits(&self, min_shards_per_node: f64) -> Vec<Command> {
         let node_count = self.nodes.keys().filter(|node| self.is_up(**node)).count();
         let ratio = min_shards_per_node.min(self.initial_shards_per_node);
-        let target_count = ((ratio * node_count as f64) as u32).min(MAX_SHARD_COUNT);
+        let target_count = ((ratio * node_count as f64) as u32).min(self.get_max_shard_count());
         let missing_count = target_count.saturating_sub(self.get_next_shard_id().0 - 1) as usize;
         if missing_count == 0 {
             return Vec::new();
@@ -134,7 +137,7 @@ impl ClusterMap {
             return Err(Error::invalid_argument(message));
         }
         let child = self.get_next_shard_id();
-        limits::check_limit("shard_count", child.0.into(), MAX_SHARD_COUNT.into())?;
+        limits::check_limit("shard_count", child.0.into(), self.get_max_shard_count().into())?;
         self.split_requests.insert(shard, SplitRequest { child, key });
         Ok(())
     }
@@ -151,6 +154,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use tiermem_proto::BootId;
+    use tiermem_proto::codec::version::ClusterVersion;
 
     use super::*;
     use crate::{Founder, NodeInfo};
@@ -177,6 +181,19 @@ mod tests {
         assert!(map.split_requests.is_empty());
         assert_eq!([b"j", b"k"].map(|key| map.find_shard(key).0), [1, 2]);
         assert!(map.apply(Command::BeginSplit { shard, key: Bytes::from_static(b"z") }).is_err());
+    }
+
+    #[test]
+    fn splits_exceed_4096_shards_from_cluster_version_6() {
+        let (mut map, key) = (create_map(4096), Bytes::from_static(&[0, 0, 0, 1]));
+        let split = Command::BeginSplit { shard: map.find_shard(&key), key: key.clone() };
+        assert!(map.apply(split.clone()).is_err());
+        map.apply(Command::ActivateVersion(ClusterVersion::V6)).unwrap();
+        map.apply(split).unwrap();
+        let previous = map.clone();
+        map.apply(Command::FinishSplit { shard: ShardId(1), child: ShardId(4097) }).unwrap();
+        let updated = previous.apply_delta(map.extract_delta(previous.version).unwrap()).unwrap();
+        assert_eq!([previous, map, updated].map(|map| map.find_shard(&key).0), [1, 4097, 4097]);
     }
 
     #[test]

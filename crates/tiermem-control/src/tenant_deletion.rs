@@ -69,6 +69,15 @@ impl ClusterMap {
         self.find_deletion_version(tenant).is_some() && first_id.is_none_or(|first| shard < *first)
     }
 
+    /// The data shards for which [`Self::predates_tenant`] holds. Without a deletion, it visits none.
+    pub fn list_shards_predating<'a>(
+        &'a self,
+        tenant: &'a str,
+    ) -> impl Iterator<Item = (ShardId, &'a crate::ShardAssignment)> {
+        let shards = self.find_deletion_version(tenant).map(|_| self.data_shards());
+        shards.into_iter().flatten().filter(move |(id, _)| self.predates_tenant(*id, tenant))
+    }
+
     pub(crate) fn change_access(&mut self, command: AccessCommand) -> Result<(), Error> {
         let new_name = match &command {
             AccessCommand::PutTenant { name, .. } if self.get_incarnation(name).is_none() => {

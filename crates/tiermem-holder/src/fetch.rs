@@ -238,7 +238,8 @@ impl PayloadStore {
             (self.member.get_map(), ReplicaMove { source: holder, target: self.member.id });
         let state = map.nodes.get(&holder).map(|node| node.state);
         matches!(state, Some(NodeState::Up | NodeState::Draining))
-            && map.shards.values().any(|shard| shard.moves.contains(&change))
+            && (self.replicas.list_shards().iter())
+                .any(|shard| map.shards.get(&shard.id).is_some_and(|s| s.moves.contains(&change)))
     }
 
     async fn read_source(

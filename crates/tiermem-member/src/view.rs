@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::quorum::LostNodes;
-use tiermem_control::{ClusterMap, NodeState};
+use tiermem_control::{ClusterMap, MapDelta, NodeState};
 use tiermem_proto::codec::version::{Feature, check_readable};
 use tiermem_proto::{BootId, CommitFloor, CommitFloors, NodeId, ShardId, codec};
 use tiermem_storage::Result;
@@ -34,6 +34,9 @@ pub struct ClusterRecord {
     /// Declarations reach a node directly, because the control group may be waiting for them.
     pub lost: Arc<LostNodes>,
     extension: codec::Extension<RecordExtension>,
+    /// Caches `sum_resume_terms` of the floors, which the tasks of every shard ask for.
+    #[serde(skip)]
+    resume_term_sum: OnceLock<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,6 +59,7 @@ impl ClusterRecord {
             node_id,
             map: Arc::new(map),
             lost: Arc::default(),
+            resume_term_sum: OnceLock::new(),
             extension: Default::default(),
         };
         let map = record.map.clone();
@@ -75,6 +79,7 @@ impl ClusterRecord {
             node_id,
             map: Arc::new(map),
             lost: codec::decode(remainder)?,
+            resume_term_sum: OnceLock::new(),
             extension: Default::default(),
         }))
     }
@@ -89,6 +94,7 @@ impl ClusterRecord {
     fn merge_declarations(&mut self, map: &ClusterMap) {
         let RecordExtension { commit_floors, prepared_losses, .. } = &mut self.extension.0;
         commit_floors.merge_floors(&map.extension.commit_floors);
+        self.resume_term_sum.take();
         prepared_losses.retain(|loss| !loss.is_superseded(commit_floors));
         let lost_names = BTreeSet::from_iter(commit_floors.iterate_lost_names());
         let declared = Vec::from_iter(self.map.nodes.iter().filter_map(|(id, own)| {
@@ -242,7 +248,9 @@ impl ClusterView {
                 .filter(|count| *count > self.released_term_sum.load(Ordering::Relaxed));
         }
         let hold = record.map.extension.loss_hold;
-        let term_sum = record.extension.commit_floors.sum_resume_terms();
+        let term_sum = *record
+            .resume_term_sum
+            .get_or_init(|| record.extension.commit_floors.sum_resume_terms());
         let term_sum = term_sum.max(accepted_count.min(1)).max(hold.replaced_term_sum);
         (term_sum > hold.released_term_sum).then_some(term_sum)
     }
@@ -281,6 +289,13 @@ impl ClusterView {
     pub fn adopt_map(&self, map: ClusterMap) {
         if !self.has_dropped_split(&map) {
             self.adopt_map_with_all_splits(map);
+        }
+    }
+
+    /// As [`Self::adopt_map`], for the result of `delta` if that applies to the map of this node.
+    pub fn adopt_delta(&self, delta: Option<MapDelta>) {
+        if let Some(map) = delta.and_then(|delta| self.get_map().apply_delta(delta)) {
+            self.adopt_map(map);
         }
     }
 

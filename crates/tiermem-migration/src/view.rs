@@ -201,7 +201,8 @@ impl Nodes<'_> {
                 && !lost.contains(id)
                 && !topology.retained.contains(id)
         });
-        topology.draining.extend(others.map(|(id, _)| *id));
+        let mut others = BTreeSet::from_iter(others.map(|(id, _)| *id));
+        topology.draining.append(&mut others);
         for &ReplicaMove { source, target } in shard.iter().flat_map(|shard| &shard.moves) {
             topology.successors.insert(source, target);
             // The copies of a draining member are safe, so they can wait for its successor.

@@ -31,7 +31,7 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
     node.member.activity.record_demand();
     let identity = node.member.describe_identity();
     let map = hide_foreign_endpoints(node, node.member.get_map());
-    let is_partial = map.version == known_map_version;
+    let is_partial = [map.version, tiermem_proto::ANY_MAP_VERSION].contains(&known_map_version);
     let members =
         map.nodes.iter().filter(|(_, node)| !matches!(node.state, NodeState::Lost { .. }));
     let nodes = members.take_while(|_| !is_partial).map(|(id, record)| api::routing::Node {
@@ -39,9 +39,14 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         name: record.info.name.clone(),
         endpoint: record.info.endpoint.clone(),
     });
-    let shards =
-        map.data_shards().filter(|(_, s)| !is_partial || s.replicas.contains(&node.member.id));
-    let shards = shards.map(|(id, shard)| api::routing::Shard {
+    let shards: Vec<_> = match is_partial {
+        true => (node.replicas.list_shards().iter())
+            .filter_map(|shard| Some((shard.id, map.shards.get(&shard.id)?)))
+            .filter(|(id, s)| *id != ShardId::CONTROL && s.replicas.contains(&node.member.id))
+            .collect(),
+        false => map.data_shards().collect(),
+    };
+    let shards = shards.into_iter().map(|(id, shard)| api::routing::Shard {
         shard_id: id.0,
         start_key: shard.range.start.clone(),
         end_key: shard.range.end.clone(),

@@ -168,6 +168,16 @@ impl<'de> Deserialize<'de> for Error {
     }
 }
 
+/// Joins the first 12 of `items` with `separator`, and counts the others. The length of a message thus
+/// does not depend on the size of the cluster.
+pub fn join_abbreviated(items: &[String], separator: &str) -> String {
+    const MAX_LISTED_COUNT: usize = 12;
+    match items.split_at_checked(MAX_LISTED_COUNT) {
+        None | Some((_, [])) => items.join(separator),
+        Some((listed, others)) => format!("{} and {} more", listed.join(separator), others.len()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

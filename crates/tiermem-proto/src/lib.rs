@@ -27,13 +27,15 @@ pub mod api {
 pub use api::{ErrorKind, Kind, Tier};
 pub use backup_ids::BackupObjectKind;
 pub use commit_floor::{AcceptedLoss, CommitFloor, CommitFloors, LogPosition};
-pub use error::{Error, Result};
+pub use error::{Error, Result, join_abbreviated};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};
 pub use membership::{Core, Member, Membership, VOTER_COUNT};
 pub use time::{AgingClock, AgingTime, TtlTime};
 pub use time_bounds::TimeBounds;
 
+/// The `known_map_version` for which a node answers with a partial routing at any version.
+pub const ANY_MAP_VERSION: u64 = u64::MAX;
 /// The gRPC metadata entry that makes a node answer `NotLeader` instead of forwarding.
 pub const DIRECT_METADATA_KEY: &str = "tiermem-direct";
 /// The gRPC metadata entry that has the format of `grpc-timeout`, but limits only the time until a

@@ -29,6 +29,7 @@ impl PeerCall for AdoptMap {
 }
 
 pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
+    crate::floor_batches::register_calls(host);
     host.member.calls.register(host, |host, SubmitCommand(command)| async move {
         host.get_led_shard(ShardId::CONTROL)?.propose_control(&command).await?;
         Ok(ClusterMap::clone(&host.member.get_map()))

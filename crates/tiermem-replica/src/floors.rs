@@ -25,7 +25,7 @@ pub(crate) async fn run_floor_records(host: Arc<ReplicaHost>) {
         let floors = shards.filter_map(|shard| Some((shard.id, host.find_due_floor(&shard)?)));
         let floors = CommitFloors(floors.collect());
         if !floors.0.is_empty()
-            && let Err(error) = crate::submit(&host, Command::RaiseFloors(floors.into())).await
+            && let Err(error) = crate::floor_batches::submit_floors(&host, floors).await
         {
             tracing::debug!(%error, "cannot record the commit floors");
         }

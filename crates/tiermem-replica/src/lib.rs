@@ -7,6 +7,7 @@
 mod control;
 mod discard_permit;
 mod event_loop;
+mod floor_batches;
 mod floors;
 mod hedge_delay;
 mod host;

@@ -25,7 +25,7 @@ pub(crate) fn hide_boundaries(
     routing: &mut api::Routing,
 ) {
     let prefix = only_namespace.map(|namespace| GroupKey::encode_prefix(tenant, namespace, ""));
-    let old_shards = map.data_shards().filter(|(id, _)| map.predates_tenant(*id, tenant));
+    let old_shards = map.list_shards_predating(tenant);
     let scopes: BTreeSet<_> =
         old_shards.filter_map(|(_, shard)| get_divided_scope(&shard.range.start)).collect();
     for shard in &mut routing.shards {
@@ -51,7 +51,7 @@ impl CursorAliases {
     /// Finds the boundaries that predate `tenant` in the namespace of `request`.
     pub fn new(map: &ClusterMap, tenant: &str, request: &api::ListGroupsRequest) -> Self {
         let prefix = GroupKey::encode_prefix(tenant, &request.namespace, "");
-        let old_shards = map.data_shards().filter(|(id, _)| map.predates_tenant(*id, tenant));
+        let old_shards = map.list_shards_predating(tenant);
         let aliases = old_shards.filter_map(|(id, shard)| {
             resolve_in_namespace(&shard.range.start, &prefix)?;
             Some((decode_group_name(&shard.range.start)?, format!("{ALIAS_PREFIX}{id}")))

@@ -300,6 +300,43 @@ fn delta_holds_only_the_changed_entries() {
 }
 
 #[test]
+fn delta_holds_only_the_changed_floors_from_cluster_version_6() {
+    use tiermem_proto::codec::{encode, version::ClusterVersion};
+    use tiermem_proto::{CommitFloor, CommitFloors};
+
+    let raise_floors = |ids: std::ops::Range<u32>, index| {
+        let floor = CommitFloor { position: (1, index).into(), ..CommitFloor::default() };
+        Command::RaiseFloors(
+            CommitFloors(ids.map(|id| (ShardId(id), floor.clone())).collect()).into(),
+        )
+    };
+    let mut maps = vec![Model::new(300, 10_000, 3).map];
+    // The last floor is that of a shard which the map lacks.
+    for command in [
+        raise_floors(0..10_000, 2),
+        Command::ActivateVersion(ClusterVersion::V6),
+        raise_floors(7..9, 3),
+        raise_floors(10_000..10_002, 3),
+    ] {
+        let mut map = maps[maps.len() - 1].clone();
+        map.apply(command).unwrap();
+        for base in &maps {
+            assert!(
+                base.apply_delta(map.extract_delta(base.version).unwrap()).as_ref() == Some(&map)
+            );
+        }
+        maps.push(map);
+    }
+    let sizes = [
+        encode(&maps[4].extract_delta(maps[2].version)).len(),
+        encode(&maps[4]).len(),
+        encode(&maps[4].extension).len(),
+    ];
+    println!("bytes of the delta, the map and its extension: {sizes:?}");
+    assert!(sizes[0] < 500, "{sizes:?}");
+}
+
+#[test]
 fn nodes_get_replicas_and_leaderships_in_proportion_to_their_capacity() {
     // Each case is (nodes, small nodes, shards, replicas of a small node, its leaderships).
     for case @ (node_count, small_count, shard_count, replicas, leaderships) in

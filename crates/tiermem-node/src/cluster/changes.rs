@@ -94,7 +94,7 @@ impl NodeService {
                 let message = format!(
                     "token {id} is revoked, but the unreachable nodes {} may lead a shard and accept \
                      it there; reconnect or stop them",
-                    names.join(", ")
+                    tiermem_proto::join_abbreviated(&names, ", ")
                 );
                 let mut error = Error::new(ErrorKind::OutcomeUnknown, message);
                 // A retry would replace this message with that of its timeout.

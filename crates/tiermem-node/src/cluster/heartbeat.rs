@@ -156,9 +156,7 @@ pub(super) async fn send_heartbeat(
     if reply.control_leader == Some(to) {
         *node.peer_contact.0.lock() = Instant::now();
     }
-    if let Some(map) = reply.delta.and_then(|delta| node.member.get_map().apply_delta(delta)) {
-        node.member.cluster.adopt_map(map);
-    }
+    node.member.cluster.adopt_delta(reply.delta);
     if reply.decided_history == Some(get_ownership(&node.member.get_map()).lineage.position) {
         node.member.cluster.history.confirm_fingerprint(&*node.member.environment.index);
     }

@@ -11,8 +11,6 @@ use tiermem_proto::api::{ClusterStatus, HealthCondition, NodeStatus, ReplicaStat
 
 use super::{Replicas, find_leader};
 
-/// A condition names at most this many of its shards or nodes.
-const MAX_LISTED_NAMES: usize = 12;
 /// The problems during which some requests cannot be served.
 const UNAVAILABLE_CODES: [&str; 3] = ["no_quorum", "no_leader", "voters_missing"];
 
@@ -297,12 +295,8 @@ pub(super) fn name_shard(id: ShardId) -> String {
 }
 
 pub(super) fn format_names(noun: &str, names: &[String]) -> String {
-    let listed = names[..names.len().min(MAX_LISTED_NAMES)].join(", ");
-    match names.len() {
-        1 => format!("{noun} {listed}"),
-        0 | 2..=MAX_LISTED_NAMES => format!("{noun}s {listed}"),
-        count => format!("{noun}s {listed} and {} more", count - MAX_LISTED_NAMES),
-    }
+    let suffix = if names.len() == 1 { "" } else { "s" };
+    format!("{noun}{suffix} {}", tiermem_proto::join_abbreviated(names, ", "))
 }
 
 fn format_condition(HealthCondition { cause, remedy, node_names, .. }: &HealthCondition) -> String {
