@@ -24,4 +24,7 @@ zone are in danger, which is a fifth of them, and a second copy of those adds 6 
 
 A shard whose repair lacks space no longer counts toward the limits, and the balancer may move it. Otherwise new nodes could not end the shortage.
 
+The space limit made a scenario of a full tier fail. A compaction also added the missing third copies of its payloads, from the reserve, and each retry of
+the waiting repair fenced a compaction for 15 s. A compaction now replaces only its own copies, and is queued again if it is preempted.
+
 Only the chosen options were built; the others were rejected by the reasoning in the table.

@@ -59,7 +59,8 @@ impl Drop for ClaimGuard<'_> {
 /// What some jobs have left undone.
 #[derive(Debug, Default)]
 pub(crate) struct Remainder {
-    /// Groups that did not start, because another attempt has them or uploads are paused.
+    /// Groups that did not start, because another attempt has them or uploads are paused, and those
+    /// of a segment compaction that another attempt has preempted.
     pub deferred: Vec<GroupKey>,
     /// The number of jobs that started and did not complete.
     pub failed_count: usize,
@@ -108,11 +109,21 @@ impl Engine {
     ) -> Remainder {
         let mut remainder = Remainder::default();
         let mut guard = self.claim_groups(&mut jobs, &mut remainder.deferred);
+        let is_compaction =
+            jobs.first().is_some_and(|job| job.purpose == Purpose::SegmentCompaction);
         if !jobs.is_empty() {
             match self.run_attempt(jobs, &mut guard, copy_slot).await {
                 Ok(copy_error) => remainder.error = copy_error,
                 Err(error) => remainder.error = Some(error),
             }
+        }
+        if is_compaction {
+            // The repair that has fenced a compaction may be waiting for the space that it frees.
+            let claims = self.claims.lock();
+            let is_preempted = |group: &&GroupKey| {
+                claims.groups.get(*group).is_none_or(|(batch_id, _)| *batch_id != guard.batch_id)
+            };
+            remainder.deferred.extend(guard.groups.iter().filter(is_preempted).cloned());
         }
         remainder.failed_count = guard.groups.len() - guard.completed_count;
         remainder

@@ -275,6 +275,10 @@ pub fn plan_additions(
     let is_relocated = goal.relocate && topology.needs_relocation(payload);
     let missing_count = match required_count.saturating_sub(intact_count) {
         missing_count if is_relocated => missing_count.min(1),
+        // A compaction may use the reserve of a node, so it leaves the other copies to the repair.
+        missing_count if !goal.compacted.is_empty() && topology.can_defer_copy(payload) => {
+            missing_count.min(copies.iter().filter(|c| goal.compacted.contains(&c.2.file)).count())
+        }
         missing_count => missing_count.max(usize::from(lacks_zone)),
     };
     // The write-back makes the local copies of an inline payload.

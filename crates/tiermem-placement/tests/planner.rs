@@ -101,7 +101,22 @@ fn planner_reaches_expected_copies() {
     let damaged_pack = Topology { damaged: pack.clone(), ..two_lost.clone() };
 
     let fresh: &[u32] = &[1, 2, 3];
-    let cases: [(_, &[u32], _, _, [&[u32]; 2]); 21] = [
+    let exhausted = Topology { exhausted: [NodeId(4)].into(), ..two_lost.clone() };
+    let outage = Topology {
+        eligible: [3, 4].map(NodeId).into(),
+        unreachable: [1, 2].map(NodeId).into(),
+        exhausted: [NodeId(4)].into(),
+        ..all.clone()
+    };
+    let [old_holders, new_holders] = apply_plan("group", fresh, &keep, &outage);
+    assert!(
+        old_holders.len() == 2 && old_holders.contains(&3) && new_holders == [4],
+        "a single copy ignores the space limit"
+    );
+    let cases: [(_, &[u32], _, _, [&[u32]; 2]); 24] = [
+        ("two readable copies wait for the third", &[2, 3, 4], keep, &outage, [&[2, 3, 4], &[]]),
+        ("third copy waits for space", fresh, keep, &exhausted, [fresh, &[]]),
+        ("compaction leaves a lost copy", fresh, compact_segment, &two_lost, [&[1, 3], &[2]]),
         ("converged", fresh, keep, &all, [fresh, &[]]),
         ("too young to upload", fresh, too_young, &all, [fresh, &[]]),
         ("warm copy avoids restarting nodes", fresh, upload, &restarting, [&[3], &[PACK]]),
