@@ -63,6 +63,7 @@ The journal records how each decision was reached, with the options that failed.
 - [The index and the Raft log](design/index-and-log.md)
 - [Small payloads in the Raft entry, io_uring, and one hot group](design/inline-payloads.md)
 - [I/O scheduler](design/io-scheduler.md)
+- [Maps with 10,000 shards](design/large-maps.md)
 - [COPY-9 and COPY-10 are limits of the fault model](design/limit-copy-9-copies-that-have-not-run.md)
 - [The local cluster launcher](design/local-cluster.md)
 - [How a group migrates while it is written](design/migration-method.md)
