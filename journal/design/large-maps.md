@@ -17,6 +17,12 @@ A map of that size, with a floor for each shard, is 343 KB, of which the floors 
 | Each payload that a repair reads; each listing; each partial routing | A scan of all shards | A scan of the local ones, or none |
 | Timeouts of a client, erasure and revocation | A message with every endpoint or node | The first 12 |
 
+## Measurements
+
+**10,000 shards on 300 processes did not become healthy** on 14 cores. The nodes started within 30 s and used 120 MiB each, but saturated those cores, and `init`,
+`status`, `backup` and `erase` timed out. The profile of 40 nodes was flat; it showed reads of the index, allocations, and clones of the map.
+A likely cause is that each new version of the map starts the tasks of all led shards.
+
 ## Not done
 
 - A node still clones the map and rewrites its stored row for each version that it adopts, and a control replica decodes and encodes it for each command.

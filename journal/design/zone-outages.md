@@ -27,4 +27,22 @@ A shard whose repair lacks space no longer counts toward the limits, and the bal
 The space limit made a scenario of a full tier fail. A compaction also added the missing third copies of its payloads, from the reserve, and each retry of
 the waiting repair fenced a compaction for 15 s. A compaction now replaces only its own copies, and is queued again if it is preempted.
 
+With 45 nodes and 1,024 shards, the first version never reversed its moves. Shards without a copy on the former member were converged, but counted as
+running, and used up the limit of the cluster. The scenarios had too few shards to reach it; the model of the balancer now has such shards.
+
 Only the chosen options were built; the others were rejected by the reasoning in the table.
+
+## Measurements
+
+Thirty local nodes on 14 cores and a tmpfs served 300 turns/s on 22,000 groups, with 512 MiB of NVMe each and no durable archive. One zone was down for 95 s.
+One run each, on a machine whose other cores were busy:
+
+| | f5579644 | With this design |
+|---|---|---|
+| Failed turns | 25,504 | 0 |
+| Longest gap of a group | 87 s, until the end of the run | 0.72 s |
+| Copied | 3,077 MB | 876 MB |
+| Single copies | At least 60 s | 12.2 s |
+| Groups with a majority in one zone | 61 of 61 | 0 |
+| Healthy after the return | Not within 55 s | 2.2 s |
+| Recall p99 before; from the failure until the recovery or the end | 6.8; 67.6 ms | 4.4; 17.4 ms |

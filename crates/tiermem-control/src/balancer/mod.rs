@@ -264,7 +264,8 @@ impl Balancer {
             self.move_starts.insert(id, (version, start_time));
             let observation = self.observations.get(&id);
             let is_waiting = observation.is_some_and(|Observation { report, .. }| {
-                report.map_version >= version && report.progress != RepairProgress::Running
+                report.map_version >= version
+                    && (report.is_converged || report.progress != RepairProgress::Running)
             });
             let report_time = observation.map(|seen| seen.report_time).unwrap_or_default();
             if !is_waiting && now - start_time.max(report_time) < REPORT_LIFETIME {

@@ -36,10 +36,13 @@ impl<'a> Redundancy<'a> {
         let leader = find_leader(replicas)?;
         let get_zone = |id: &u32| map.nodes.get(&NodeId(*id)).map_or("", |node| &node.info.zone);
         let is_active = |id: &&u32| replicas.get(id).is_some_and(|r| r.active && !r.is_halted);
+        // A busy leader may miss two running members for a moment.
+        let is_intact =
+            leader.pending_repair_count == 0 && leader.voter_ids.iter().all(|id| is_active(&id));
         Some(Self {
             voter_zones: leader.voter_ids.iter().map(get_zone).collect(),
             active_zones: leader.voter_ids.iter().filter(is_active).map(get_zone).collect(),
-            copy_count: leader.min_copy_count.map(|count| count as usize),
+            copy_count: leader.min_copy_count.filter(|_| !is_intact).map(|count| count as usize),
             lacks_repair_space: leader.lacks_repair_space,
         })
     }
