@@ -19,7 +19,7 @@ A model tester ran the programs of 2bcef0ed as separate processes, beside those 
 |---|---|---|
 | [QUORUM-74](quorum-74-unapplied-split.md), a loss | Fixed | By reading |
 | BACKUP-53: `take-ownership` writes its claim before the map stops counting as a copy. A restore before the next claim leaves that one foreign. | Open | Yes |
-| QUORUM-75: halted replicas announce the failed entry only when they halt, and in `DescribeHalt`. The first repair thus counts too few. | Open | Yes |
+| QUORUM-75: halted replicas announce the failed entry only when they halt, and in `DescribeHalt`. The first repair thus counts too few. | [Fixed](quorum-75-repair-after-restarts.md) | Yes |
 
 New tests cover the three conditions of BACKUP-51 (`backups/split_adoption.rs`, and a unit test in `selection/dropped_splits.rs`); none was run with its condition removed.
 `restore_starts_shard_empty_without_warning.py` passes, and fails with f5579644.

@@ -24,6 +24,8 @@ use crate::input::Input;
 use crate::{ReplicaHost, Shard};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Lets a replica apply its log through the entry that a halted one has announced.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
 /// More damaged groups suggest that the build misreads intact rows.
 const MAX_DELETED_GROUP_COUNT: usize = 100;
 
@@ -87,15 +89,12 @@ pub(crate) fn start(host: &Arc<ReplicaHost>) {
 }
 
 impl ReplicaHost {
-    /// Serves `Admin.RepairShard`.
-    pub async fn repair_shard(
-        self: &Arc<Self>,
-        request: RepairShardRequest,
-    ) -> Result<RepairShardResponse, Error> {
-        let (map, shard) = (self.member.get_map(), ShardId(request.shard_id));
-        let Some(assignment) = map.shards.get(&shard).filter(|_| shard != ShardId::CONTROL) else {
-            return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
-        };
+    /// Returns the reports of the replicas of `shard`, and the nodes that are lost or have no state.
+    async fn collect_halt_reports(
+        &self,
+        shard: ShardId,
+    ) -> (BTreeMap<NodeId, HaltReport>, BTreeSet<NodeId>) {
+        let map = self.member.get_map();
         let lost = self.member.cluster.get_lost_nodes();
         let nodes = map.nodes.keys().filter(|id| !lost.contains_key(id));
         let calls = nodes
@@ -109,6 +108,26 @@ impl ReplicaHost {
                 // The node has an empty replica, or none.
                 _ => drop(missing_ids.insert(id)),
             }
+        }
+        (reports, missing_ids)
+    }
+
+    /// Serves `Admin.RepairShard`.
+    pub async fn repair_shard(
+        self: &Arc<Self>,
+        request: RepairShardRequest,
+    ) -> Result<RepairShardResponse, Error> {
+        let (map, shard) = (self.member.get_map(), ShardId(request.shard_id));
+        let Some(assignment) = map.shards.get(&shard).filter(|_| shard != ShardId::CONTROL) else {
+            return Err(Error::invalid_argument(format!("shard_id {shard} names no data shard")));
+        };
+        let (mut reports, mut missing_ids) = self.collect_halt_reports(shard).await;
+        let failed_index = reports.values().filter_map(|report| report.failed_index).max();
+        if reports.values().any(|r| r.extension.is_running && Some(r.applied_index) < failed_index)
+        {
+            // A restarted replica may only now have learned that the failed entry is committed.
+            tokio::time::sleep(ANNOUNCEMENT_DELAY).await;
+            (reports, missing_ids) = self.collect_halt_reports(shard).await;
         }
         let index = match request.log_index {
             0 => reports.values().filter_map(|report| report.failed_index).max().unwrap_or(0),
