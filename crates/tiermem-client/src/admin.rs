@@ -5,8 +5,8 @@ use tonic::{Request, Response, Status};
 use crate::api::admin_client::AdminClient;
 use crate::api::{
     DeclareLostRequest, DeclareLostResponse, DrainRequest, DrainResponse, GetPolicyRequest,
-    InitRequest, InitResponse, Policy, SetTimeScaleRequest, SetTimeScaleResponse,
-    SplitShardRequest, SplitShardResponse, UpdatePolicyRequest,
+    InitRequest, InitResponse, PlanStopRequest, PlanStopResponse, Policy, SetTimeScaleRequest,
+    SetTimeScaleResponse, SplitShardRequest, SplitShardResponse, UpdatePolicyRequest,
 };
 use crate::call::Attempt;
 use crate::channel::Channel;
@@ -116,6 +116,17 @@ impl Client {
             Semantics::Idempotent,
             request,
             |mut stub, request| async move { stub.split_shard(request).await },
+        )
+        .await
+    }
+
+    /// Announces a stop of nodes, so that their replicas and copies are not replaced meanwhile.
+    pub async fn plan_stop(&self, request: PlanStopRequest) -> Result<PlanStopResponse> {
+        self.call_admin(
+            Target::AnyNode,
+            Semantics::Idempotent,
+            request,
+            |mut stub, request| async move { stub.plan_stop(request).await },
         )
         .await
     }

@@ -307,6 +307,11 @@ impl NodeService {
         self.get_node()?.backups.create_backup(cursor, Err(error)).await
     }
 
+    /// Serves `Admin.PlanStop`.
+    pub async fn plan_stop(&self, request: &api::PlanStopRequest) -> Result<()> {
+        cluster::plan_stop(self.get_node()?, request).await
+    }
+
     /// Serves `Admin.Drain`.
     pub async fn drain(&self, name: &str) -> Result<()> {
         cluster::drain(self.get_node()?, name).await

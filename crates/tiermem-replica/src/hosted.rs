@@ -190,7 +190,8 @@ impl HostedReplica {
         }
         let desired_voters = map.shards.get(&self.shard.id).map_or(&[][..], |s| &s.replicas);
         if host.member.is_stopping.load(Ordering::Relaxed) {
-            self.replica.resign(desired_voters);
+            let running = desired_voters.iter().filter(|node| !map.has_planned_stop(**node));
+            self.replica.resign(&Vec::from_iter(running.copied()));
         }
         if host.member.activity.has_demand() {
             self.replica.wake_group();

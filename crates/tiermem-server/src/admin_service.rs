@@ -201,6 +201,15 @@ impl Admin for Gateway {
         Ok(Response::new(api::TakeArchiveOwnershipResponse {}))
     }
 
+    async fn plan_stop(
+        &self,
+        request: Request<api::PlanStopRequest>,
+    ) -> Reply<api::PlanStopResponse> {
+        let service = self.confirm_admin(&request).await?;
+        run_change(&service, service.plan_stop(request.get_ref())).await?;
+        Ok(Response::new(api::PlanStopResponse {}))
+    }
+
     async fn drain(&self, request: Request<api::DrainRequest>) -> Reply<api::DrainResponse> {
         let service = self.confirm_admin(&request).await?;
         run_change(&service, service.drain(&request.get_ref().name)).await?;

@@ -14,6 +14,7 @@ mod erase;
 mod fuzzing;
 mod logging;
 mod output;
+mod planned_stop;
 mod policy;
 mod server;
 mod shard;
@@ -114,6 +115,10 @@ enum NodeCommand {
     Run(server::NodeArguments),
     /// List the nodes of the cluster
     List(connection::ReportArguments),
+    /// Exit with 0 only if all data stays available without some nodes or a zone
+    CanStop(planned_stop::CanStopArguments),
+    /// Restart or upgrade all nodes with a command of yours, one zone at a time
+    Restart(planned_stop::RestartArguments),
     /// Move all replicas and payloads off a node, and wait until it holds nothing
     Drain(admin::DrainArguments),
     /// Declare that nodes never return, so that their shards continue without them
@@ -146,6 +151,8 @@ impl Command {
             Self::Init(arguments) => arguments.run().await,
             Self::Node(NodeCommand::Run(arguments)) => arguments.run().await,
             Self::Node(NodeCommand::List(arguments)) => arguments.print_nodes().await,
+            Self::Node(NodeCommand::CanStop(arguments)) => arguments.run().await,
+            Self::Node(NodeCommand::Restart(arguments)) => arguments.run().await,
             Self::Node(NodeCommand::Drain(arguments)) => arguments.run().await,
             Self::Node(NodeCommand::DeclareLost(arguments)) => arguments.run().await,
             Self::Archive(ArchiveCommand::Run(arguments)) => arguments.run().await,

@@ -1,14 +1,19 @@
 //! Operator commands.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tiermem_control::Command;
+use tiermem_control::{Command, OutageCommand};
 use tiermem_member::create_unconfirmed_error;
-use tiermem_proto::{Result, api};
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::{Error, Result, api};
 use tiermem_replica::{submit, submit_and_broadcast};
 
 use super::changes::submit_change;
 use crate::node::Node;
+
+/// A planned stop leaves payloads with fewer copies, so a forgotten one must end.
+const MAX_STOP_DURATION: Duration = Duration::from_secs(24 * 3600);
 
 pub(crate) async fn set_time_scale(
     node: &Arc<Node>,
@@ -29,4 +34,25 @@ pub(crate) async fn drain(node: &Arc<Node>, name: &str) -> Result<()> {
     submit(&node.replicas, Command::Drain(node.member.get_map().resolve_node(name)?))
         .await
         .map(drop)
+}
+
+pub(crate) async fn plan_stop(node: &Arc<Node>, request: &api::PlanStopRequest) -> Result<()> {
+    let (map, duration) = (node.member.get_map(), Duration::from_micros(request.duration_us));
+    if !map.extension.cluster_version.supports(Feature::PLANNED_REPAIRS) {
+        return Err(Error::invalid_argument(format!(
+            "cluster version {} cannot defer repairs; run `tiermem upgrade finalize` first",
+            map.extension.cluster_version
+        )));
+    }
+    if duration > MAX_STOP_DURATION {
+        return Err(Error::invalid_argument(format!(
+            "the duration {duration:?} of a planned stop exceeds {MAX_STOP_DURATION:?}"
+        )));
+    }
+    let nodes = request.names.iter().map(|name| map.resolve_node(name)).collect::<Result<_>>()?;
+    let time_us = node.member.get_confirmed_time_us().ok_or_else(create_unconfirmed_error);
+    let end_time_us = if duration.is_zero() { 0 } else { time_us? + request.duration_us };
+    let command = Command::Outage(OutageCommand::PlanStop { nodes, end_time_us });
+    // A stopping node must know the others, so that it passes no leadership to them.
+    submit_and_broadcast(&node.replicas, command).await.map(drop)
 }

@@ -26,7 +26,7 @@ use tiermem_member::NodeOptions;
 use crate::node::Node;
 
 pub(crate) use address_exchange::create_sender_error;
-pub(crate) use admin::{drain, set_time_scale};
+pub(crate) use admin::{drain, plan_stop, set_time_scale};
 pub use changes::convert_to_unknown_outcome;
 pub(crate) use control_leader::FailureDetector;
 pub(crate) use declarations::{RunningDeclarations, collect_replica_reports, declare_lost};

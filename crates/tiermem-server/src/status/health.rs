@@ -116,11 +116,7 @@ pub(super) fn assess_health(
             ]
             .concat()
         };
-    if let Some(hold) = conditions.iter_mut().find(|condition| condition.code == START_HOLD_CODE)
-        && let Some(remedy) = describe_start_remedy(nodes, shards)
-    {
-        hold.remedy = remedy;
-    }
+    set_resume_remedy(&mut conditions, nodes, shards);
     summarize_conditions(ClusterStatus { conditions, ..Default::default() }, !shards.is_empty())
 }
 
@@ -142,19 +138,29 @@ pub(super) fn summarize_conditions(status: ClusterStatus, has_cluster: bool) -> 
     ClusterStatus { healthy, health, problems, warnings, ..status }
 }
 
-/// The command that resumes all shards if the start waits for an unreachable member of the control
-/// group. It names every unreachable node, because `declare-lost` fails if three others are.
-fn describe_start_remedy(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Option<String> {
-    let control_replicas = shards.get(&ShardId::CONTROL.0)?;
+/// Gives the conditions of shards that wait for unreachable nodes the one command that resumes them all.
+/// It names every unreachable node, because without a control leader it fails if three others are.
+fn set_resume_remedy(
+    conditions: &mut [HealthCondition],
+    nodes: &[NodeStatus],
+    shards: &BTreeMap<u32, Vec<u32>>,
+) {
     let mut missing = nodes.iter().filter(|node| !node.reachable && node.state != "lost");
     let names = Vec::from_iter(missing.clone().map(|node| node.name.clone()));
-    missing.any(|node| control_replicas.contains(&node.node_id)).then(|| {
-        format!(
-            "start {}; or, for nodes that will never return, run `tiermem node declare-lost {}`",
-            format_names("node", &names),
-            names.join(" ")
-        )
-    })
+    let control_replicas = shards.get(&ShardId::CONTROL.0).map_or(&[][..], Vec::as_slice);
+    let blocks_start = missing.any(|node| control_replicas.contains(&node.node_id));
+    // Among active voters, an election succeeds without an operator.
+    let blocks_election = !names.is_empty()
+        && conditions.iter().any(|condition| condition.code == "node_catching_up");
+    for HealthCondition { code, remedy, .. } in conditions {
+        if code == START_HOLD_CODE && blocks_start || code == "no_leader" && blocks_election {
+            *remedy = format!(
+                "start {}; or, for nodes that will never return, run `tiermem node declare-lost {}`",
+                format_names("node", &names),
+                names.join(" ")
+            );
+        }
+    }
 }
 
 /// Reports the unreachable nodes that have been replaced in all shards, so that no shard names them.
@@ -337,6 +343,21 @@ mod tests {
             status.problems[0].ends_with("`tiermem node declare-lost n4 n5 n6 n7`"),
             "{status:?}"
         );
+    }
+
+    #[test]
+    fn shards_that_wait_after_a_power_cut_name_one_command() {
+        let nodes = Vec::from_iter((1..=7).map(|node_id| NodeStatus {
+            node_id,
+            name: format!("n{node_id}"),
+            reachable: node_id <= 5,
+            ..Default::default()
+        }));
+        for (other_code, expected) in [("node_catching_up", true), ("node_unreachable", false)] {
+            let mut conditions = ["no_leader", other_code].map(|code| create_problem(code, "", ""));
+            set_resume_remedy(&mut conditions, &nodes, &[(0, (1..=5).collect())].into());
+            assert_eq!(conditions[0].remedy.ends_with("declare-lost n6 n7`"), expected);
+        }
     }
 
     #[test]

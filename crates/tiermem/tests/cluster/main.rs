@@ -15,6 +15,7 @@ mod membership;
 mod migration;
 mod overload;
 mod placement;
+mod planned_stops;
 mod restore_drill;
 mod scrub;
 mod servers;

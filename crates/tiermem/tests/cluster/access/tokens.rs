@@ -75,7 +75,16 @@ async fn every_method_checks_the_token_and_its_role() {
             AdminClient::new(channel.clone()),
             token,
             Default::default(),
-            [init, get_status, get_node_status, set_time_scale, declare_lost, drain, split_shard]
+            [
+                init,
+                get_status,
+                get_node_status,
+                set_time_scale,
+                declare_lost,
+                drain,
+                plan_stop,
+                split_shard
+            ]
         );
         expect_denials!(
             AccessClient::new(channel.clone()),
