@@ -31,6 +31,8 @@ The journal records how each decision was reached, with the options that failed.
 - [Chaos runs on real processes](design/chaos.md)
 - [How a client leaves a silent leader](design/client-failover.md)
 - [Copies that nothing identifies](design/cluster-copies.md)
+- [The core quorum](design/core-quorum.md)
+- [Stopping and restarting a zone](design/planned-stops.md)
 - [The cluster policy](design/cluster-policy.md)
 - [Cluster time](design/cluster-time.md)
 - [Format 4 and cluster versions](design/cluster-versions.md)
