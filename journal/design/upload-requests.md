@@ -40,10 +40,10 @@ Backoffs are multiplied by 0.5 to 1.5. The factor is a hash of the request and o
 | `wave --rate 2500`, on an idle VM | Requests for each pack | Downloaded | MB/s |
 |---|---|---|---|
 | Before, 4 GB | 8.1 | 100% | 161 |
-| After, 8.34 GB, two runs | 1.81, 1.90 | 0 | 156, 137 |
+| After, 8.34 GB, three runs | 1.81, 1.90, 1.89 | 0 | 156, 137, 144 |
 | With a 300th of S3's limits: 12 writes and 18 reads a second for each prefix | 1.82 | 0 | 158 |
 
-These are all requests of the cluster during the wave. They include one latency probe a second from each node, which a node sends until it has 250 samples; that computes to 0.5 for each pack.
+These are all requests of the cluster during the wave. They include one latency probe a second from each node, which a node sends until it has 250 samples. The third run counted them, and had 1.36 other requests for each pack.
 
 ## What remains
 

@@ -82,3 +82,21 @@ A limit on the sustained writes of the host would fit, but the guest cannot show
 The same runs showed that the disk wrote 520 MB/s in the wave and 250 MB/s before it, although the archive took only 180. Groups were uploaded in key order, so no segment emptied before the end,
 and compaction waits during a wave. Commits thus had no file to reuse, and padded new ones with zeros. A shard now sorts up to 1 GiB of due groups by their version, which is the order of their segments.
 Up to 64 MiB it keeps the key order, in which the groups of a namespace share a pack.
+
+One full run with that order, and one of 4 GB with `--scheduler off`:
+
+| Scheduler | Recall p99, quiet and wave | Ratio | Commit p99, quiet and wave | Month-old p99 | MB/s | Disk writes in the wave | Cost gate after |
+|---|---|---|---|---|---|---|---|
+| Feedback | 7.2, 1,250 ms | 175 | 17, 700 ms | 1,061 ms | 144 | 361 MB/s, from 465 | 15 s, from 35 |
+| Off | 6.9, 293 ms | 42 | 18, 600 ms | 245 ms | 269 | 434 MB/s | Not within its 12 s |
+
+**The full run had one stall of 2.4 s, about 38 s into the wave, and its cause is not known.** Its other 10 s windows had ratios of 0.91 to 1.43, and its median recall took 1.8 ms, as before the wave.
+Without the scheduler, the whole wave was slow, with a median of 8.3 ms. The new order puts discards into the wave, so it is a suspect. But earlier runs had stalls of 260 and 350 ms in quiet periods,
+without any discard. The logs of the nodes were not kept.
+
+## What remains
+
+1. Explain the stalls: keep the logs, and run a process with one synced write every 10 ms beside the benchmark, which tells the device from the nodes. Repeat with the key order.
+2. The truncation of a reused segment file and the deletion of index tables still free their blocks in one request.
+3. Index flushes and compactions still wait for the scheduler at most 10 ms a step, and not at all under a backlog.
+4. 5,000 turns/s, a killed node and a capped disk were not measured.
