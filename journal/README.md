@@ -100,6 +100,7 @@ The journal records how each decision was reached, with the options that failed.
 - [The compaction that a session cannot detect (ADAPTER-92)](design/session-undetectable-compaction.md)
 - [The undo log of a compaction through a session class](design/session-undo-log.md)
 - [The schema of a shard](design/shard-schema.md)
+- [An own Raft log](design/raft-log.md)
 - [The real Raft log in the simulation](design/simulated-raft-log.md)
 - [Varying the traffic of each seed](design/simulation-shapes.md)
 - [Simulating whole nodes](design/simulation.md)

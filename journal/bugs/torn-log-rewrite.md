@@ -28,5 +28,5 @@ drop synced entries after real damage. `Engine::sync` does nothing in version 0.
 
 ## Tests
 
-`engine_recovers_from_a_power_loss_during_a_large_purge` and `engine_recovers_from_a_power_loss_after_unsynced_appends` in
-`crates/tiermem-storage/src/log/tests.rs`. Both fail without the rule.
+`engine_recovers_from_a_power_loss_during_a_large_purge` and `engine_recovers_from_a_power_loss_after_unsynced_appends` both failed without
+the rule. They are in commit 363c8d7d, and were deleted with `SimulatedEngine`.

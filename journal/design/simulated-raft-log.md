@@ -1,5 +1,7 @@
 # The real Raft log in the simulation
 
+[An own log](raft-log.md) has replaced `SimulatedEngine`.
+
 ## Problem
 
 The simulation used `MemoryLog`, which keeps a prefix of whole batches by construction. No seeded power loss reached

@@ -31,8 +31,8 @@ pub struct ReplicaLoad {
 pub struct SlownessMonitor {
     pub(crate) detector: Mutex<SlownessDetector>,
     is_slow: AtomicBool,
-    /// The start of the running fsync of the Raft log. One that hangs would leave no sample.
-    log_sync_start: Mutex<Option<Instant>>,
+    /// The start of each running sync of the Raft log. One that hangs would leave no sample.
+    log_sync_starts: Mutex<Vec<Instant>>,
     /// The event loop of the replicas updates it.
     pub replica_load: Mutex<ReplicaLoad>,
 }
@@ -86,12 +86,14 @@ impl SlownessMonitor {
         LatencyTimer { monitor: self, signal, peer, chunk_count, start_time: Instant::now() }
     }
 
-    /// Runs and times `sync`, a synced write of the Raft log. Only one may run at a time.
+    /// Runs and times `sync`, a synced write of the Raft log. Only the end of the node may cancel it.
     pub async fn measure_log_sync<T>(&self, sync: impl Future<Output = T>) -> T {
         let timer = self.start_timer(LatencySignal::LogSync, None, 0);
-        *self.log_sync_start.lock() = Some(timer.start_time);
+        self.log_sync_starts.lock().push(timer.start_time);
         let output = sync.await;
-        *self.log_sync_start.lock() = None;
+        let mut starts = self.log_sync_starts.lock();
+        let index = starts.iter().position(|time| *time == timer.start_time);
+        starts.remove(index.expect("the start was recorded"));
         output
     }
 }
@@ -101,7 +103,7 @@ impl Member {
     pub(crate) fn update_slowness(&self, now: Duration) {
         let monitor = &self.slowness;
         let ReplicaLoad { leader_load, is_substitute, .. } = *monitor.replica_load.lock();
-        let log_sync_start = *monitor.log_sync_start.lock();
+        let log_sync_start = monitor.log_sync_starts.lock().first().copied();
         let mut detector = monitor.detector.lock();
         if let Some(start_time) = log_sync_start {
             detector.record_running_sync(start_time.elapsed());

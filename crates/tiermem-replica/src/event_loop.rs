@@ -6,7 +6,7 @@ use futures::future::OptionFuture;
 use tiermem_storage::Result;
 use tokio::time::sleep_until;
 
-use crate::input::InputReceiver;
+use crate::input::{Input, InputReceiver};
 use crate::lifecycle::NodeReplicas;
 
 const MAX_INPUTS_PER_ROUND: usize = 1024;
@@ -20,6 +20,7 @@ pub(crate) async fn run_event_loop(
     let activity = &replicas.host.member.activity;
     let mut ticker = activity.create_ticker();
     let (mut inputs, mut tick_count) = (Vec::new(), 0);
+    let log_writer = replicas.lock_set(index).await.log_writer.clone();
     loop {
         if index == 0 && tick_count > 0 {
             replicas.run_periodic_work().await?;
@@ -39,6 +40,10 @@ pub(crate) async fn run_event_loop(
         tokio::select! {
             biased;
             count = activity.wait_for_ticks(&mut ticker, is_idle) => tick_count = count,
+            tokens = log_writer.wait_for_persisted() => {
+                inputs.extend(tokens?.into_iter().map(|(id, token)| (id, Input::Persisted(token))));
+                inputs.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_INPUTS_PER_ROUND));
+            }
             _ = receiver.recv_many(&mut inputs, MAX_INPUTS_PER_ROUND) => {}
             () = std::future::ready(()), if has_output => {}
             Some(()) = hedge_timer => {}

@@ -12,14 +12,13 @@ use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
 use tiermem_transport::RaftBatch;
-use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::hosted::{CommittedSplit, HostedReplica};
 use crate::input::{Input, LifecycleRequest};
 use crate::layout::ReplicaRow;
-use crate::log_writer::LogBatch;
+use crate::log_writer::{LogBatch, LogWriter};
 
 /// One step blocks the event loop for well under a millisecond.
 const MERGED_ROW_COUNT: usize = 256;
@@ -46,7 +45,7 @@ pub(crate) struct ReplicaSet {
     hedge_times: BTreeMap<ShardId, Instant>,
     outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
     pub log_batch: LogBatch,
-    log_writer: UnboundedSender<LogBatch>,
+    pub log_writer: LogWriter,
     /// The set takes no input or tick until the lifecycle has completed these.
     pub suspended_outputs: Vec<SuspendedOutput>,
     pub lifecycle_requests: Vec<(ShardId, LifecycleRequest)>,
@@ -55,12 +54,9 @@ pub(crate) struct ReplicaSet {
 }
 
 impl ReplicaSet {
-    pub fn new(
-        host: Arc<ReplicaHost>,
-        observer: Arc<dyn ReplicaObserver>,
-        log_writer: UnboundedSender<LogBatch>,
-    ) -> Self {
+    pub fn new(host: Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver>) -> Self {
         Self {
+            log_writer: LogWriter::new(host.clone()),
             host,
             observer,
             replicas: BTreeMap::new(),
@@ -71,7 +67,6 @@ impl ReplicaSet {
             hedge_times: BTreeMap::new(),
             outgoing: BTreeMap::new(),
             log_batch: LogBatch::default(),
-            log_writer,
             suspended_outputs: Vec::new(),
             lifecycle_requests: Vec::new(),
             is_poisoned: false,
@@ -289,7 +284,7 @@ impl ReplicaSet {
     /// Submits the queued log writes and messages.
     pub fn dispatch(&mut self) {
         if !self.log_batch.writes.is_empty() {
-            let _ = self.log_writer.send(std::mem::take(&mut self.log_batch));
+            self.log_writer.submit(std::mem::take(&mut self.log_batch));
         }
         if self.outgoing.is_empty() {
             return;

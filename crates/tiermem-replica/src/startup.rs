@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
-use tokio::sync::mpsc::unbounded_channel;
 
 use crate::event_loop::run_event_loop;
 use crate::host::{ReplicaHost, ReplicaObserver};
@@ -12,7 +11,7 @@ use crate::input::select_loop;
 use crate::layer_merges::run_layer_merges;
 use crate::layout::{self, ReplicaRow};
 use crate::lifecycle::{NodeReplicas, discard_keyspace};
-use crate::log_writer::{run_index_flusher, run_log_writer};
+use crate::log_writer::{run_idle_syncs, run_index_flusher, run_log_maintenance};
 use crate::replica_set::ReplicaSet;
 use crate::snapshot;
 
@@ -26,9 +25,8 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
     let index = host.member.environment.index.snapshot();
     let (rows, keyspaces) = (ReplicaRow::load_all(&*index)?, layout::list_keyspaces(&*index)?);
     let mut logs = host.member.environment.log.load()?;
-    let (log_writer, batches) = unbounded_channel();
     let loop_count = inputs.len();
-    let create_set = |_| ReplicaSet::new(host.clone(), observer.clone(), log_writer.clone());
+    let create_set = |_| ReplicaSet::new(host.clone(), observer.clone());
     let mut sets = Vec::from_iter((0..loop_count).map(create_set));
     for &keyspace in &keyspaces {
         if rows.values().flat_map(|row| row.layers.list_keyspaces()).all(|used| used != keyspace) {
@@ -57,7 +55,8 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
         }
         set.closed_logs.insert(id, StoredLog { entries: Vec::new(), ..log });
     }
-    host.spawn_essential(run_log_writer(host.clone(), batches));
+    host.spawn_essential(run_idle_syncs(host.clone()));
+    host.spawn_essential(run_log_maintenance(host.clone()));
     host.spawn_essential(run_index_flusher(host.clone()));
     host.spawn_essential(run_layer_merges(host.clone()));
     crate::row_repair::start(host);

@@ -10,7 +10,7 @@ use tiermem_node::{NodeService, can_catch_up};
 use tiermem_proto::BootId;
 use tiermem_storage::disk::DirectDisk;
 use tiermem_storage::index::{Index, LsmIndex};
-use tiermem_storage::log::EngineLog;
+use tiermem_storage::log::{DiskLog, LogDirectory, LogOptions};
 use tiermem_storage::{StorageError, Tasks, Workers, find_unreadable_file, names_media_error};
 use tiermem_transport::{Network, PeerProtocol, Transport, serve_peers};
 use tokio::net::TcpListener;
@@ -42,19 +42,20 @@ pub(crate) struct Boot {
     pub service: Arc<NodeService>,
     pub tasks: Tasks,
     metadata: Arc<Metadata>,
+    log: Arc<DiskLog>,
 }
 
 /// Closes both stores when it is dropped, though stopped tasks may still refer to them.
 struct Metadata {
     index: Arc<LsmIndex>,
-    log: Arc<EngineLog>,
+    log_directory: LogDirectory,
     tasks: Tasks,
 }
 
 impl Metadata {
     fn close(&self) {
         self.tasks.stop();
-        self.log.close();
+        self.log_directory.close();
         self.index.close();
     }
 }
@@ -69,6 +70,9 @@ impl Boot {
     /// Stops the tasks and makes the index durable, which shortens the next start.
     pub async fn flush_index(&self) {
         self.tasks.stop();
+        if let Err(error) = self.log.update_marker().await {
+            tracing::warn!(%error, "cannot update the marker of the Raft log");
+        }
         if let Err(error) = self.metadata.index.flush().await {
             tracing::warn!(%error, "cannot flush the index; the next start replays the Raft log");
         }
@@ -162,12 +166,18 @@ impl Host {
         let (directory, index_tasks) = (self.directory.clone(), tasks.clone());
         let (metadata, disk) = run_blocking(move || {
             let index = Arc::new(LsmIndex::open(directory.get_index_path(), &index_tasks)?);
-            let log = Arc::new(EngineLog::open(directory.get_log_path())?);
-            let metadata = Arc::new(Metadata { index, log, tasks: index_tasks });
+            // A stopped task may keep the log, which must not keep the lock of the directory.
+            let weak_directory = Arc::downgrade(&directory);
+            let log_directory = LogDirectory::open(&directory.get_log_path(), move || {
+                weak_directory.upgrade().ok_or(std::io::ErrorKind::Other)?.forbid_rollback()
+            })?;
+            let metadata = Arc::new(Metadata { index, log_directory, tasks: index_tasks });
             DirectDisk::open(&directory.get_segments_path()).map(|disk| (metadata, disk))
         })
         .await
         .inspect_err(|_| tasks.stop())?;
+        let log = metadata.log_directory.recover_log(LogOptions::new(rand::random()));
+        let log = Arc::new(log.await?);
 
         let name = &self.options.info.name;
         let mut options = NodeOptions { boot: BootId(rand::random()), ..self.options.clone() };
@@ -181,7 +191,7 @@ impl Host {
             network: self.create_network(&tasks),
             disk: Arc::new(disk),
             index: metadata.index.clone(),
-            log: metadata.log.clone(),
+            log: log.clone(),
             archive: self.archive.clone(),
             archive_service_count: self.archive_service_count,
             directory_identity: self.directory_identity.clone(),
@@ -199,7 +209,7 @@ impl Host {
             Arc::downgrade(&self.directory),
             self.options.info.clone(),
         ));
-        Ok(Boot { service, tasks, metadata })
+        Ok(Boot { service, tasks, metadata, log })
     }
 }
 

@@ -28,6 +28,8 @@ use crate::ServerError;
 const FORMAT_VERSION: &str = "4";
 /// Its files are valid in [`FORMAT_VERSION`] as they are.
 const PREVIOUS_FORMAT_VERSION: &str = "3";
+/// The Raft log may have files of cluster version 6. An older build prints this value when it refuses them.
+const FINALIZED_FORMAT_VERSION: &str = "6 (the upgrade was finalized, so start a newer build)";
 const LOCK_FILE: &str = "lock";
 const IDENTITY_FILE: &str = "identity";
 const PEERS_FILE: &str = "peers";
@@ -61,6 +63,7 @@ fn acquire_lock(file: &File) -> Result<(), TryLockError> {
 #[derive(Debug)]
 pub(crate) struct DataDirectory {
     path: PathBuf,
+    node_name: String,
     lock: File,
 }
 
@@ -76,7 +79,11 @@ impl DataDirectory {
             TryLockError::WouldBlock => ServerError::DirectoryInUse(path.into()),
             TryLockError::Error(cause) => map_error(cause),
         })?;
-        let directory = Self { path: std::path::absolute(path).map_err(map_error)?, lock };
+        let directory = Self {
+            path: std::path::absolute(path).map_err(map_error)?,
+            node_name: node_name.to_owned(),
+            lock,
+        };
         if let Some(problem) = directory.check_identity(node_name).map_err(map_error)? {
             return Err(ServerError::DirectoryMismatch { directory: path.into(), problem });
         }
@@ -102,6 +109,17 @@ impl DataDirectory {
     /// The directory of the index and the log that were last set aside.
     pub fn get_quarantine_path(&self) -> PathBuf {
         self.path.join(QUARANTINE)
+    }
+
+    /// Makes a build without cluster version 6 refuse this directory. It would take the Raft log for empty.
+    pub fn forbid_rollback(&self) -> io::Result<()> {
+        let identity = format_identity(FINALIZED_FORMAT_VERSION, &self.node_name);
+        if fs::read(self.path.join(IDENTITY_FILE)).is_ok_and(|stored| stored == identity.as_bytes())
+        {
+            return Ok(());
+        }
+        self.check_location()?;
+        self.replace_file(IDENTITY_FILE, &identity)
     }
 
     /// Reads the stored peer addresses. They are only hints, so an unreadable file has none.
@@ -194,23 +212,30 @@ impl DataDirectory {
         let identity = String::from_utf8_lossy(&identity);
         let get_field = |key| identity.lines().find_map(|line| line.strip_prefix(key));
         Ok(match (get_field("format_version="), get_field("node_name=")) {
-            (Some(FORMAT_VERSION), Some(name)) if name == node_name => None,
-            (Some(PREVIOUS_FORMAT_VERSION), Some(name)) if name == node_name => {
-                // The previous release must refuse the directory before it holds any newer record.
-                self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
+            (Some(FORMAT_VERSION | FINALIZED_FORMAT_VERSION), Some(name)) if name == node_name => {
                 None
             }
-            (Some(FORMAT_VERSION | PREVIOUS_FORMAT_VERSION), Some(name)) => {
-                Some(format!("belongs to node {name:?}, but the node name is {node_name:?}"))
+            (Some(PREVIOUS_FORMAT_VERSION), Some(name)) if name == node_name => {
+                // The previous release must refuse the directory before it holds any newer record.
+                self.replace_file(IDENTITY_FILE, &format_identity(FORMAT_VERSION, node_name))?;
+                None
             }
-            (Some(version), _) if version != FORMAT_VERSION => Some(format!(
-                "has format version {version}, but this program supports versions \
-                 {PREVIOUS_FORMAT_VERSION} and {FORMAT_VERSION}"
-            )),
+            (
+                Some(FORMAT_VERSION | PREVIOUS_FORMAT_VERSION | FINALIZED_FORMAT_VERSION),
+                Some(name),
+            ) => Some(format!("belongs to node {name:?}, but the node name is {node_name:?}")),
+            (Some(version), _)
+                if ![FORMAT_VERSION, FINALIZED_FORMAT_VERSION].contains(&version) =>
+            {
+                Some(format!(
+                    "has format version {version}, but this program supports versions \
+                 {PREVIOUS_FORMAT_VERSION}, {FORMAT_VERSION} and 6"
+                ))
+            }
             _ => Some(format!(
                 "has a damaged file `{IDENTITY_FILE}`; if it is the directory of node \
                  {node_name:?}, restore its content {:?}",
-                format_identity(node_name)
+                format_identity(FORMAT_VERSION, node_name)
             )),
         })
     }
@@ -224,7 +249,7 @@ impl DataDirectory {
                 )));
             }
         }
-        self.replace_file(IDENTITY_FILE, &format_identity(node_name))?;
+        self.replace_file(IDENTITY_FILE, &format_identity(FORMAT_VERSION, node_name))?;
         self.path.parent().map_or(Ok(()), sync_directory)?;
         Ok(None)
     }
@@ -292,8 +317,8 @@ impl DataDirectory {
     }
 }
 
-fn format_identity(node_name: &str) -> String {
-    format!("format_version={FORMAT_VERSION}\nnode_name={node_name}\n")
+fn format_identity(version: &str, node_name: &str) -> String {
+    format!("format_version={version}\nnode_name={node_name}\n")
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

@@ -7,7 +7,7 @@ use raft::eraftpb::Entry;
 use tiermem_proto::ShardId;
 
 use crate::index::{Index, LsmIndex};
-use crate::log::{EngineLog, LogStore, LogWrite};
+use crate::log::{EngineLog, LogWrite};
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError, Tasks};
 

@@ -12,7 +12,8 @@ use raft::eraftpb::Entry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tiermem_proto::ShardId;
 use tiermem_storage::index::{Direction, Index, LsmIndex};
-use tiermem_storage::log::{EngineLog, LogStore, LogWrite};
+use tiermem_storage::log::{EngineLog, LogDirectory, LogOptions, LogStore, LogWrite};
+use tiermem_storage::scheduler::Scheduler;
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::sync::Mutex;
 
@@ -119,6 +120,41 @@ fn log_writes_resume_after_a_shortage() {
             let logs = EngineLog::open(&directory).unwrap().load().unwrap();
             assert_eq!(logs[&ShardId(1)].entries, entries[1..]);
         }
+    });
+}
+
+#[test]
+fn converted_log_needs_few_descriptors_and_resumes_after_a_shortage() {
+    run_exclusively(async {
+        let (path, scheduler) = (tempfile::tempdir_in("/dev/shm").unwrap(), Scheduler::default());
+        let options = LogOptions { file_bytes: 8 << 10, nonce: 1 };
+        let open_directory = || LogDirectory::open(path.path(), || Ok(())).unwrap();
+        let directory = open_directory();
+        let log = directory.recover_log(options).await.unwrap();
+        let data = Bytes::from(vec![7; 6 << 10]);
+        let create_entry = |index| Entry { index, term: 1, data: data.clone(), ..Entry::default() };
+        let mut entries = Vec::new();
+        let run_writes = async {
+            // `occupy_descriptors` leaves the process a limit of 256.
+            while std::fs::read_dir(&path).unwrap().count() < 300 {
+                let entry = create_entry(entries.len() as u64 + 1);
+                entries.push(entry.clone());
+                let position = log.append(vec![(ShardId(1), LogWrite::Append(vec![entry]))]);
+                if entries.len() <= 6 {
+                    let free_count = entries.len() % 3;
+                    run_during_shortage(free_count, async || log.sync(position).await).await;
+                    run_during_shortage(free_count, async || log.purge(&scheduler).await).await;
+                }
+                log.sync(position).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            result = log.run_maintenance(&scheduler) => panic!("{result:?}"),
+            () = run_writes => drop(directory),
+        }
+        let logs = open_directory().recover_log(options).await.unwrap().load().unwrap();
+        assert!(logs[&ShardId(1)].entries == entries);
     });
 }
 

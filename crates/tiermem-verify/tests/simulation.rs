@@ -51,7 +51,7 @@ fn seed_with_all_shapes_replays_exactly() {
         has_large_values: true,
         has_range_reads: true,
         has_upgrade: true,
-        has_real_log: true,
+        has_log_audit: true,
         has_zones: true,
     };
     let run = move || run_seed_with_shape(1005, shape).unwrap();

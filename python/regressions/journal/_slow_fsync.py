@@ -14,8 +14,12 @@ def inject_fsync_delay() -> Iterator[Callable[[int], object]]:
     """Yields a function that sets the delay, in milliseconds, for all processes started within the context."""
     with TemporaryDirectory() as directory:
         library_path, delay_path = Path(directory, "slow_fsync.so"), Path(directory, "delay")
+        sources = [
+            Path(__file__).with_suffix(".c"),
+            Path(__file__).resolve().parents[1] / "_disable_aio.c",
+        ]
         subprocess.run(
-            ["cc", "-shared", "-fPIC", "-o", library_path, Path(__file__).with_suffix(".c")],
+            ["cc", "-shared", "-fPIC", "-o", library_path, *sources],
             check=True,
         )
         with mock.patch.dict(

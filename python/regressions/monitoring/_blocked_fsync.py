@@ -24,8 +24,9 @@ int fdatasync(int descriptor) { wait_for_disk(); return syscall(SYS_fdatasync, d
 def install_fsync_faults(cluster):
     """Restarts all nodes with the preloaded library, and returns the path of the flag file of each."""
     library_path = cluster.data_directory.parent / "blocked_fsync.so"
+    aio_source_path = Path(__file__).resolve().parents[1] / "_disable_aio.c"
     subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path],
+        ["cc", "-shared", "-fPIC", "-xc", "-", aio_source_path, "-o", library_path],
         input=SOURCE,
         text=True,
         check=True,

@@ -4,15 +4,14 @@ index too.
 Promise: B1 and G4. Any number of machines may crash together. Only a corrupt index or Raft log is
 set aside (G6).
 
-Trigger: all nodes are killed. During the next start, the second read of the last Raft log file
+Trigger: all nodes are killed. During the next start, the second read of a Raft log file
 fails once with a transient error (strace injects it; `--error NAME` selects it, by default ENOMEM).
 No stored byte is damaged.
 
 Expected: that start fails or repeats the read, and changes no file. After another start, every
 value is readable.
 
-With --control, the first read fails instead, which is that of the file header. The script needs
-root and strace.
+With --control, the first read fails instead. The script needs root and strace.
 """
 
 import os
@@ -42,7 +41,7 @@ def main(is_control):
             "values in the Raft log files:", [count_logged_values(node) for node in cluster.nodes]
         )
         for node in cluster.nodes:
-            path = max((node.data_directory / "log").glob("*.raftlog"))
+            paths = (node.data_directory / "log").glob("*.raftlog")
             injection = f"inject=pread64:error={ERROR_NAME}:when={1 if is_control else 2}"
             node.start(
                 "strace",
@@ -53,13 +52,12 @@ def main(is_control):
                 "trace=pread64",
                 "-e",
                 injection,
-                "-P",
-                str(path),
+                *(f"--trace-path={path}" for path in paths),
             )
         time.sleep(5)
-        print(
-            "injected errors:", [len(node.list_log_lines("(INJECTED)")) for node in cluster.nodes]
-        )
+        error_counts = [len(node.list_log_lines("(INJECTED)")) for node in cluster.nodes]
+        print("injected errors:", error_counts)
+        assert sum(map(bool, error_counts)) >= 3, "no read of a quorum has failed"
         for node in cluster.nodes:
             if node.is_running():
                 tracer_id = node.process.pid

@@ -19,8 +19,11 @@ With --control, the fsync fails too, but the machines reboot before the first re
 script needs root.
 """
 
+import fcntl
+import mmap
 import os
 import signal
+import struct
 import sys
 
 from _cluster import Cluster, run_checked, run_main, wait_until
@@ -28,6 +31,7 @@ from _cluster import Cluster, run_checked, run_main, wait_until
 import tiermem
 
 VALUE_COUNT, VOLUME_MIB = 50, 1024
+BLOCK_BYTES, FIBMAP = 4096, 1
 
 
 def create_thin_volume(node):
@@ -56,7 +60,26 @@ def reboot_machines(cluster):
         mount_volume(node)
 
 
+def deprovision_zero_log_blocks(node):
+    """Returns the zeros of prepared log files to the pool, as a volume with zero detection does."""
+    node.process.send_signal(signal.SIGSTOP)
+    run_checked("sync", "--file-system", node.mount_point)
+    with open(node.image_path, "r+b") as image, mmap.mmap(image.fileno(), 0) as content:
+        for path in (node.data_directory / "log").glob("v6-*.raftlog"):
+            with open(path, "rb") as file:
+                for index in range(path.stat().st_size // BLOCK_BYTES):
+                    (block,) = struct.unpack(
+                        "i", fcntl.ioctl(file, FIBMAP, struct.pack("i", index))
+                    )
+                    offset = block * BLOCK_BYTES
+                    if content[offset : offset + BLOCK_BYTES] == bytes(BLOCK_BYTES):
+                        content.madvise(mmap.MADV_REMOVE, offset, BLOCK_BYTES)
+    node.process.send_signal(signal.SIGCONT)
+
+
 def exhaust_pools_and_restart(cluster, nodes, needs_reboot):
+    for node in nodes:
+        deprovision_zero_log_blocks(node)
     pools = [node.image_path.parent for node in nodes]
     for pool in pools:
         statistics = os.statvfs(pool)
@@ -78,7 +101,7 @@ def exhaust_pools_and_restart(cluster, nodes, needs_reboot):
     print(
         "exit codes:",
         {node.name: node.process.poll() for node in nodes},
-        *nodes[0].list_log_lines("fdatasync")[:1],
+        *nodes[0].list_log_lines("sync")[:1],
     )
     if needs_reboot:
         reboot_machines(cluster)

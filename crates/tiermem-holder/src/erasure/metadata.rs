@@ -48,8 +48,8 @@ pub(super) async fn erase_metadata(store: &PayloadStore) -> Result<()> {
     stop_unless_transient(store, purge_result)?;
     state.set_activity("rewrites its Raft log");
     // The event loop has queued the same truncations, but they may not have been written yet.
-    stop_unless_transient(store, environment.log.write(&truncations, true).await)?;
-    stop_unless_transient(store, environment.log.purge().await)?;
+    environment.log.append(truncations);
+    stop_unless_transient(store, environment.log.purge(store.segments.scheduler()).await)?;
 
     let Some(path) = &environment.quarantine_path else { return Ok(()) };
     // It may have the last state of a shard.

@@ -140,6 +140,9 @@ impl Feature {
     /// Map: a token can be limited to a namespace, and can expire.
     pub const TOKEN_LIMITS: Self = Self(ClusterVersion::V6);
 
+    /// Map: a node converts its Raft log from the files of raft-engine to its own frames.
+    pub const FRAMED_LOG: Self = Self(ClusterVersion::V6);
+
     /// Map: a seed writes a join marker to the archive before it registers a new node.
     pub const JOIN_MARKERS: Self = Self(ClusterVersion::V6);
 

@@ -26,8 +26,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::aligned::AlignedBuffer;
 
-/// The requests that may be in flight. All processes share the limit `fs.aio-max-nr`, 65,536.
-const QUEUE_DEPTH: c_long = 128;
 /// The completions that one system call collects.
 const EVENT_BATCH_LENGTH: usize = 32;
 
@@ -87,9 +85,9 @@ pub(super) struct AioQueue {
 }
 
 impl AioQueue {
-    /// Creates a queue that works as long as the current runtime. Fails where the kernel lacks or
-    /// forbids AIO.
-    pub fn create() -> io::Result<Self> {
+    /// Creates a queue for `depth` requests in flight, which works as long as the current runtime. Fails
+    /// where the kernel lacks or forbids AIO. All processes share the limit `fs.aio-max-nr`, 65,536.
+    pub fn create(depth: c_long) -> io::Result<Self> {
         let runtime = tokio::runtime::Handle::try_current().map_err(io::Error::other)?;
         let event_descriptor = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
         let polled_descriptor = event_descriptor.as_fd().try_clone_to_owned()?;
@@ -98,7 +96,7 @@ impl AioQueue {
             unsafe { AsyncFd::register_with_interest(polled_descriptor, Interest::READABLE) }?;
         let mut id: c_ulong = 0;
         // SAFETY: `id` is a writable `aio_context_t`.
-        if unsafe { libc::syscall(libc::SYS_io_setup, QUEUE_DEPTH, &raw mut id) } != 0 {
+        if unsafe { libc::syscall(libc::SYS_io_setup, depth, &raw mut id) } != 0 {
             return Err(io::Error::last_os_error());
         }
         let context = Arc::new(Context { id, event_descriptor, requests: Mutex::default() });
@@ -111,6 +109,14 @@ impl AioQueue {
             }
         });
         Ok(Self { context, _completion_task: AbortOnDropHandle::new(task) })
+    }
+
+    /// Blocks until no request is in flight.
+    pub fn wait_for_requests(&self) {
+        while !self.context.requests.lock().is_empty() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            self.context.collect_completions();
+        }
     }
 
     /// Fills `buffer` from `offset`. Returns `None` if the request was declined or is incomplete.
@@ -230,7 +236,7 @@ mod tests {
 
     #[tokio::test]
     async fn refused_submission_frees_its_buffer() {
-        let queue = AioQueue::create().unwrap();
+        let queue = AioQueue::create(1).unwrap();
         let path = tempfile::NamedTempFile::new().unwrap();
         let read_only_file = File::open(&path).unwrap();
         let mut buffer = AlignedBuffer::default();

@@ -12,17 +12,29 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::aio::AioQueue;
 use super::aligned::AlignedBuffer;
-use super::{BLOCK_BYTES, Disk, Durability, FileName};
+use super::{BLOCK_BYTES, Disk, Durability, FileName, SpaceReserve};
 use crate::failure::is_media_error;
 use crate::{Result, StorageError};
 
-/// Leaves most of the common limit of 1,024 descriptors to sockets and the index.
-const MAX_CACHED_FILE_COUNT: usize = 128;
+/// What differs between the directory of the segments and that of the Raft log.
+#[derive(Clone, Copy)]
+struct Settings {
+    /// Leaves most of the common limit of 1,024 descriptors to sockets and the index.
+    max_cached_file_count: usize,
+    queue_depth: std::ffi::c_long,
+    reports_unknown_files: bool,
+}
+
+const SEGMENT_SETTINGS: Settings =
+    Settings { max_cached_file_count: 128, queue_depth: 128, reports_unknown_files: true };
+/// The directory may also have the files of format 5.
+const LOG_SETTINGS: Settings =
+    Settings { max_cached_file_count: 6, queue_depth: 8, reports_unknown_files: false };
 /// A longer request would occupy a runtime thread with copying and with pinning pages.
 const MAX_AIO_LENGTH: usize = 128 << 10;
 
@@ -42,15 +54,39 @@ impl DirectDisk {
     /// Opens `directory`, and creates it durably if it is absent. This call blocks. The disk must
     /// not be used after the end of the current runtime, which collects its AIO completions.
     pub fn open(directory: &Path) -> Result<Self> {
+        Self::open_with(directory, SEGMENT_SETTINGS)
+    }
+
+    /// As [`Self::open`], for the Raft log.
+    pub fn open_for_log(directory: &Path) -> Result<Self> {
+        Self::open_with(directory, LOG_SETTINGS)
+    }
+
+    /// Blocks until all operations have ended, also those whose futures were dropped. Later ones fail.
+    pub fn close(&self) {
+        *self.directory.is_closed.write() = true;
+        self.directory.cache.lock().files.clear();
+        self.directory.reserve.release_all();
+        self.queue.iter().for_each(AioQueue::wait_for_requests);
+    }
+
+    fn open_with(directory: &Path, settings: Settings) -> Result<Self> {
         let open_directory = || {
             let path = std::path::absolute(directory)?;
             tiermem_proto::durable_fs::create_directory(&path, 0o700)?;
-            io::Result::Ok(Directory { handle: File::open(&path)?, path, cache: Mutex::default() })
+            io::Result::Ok(Directory {
+                handle: File::open(&path)?,
+                path,
+                settings,
+                cache: Mutex::default(),
+                reserve: SpaceReserve::default(),
+                is_closed: RwLock::new(false),
+            })
         };
         let opened = open_directory().map_err(|error| {
             convert_error(&error, format_args!("cannot open directory {}", directory.display()))
         })?;
-        let queue = AioQueue::create()
+        let queue = AioQueue::create(settings.queue_depth)
             .inspect_err(|error| tracing::info!(%error, "Linux AIO is unavailable; using threads"));
         Ok(Self { directory: Arc::new(opened), queue: queue.ok() })
     }
@@ -66,7 +102,11 @@ impl DirectDisk {
         operation: impl FnOnce(&Directory) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let directory = self.directory.clone();
-        match tokio::task::spawn_blocking(move || operation(&directory)).await {
+        let task = tokio::task::spawn_blocking(move || match &*directory.is_closed.read() {
+            true => Err(StorageError::Fatal(format!("{} is closed", directory.path.display()))),
+            false => operation(&directory),
+        });
+        match task.await {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             Err(_) => Err(StorageError::Unavailable("the runtime is shutting down".into())),
@@ -87,7 +127,7 @@ impl Disk for DirectDisk {
 
     async fn create_file(&self, name: FileName) -> Result<()> {
         self.run_blocking(move |directory| {
-            let result = File::create_new(directory.get_path(name));
+            let result = directory.reserve.run_write(|| File::create_new(directory.get_path(name)));
             result.map(drop).map_err(directory.describe_error("create", name))
         })
         .await
@@ -163,7 +203,7 @@ impl Disk for DirectDisk {
     ) -> Result<()> {
         self.run_blocking(move |directory| {
             let file = directory.open_file(name)?;
-            write_aligned(&file, offset, &buffers)
+            (directory.reserve.run_write(|| write_aligned(&file, offset, &buffers)))
                 .map_err(directory.describe_error("write", name))?;
             match durability {
                 Durability::Deferred => Ok(()),
@@ -197,6 +237,15 @@ impl Disk for DirectDisk {
         .await
     }
 
+    async fn reserve_space(&self, size_bytes: u64) -> Result<()> {
+        self.run_blocking(move |Directory { reserve, path, .. }| {
+            reserve.allocate_space(path, size_bytes).map_err(|error| {
+                convert_error(&error, format_args!("cannot reserve space in {}", path.display()))
+            })
+        })
+        .await
+    }
+
     async fn get_free_bytes(&self) -> Result<u64> {
         self.run_blocking(|directory| {
             let statistics = rustix::fs::fstatvfs(&directory.handle).map_err(|error| {
@@ -212,7 +261,11 @@ impl Disk for DirectDisk {
 struct Directory {
     path: PathBuf,
     handle: File,
+    settings: Settings,
     cache: Mutex<FileCache>,
+    reserve: SpaceReserve,
+    /// Each blocking operation holds it for reading.
+    is_closed: RwLock<bool>,
 }
 
 /// The least recently used descriptors. Files are opened and closed outside its lock.
@@ -253,6 +306,7 @@ impl Directory {
             let entry = entry?;
             match entry.file_name().to_str().and_then(FileName::parse) {
                 Some(name) => files.push((name, entry.metadata()?.len())),
+                None if !self.settings.reports_unknown_files => {}
                 None => tracing::warn!(path = %entry.path().display(), "ignoring an unknown file"),
             }
         }
@@ -283,7 +337,7 @@ impl Directory {
         if cache.removal_count == removal_count {
             cache.files.entry(name).or_insert_with(|| (file.clone(), use_count));
         }
-        if cache.files.len() > MAX_CACHED_FILE_COUNT {
+        if cache.files.len() > self.settings.max_cached_file_count {
             let oldest = cache.files.iter().min_by_key(|(_, (_, last_use))| *last_use);
             let _evicted = oldest.map(|(name, _)| *name).and_then(|name| cache.files.remove(&name));
             drop(cache);

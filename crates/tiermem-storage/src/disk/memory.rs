@@ -1,7 +1,7 @@
 //! A deterministic [`Disk`] in memory, with power loss and fault injection.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -33,6 +33,7 @@ struct State {
     /// Numbers inodes and unsynced changes.
     change_count: u64,
     removal_count: u64,
+    creation_count: u64,
     inodes: BTreeMap<u64, Inode>,
     names: BTreeMap<FileName, u64>,
     durable_names: BTreeMap<FileName, u64>,
@@ -79,6 +80,13 @@ impl DataChange {
         }
     }
 
+    fn get_block_range(&self) -> Range<usize> {
+        match self {
+            Self::Write { first_block, blocks } => *first_block..first_block + blocks.len(),
+            Self::Truncate { block_count } => *block_count..usize::MAX,
+        }
+    }
+
     /// Loses the change, keeps it, or keeps some of its blocks and sectors.
     fn apply_partially(&self, target: &mut Vec<Bytes>, random: &mut SmallRng) {
         match (random.random_range(0..3), self) {
@@ -102,17 +110,21 @@ impl DataChange {
 }
 
 impl MemoryDisk {
+    pub(crate) const DEFAULT_LATENCY: RangeInclusive<Duration> =
+        Duration::ZERO..=Duration::from_millis(2);
+
     /// Creates an empty disk of 1 TiB whose operations take up to 2 ms of Tokio time.
     pub fn new(seed: u64) -> Self {
         let state = State {
             random: SmallRng::seed_from_u64(seed),
-            latency: Duration::ZERO..=Duration::from_millis(2),
+            latency: Self::DEFAULT_LATENCY,
             added_latency: Duration::ZERO,
             capacity_bytes: 1 << 40,
             is_out_of_space: false,
             fails_next_sync: false,
             change_count: 0,
             removal_count: 0,
+            creation_count: 0,
             inodes: BTreeMap::new(),
             names: BTreeMap::new(),
             durable_names: BTreeMap::new(),
@@ -183,6 +195,11 @@ impl MemoryDisk {
         self.state.lock().removal_count
     }
 
+    /// Counts the files that were created.
+    pub fn count_creations(&self) -> u64 {
+        self.state.lock().creation_count
+    }
+
     /// Durably inverts the lowest bit of the byte at `location`. Returns whether it exists.
     pub fn flip_bit(&self, location: Location) -> bool {
         let mut state = self.state.lock();
@@ -212,7 +229,11 @@ impl MemoryDisk {
             .filter(|data| data.len() == size as usize)
     }
 
-    async fn simulate_latency(&self) {
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        self.state.lock().is_out_of_space
+    }
+
+    pub(crate) async fn simulate_latency(&self) {
         let latency = {
             let state = &mut *self.state.lock();
             state.random.random_range(state.latency.clone()) + state.added_latency
@@ -234,7 +255,7 @@ impl MemoryDisk {
         Ok(last_change)
     }
 
-    async fn sync_file(&self, name: FileName) -> Result<()> {
+    async fn sync_changes(&self, name: FileName) -> Result<()> {
         let last_change = self.simulate_sync().await?;
         let mut state = self.state.lock();
         let inode = state.get_inode(name)?;
@@ -277,6 +298,7 @@ impl State {
         }
         self.change_count += 1;
         self.removal_count += u64::from(removed.is_some());
+        self.creation_count += u64::from(removed.is_none());
         let change = NameChange { number: self.change_count, removed, added };
         change.apply(&mut self.names);
         self.unsynced_name_changes.push(change);
@@ -380,15 +402,34 @@ impl Disk for MemoryDisk {
         }
         match durability {
             Durability::Deferred => Ok(()),
-            Durability::Synced => self.sync_file(name).await,
+            Durability::Synced => self.sync_changes(name).await,
         }
+    }
+
+    /// Concurrent overwrites of different blocks become durable in any order.
+    async fn overwrite(&self, name: FileName, offset: u64, buffers: Vec<Bytes>) -> Result<()> {
+        let length: usize = buffers.iter().map(Bytes::len).sum();
+        let first_block = (offset / BLOCK_BYTES) as usize;
+        let end_block = first_block + length.div_ceil(BLOCK_LENGTH);
+        self.write(name, offset, buffers, Durability::Deferred).await?;
+        let last_change = self.simulate_sync().await?;
+        let mut state = self.state.lock();
+        let inode = state.get_inode(name)?;
+        let is_synced = |(number, change): &mut (u64, DataChange)| {
+            let range = change.get_block_range();
+            *number <= last_change && range.start < end_block && first_block < range.end
+        };
+        for (_, change) in inode.unsynced_changes.extract_if(.., is_synced) {
+            change.apply(&mut inode.durable_blocks);
+        }
+        Ok(())
     }
 
     async fn truncate(&self, name: FileName, length: u64) -> Result<()> {
         self.simulate_latency().await;
         let block_count = (length / BLOCK_BYTES) as usize;
         self.state.lock().change_data(name, DataChange::Truncate { block_count })?;
-        self.sync_file(name).await
+        self.sync_changes(name).await
     }
 
     async fn get_free_bytes(&self) -> Result<u64> {

@@ -1,4 +1,4 @@
-//! The directory of segment files.
+//! A directory of segment files, or of the files of the Raft log.
 //!
 //! Fault model: after a power loss, each sector of an unsynced write is old or new, and an
 //! unsynced create, rename, delete or change of length may be undone. Synced bytes can still be
@@ -8,6 +8,7 @@ mod aio;
 mod aligned;
 mod direct;
 mod memory;
+mod reserve;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use tiermem_proto::{NodeId, SegmentId};
 
 pub use direct::DirectDisk;
 pub use memory::MemoryDisk;
+pub(crate) use reserve::{SpaceReserve, allows_reservation};
 
 use crate::Result;
 
@@ -37,20 +39,35 @@ pub enum FileName {
     Segment(SegmentId),
     /// `NODE-BOOT-SEQUENCE.spare`: a deleted segment whose blocks await reuse.
     Spare(SegmentId),
+    /// `v6-NUMBER.raftlog`. The prefix makes raft-engine ignore it.
+    Log(u64),
+    /// `last-synced-frame`: the sync marker of the Raft log.
+    LogMarker,
 }
+
+const LOG_MARKER_NAME: &str = "last-synced-frame";
 
 impl FileName {
     /// Parses the result of `to_string`.
     pub fn parse(text: &str) -> Option<Self> {
+        Self::parse_fields(text).filter(|name| name.to_string() == text)
+    }
+
+    fn parse_fields(text: &str) -> Option<Self> {
+        if text == LOG_MARKER_NAME {
+            return Some(Self::LogMarker);
+        }
         let (stem, extension) = text.split_once('.')?;
+        if let Some(number) = stem.strip_prefix("v6-") {
+            return number.parse().ok().map(Self::Log);
+        }
         let mut fields = stem.split('-');
         let id = SegmentId {
             node: NodeId(fields.next()?.parse().ok()?),
             boot: fields.next()?.parse().ok()?,
             sequence: fields.next()?.parse().ok()?,
         };
-        let name = if extension == "spare" { Self::Spare(id) } else { Self::Segment(id) };
-        (name.to_string() == text).then_some(name)
+        Some(if extension == "spare" { Self::Spare(id) } else { Self::Segment(id) })
     }
 }
 
@@ -59,6 +76,8 @@ impl fmt::Display for FileName {
         let (id, extension) = match self {
             Self::Segment(id) => (id, "segment"),
             Self::Spare(id) => (id, "spare"),
+            Self::Log(number) => return write!(formatter, "v6-{number:016}.raftlog"),
+            Self::LogMarker => return formatter.write_str(LOG_MARKER_NAME),
         };
         write!(formatter, "{}-{}-{:010}.{extension}", id.node, id.boot, id.sequence)
     }
@@ -121,6 +140,17 @@ pub trait Disk: Send + Sync {
 
     /// Shortens a file to `length`, a multiple of [`BLOCK_BYTES`], and syncs it.
     async fn truncate(&self, name: FileName, length: u64) -> Result<()>;
+
+    /// Makes all completed writes of a file durable, also those of an earlier process.
+    async fn sync_file(&self, name: FileName) -> Result<()> {
+        self.write(name, 0, Vec::new(), Durability::Synced).await
+    }
+
+    /// Sets `size_bytes` aside, unless the device is nearly full. Once other files have filled it, the writes
+    /// to this directory take their space from there.
+    async fn reserve_space(&self, _size_bytes: u64) -> Result<()> {
+        Ok(())
+    }
 
     /// The free space of the device, which other files share.
     async fn get_free_bytes(&self) -> Result<u64>;

@@ -1,31 +1,34 @@
 //! The write-ahead log that all Raft groups of a node share.
+//!
+//! [`DiskLog`] writes numbered frames to a sequence of files, which it reuses. It has no thread or task for
+//! writes: a caller of [`LogStore::sync`] submits all batches that have been appended. See
+//! `journal/design/raft-log.md`.
 
-mod engine;
-mod engine_descriptors;
-mod engine_file;
-mod engine_files;
-mod engine_headers;
-mod engine_purge;
-mod engine_recovery;
-mod engine_reserve;
-mod engine_scrub;
-mod engine_store;
+mod directory;
+mod disk_log;
+mod files;
+mod format_5;
+mod frame;
+mod live;
+mod marker;
 mod memory;
-#[cfg(test)]
-mod power_loss_tests;
-#[cfg(test)]
-mod recovery_tests;
-mod simulated_engine;
+mod record;
+mod recovery;
+mod rewrite;
+mod scrub;
+mod simulated;
+mod state;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
 use async_trait::async_trait;
-pub use engine::EngineLog;
-pub use memory::MemoryLog;
+pub use directory::LogDirectory;
+pub use disk_log::{DiskLog, LogOptions};
+pub use format_5::EngineLog;
 use raft::eraftpb::{Entry, HardState};
-pub use simulated_engine::ParentDirectory;
+pub use simulated::SimulatedLog;
 use tiermem_proto::ShardId;
 
 use crate::Result;
@@ -46,6 +49,9 @@ pub enum LogWrite {
     Remove,
 }
 
+/// Changes that take effect atomically and in order.
+pub type Batch = Vec<(ShardId, LogWrite)>;
+
 /// The log of one Raft group after a restart.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct StoredLog {
@@ -55,25 +61,69 @@ pub struct StoredLog {
     pub entries: Vec<Entry>,
 }
 
-/// The shared log. After a crash it holds a prefix of the written batches, which includes every
-/// batch up to the last completed write with `sync`.
+/// The logs of all groups that have entries or a hard state.
+pub type StoredLogs = BTreeMap<ShardId, StoredLog>;
+
+/// The number of the frame that holds a batch. A later batch has the same position or a higher one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogPosition(u64);
+
+/// The shared log. After a crash it holds a prefix of the appended batches, which includes every batch
+/// up to the durable position. Any number of threads may use it, and every future may be dropped.
 #[async_trait]
 pub trait LogStore: Send + Sync {
-    /// Reads the logs of all groups. The node calls it once, before the first write.
-    fn load(&self) -> Result<BTreeMap<ShardId, StoredLog>>;
+    /// Returns the result of all appended batches.
+    fn load(&self) -> Result<StoredLogs>;
 
-    /// Applies `batch` atomically and in order. The node has one call in flight. After `Full`,
-    /// nothing was written, and the same batch can be retried.
-    async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()>;
+    /// Queues `batch` in memory, until a call of [`Self::sync`] for its position or a later one.
+    fn append(&self, batch: Batch) -> LogPosition;
+
+    /// Returns once `position` is durable. After `Full` the batches stay queued, and the next call
+    /// writes them again. After any other error, no later position ever becomes durable.
+    async fn sync(&self, position: LogPosition) -> Result<()>;
+
+    /// The highest position that is durable.
+    fn get_durable_position(&self) -> LogPosition;
+
+    /// Converts a log of format 5, which an older build then cannot open. Afterward it prepares, rewrites
+    /// and deletes files at the rate of `scheduler`. It returns only with an error that must stop the node.
+    async fn run_maintenance(&self, scheduler: &Scheduler) -> Result<()>;
 
     /// Reads all files at the scrub priority of `scheduler`, and returns the bytes read. Damage is
     /// `Corrupt`, and does not fail later writes.
     async fn scrub(&self, scheduler: &Scheduler) -> Result<u64>;
 
-    /// Returns once no file holds an entry that a completed write has discarded or replaced. Writes
-    /// wait while it copies the live entries.
-    async fn purge(&self) -> Result<()>;
+    /// Returns once no file holds an entry that an earlier batch has discarded or replaced.
+    async fn purge(&self, scheduler: &Scheduler) -> Result<()>;
 
     /// The size of the log files.
+    fn disk_bytes(&self) -> u64;
+}
+
+/// The files of format 5, to which a [`DiskLog`] writes until it has converted them.
+#[async_trait]
+trait Format5Log: Send + Sync {
+    /// Whether any such file exists.
+    async fn has_files(&self) -> Result<bool>;
+
+    /// Opens or creates the files, and reads them.
+    async fn open(&self) -> Result<StoredLogs>;
+
+    /// Writes and syncs `batch`. One call is in flight. After `Full`, nothing was written.
+    async fn write(&self, batch: &[(ShardId, LogWrite)]) -> Result<()>;
+
+    /// As [`LogStore::scrub`].
+    async fn scrub(&self, scheduler: &Scheduler) -> Result<u64>;
+
+    /// As [`LogStore::purge`]. Writes wait for it.
+    async fn purge(&self) -> Result<()>;
+
+    /// Makes older builds refuse the node directory, before it gets files that they cannot read.
+    async fn forbid_rollback(&self) -> Result<()>;
+
+    /// Closes the files, and durably deletes those that exist.
+    async fn delete_files(&self) -> Result<()>;
+
+    /// The size of the files.
     fn disk_bytes(&self) -> u64;
 }

@@ -135,6 +135,7 @@ impl SegmentStore {
             match name {
                 FileName::Segment(id) => catalog.update_segment(id, length, false),
                 FileName::Spare(_) => disk.delete_file(name).await?,
+                FileName::Log(_) | FileName::LogMarker => {}
             }
         }
         let files = Arc::new(SegmentFiles {

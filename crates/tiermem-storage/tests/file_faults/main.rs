@@ -2,6 +2,7 @@
 //! count as damage, or lose a confirmed write. A fault applies to the whole process, so these tests
 //! have their own executable and run one at a time.
 
+mod disk_log;
 mod injection;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use raft::eraftpb::Entry;
 use tempfile::TempDir;
 use tiermem_proto::ShardId;
 use tiermem_storage::index::{Direction, Index, LsmIndex};
-use tiermem_storage::log::{EngineLog, LogStore, LogWrite};
+use tiermem_storage::log::{EngineLog, LogWrite};
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::sync::Mutex;
 
@@ -58,8 +59,12 @@ fn copy_directory(source: &Path) -> TempDir {
 
 /// Runs `case` on a copy of `template`, once for each fault and each operation that it affects.
 /// `case` must end the injection, and return what [`stop_injection`] has returned.
-async fn run_with_each_fault(template: &Path, case: impl AsyncFn(&Path, Fault) -> Option<String>) {
-    for fault in FAULTS {
+async fn run_with_faults(
+    template: &Path,
+    faults: &[Fault],
+    case: impl AsyncFn(&Path, Fault) -> Option<String>,
+) {
+    for &fault in faults {
         for success_count in 0.. {
             // The runtime then has a thread for blocking calls, even if it cannot start another.
             tokio::task::spawn_blocking(|| ()).await.unwrap();
@@ -105,7 +110,7 @@ async fn log_survives_a_failure_of_each_operation() {
     append_entry(&log, SHARD, 3).await.unwrap();
     let template = copy_directory(directory.path());
 
-    run_with_each_fault(template.path(), async |directory, fault| {
+    run_with_faults(template.path(), &FAULTS, async |directory, fault| {
         let (mut opened_log, mut last_index) = (None, 3);
         let result = async {
             let log = opened_log.insert(EngineLog::open(directory)?);
@@ -177,7 +182,7 @@ async fn index_survives_a_failure_of_each_operation() {
     flush_row(&index, 1).await.unwrap();
     drop(index);
 
-    run_with_each_fault(template.path(), async |directory, fault| {
+    run_with_faults(template.path(), &FAULTS, async |directory, fault| {
         let (mut opened_index, mut last_key, tasks) = (None, 1, Tasks::default());
         let operations = async {
             let index = opened_index.insert(LsmIndex::open(directory, &tasks)?);

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 
 /// Lists the files below `directory` in order. A running server may delete some in the meantime.
 pub(super) fn list_files(directory: &Path) -> Vec<(PathBuf, fs::Metadata)> {
@@ -60,10 +60,12 @@ impl TargetFile {
     /// excludes padding and preallocated space.
     pub fn choose_byte(directory: &Path, random: &mut impl Rng) -> Option<(Self, u64)> {
         let mut files = list_files(directory);
-        files.retain(|(_, metadata)| metadata.len() > 0);
-        let target = Self::open(&files.choose(random)?.0).ok()?;
-        let content = fs::read(&target.path).ok()?;
-        let length = content.iter().rposition(|byte| *byte != 0)? + 1;
+        files.shuffle(random);
+        let (target, content, length) = files.iter().find_map(|(path, _)| {
+            let (target, content) = (Self::open(path).ok()?, fs::read(path).ok()?);
+            let length = content.iter().rposition(|byte| *byte != 0)? + 1;
+            Some((target, content, length))
+        })?;
         let start = random.random_range(0..length);
         let offset = (start..length).find(|offset| content[*offset] != 0)?;
         Some((target, offset as u64))

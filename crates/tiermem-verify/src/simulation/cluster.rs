@@ -66,8 +66,6 @@ pub struct ClusterOptions {
     pub initial_clock_skews_us: Vec<i64>,
     /// The cluster version until `upgrade finalize`.
     pub initial_version: ClusterVersion,
-    /// If present, the nodes run the real Raft log, with its files below this directory.
-    pub log_directory: Option<Arc<tempfile::TempDir>>,
 }
 
 impl ClusterOptions {
@@ -88,7 +86,6 @@ impl ClusterOptions {
             config,
             initial_clock_skews_us: Vec::new(),
             initial_version: get_supported_versions().max,
-            log_directory: None,
         }
     }
 
@@ -228,7 +225,7 @@ impl Cluster {
     pub fn add_machine(self: &Arc<Self>) -> Arc<Machine> {
         let (seed, start) = (self.draw_seed(), *self.start_time.get_or_init(Instant::now));
         let mut machines = self.machines.lock();
-        let machine = Arc::new(Machine::new(machines.len(), self.create_empty_image(seed), start));
+        let machine = Arc::new(Machine::new(machines.len(), DiskImage::create_empty(seed), start));
         if let Some(skew_us) = self.options.initial_clock_skews_us.get(machine.index) {
             machine.set_clock_skew(*skew_us);
         }
@@ -328,10 +325,6 @@ impl Cluster {
         self.auditor.lock().invalidate();
     }
 
-    fn create_empty_image(&self, seed: u64) -> DiskImage {
-        DiskImage::create_empty(seed, self.options.log_directory.clone().map(|parent| parent as _))
-    }
-
     /// Copies what the disk of a machine durably holds.
     pub fn capture_image(&self, index: usize) -> DiskImage {
         self.get_machine(index).get_storage().copy_durable_state(self.draw_seed())
@@ -349,7 +342,7 @@ impl Cluster {
 
     /// Cuts the power, and empties the disk.
     pub fn wipe(&self, index: usize) {
-        self.restore_image(index, &self.create_empty_image(0));
+        self.restore_image(index, &DiskImage::create_empty(0));
     }
 
     /// Cuts the power, and discards the index and the log, as a node does that finds them corrupt.
@@ -358,7 +351,7 @@ impl Cluster {
         self.power_off(index);
         let machine = self.get_machine(index);
         let disk = machine.get_storage().disk;
-        *machine.storage.lock() = DiskImage { disk, ..self.create_empty_image(self.draw_seed()) };
+        *machine.storage.lock() = DiskImage { disk, ..DiskImage::create_empty(self.draw_seed()) };
     }
 
     /// Removes a machine and its disk for good.

@@ -17,7 +17,7 @@ pub(super) async fn run_log_audit(cluster: Arc<Cluster>, workload: Arc<Workload>
     while !workload.is_stopped() {
         sleep(POLL_INTERVAL).await;
         let logs = cluster.list_machines().into_iter().map(|machine| machine.get_storage().log);
-        let writing_logs = logs.filter(|log| log.has_unsynced_engine_batches());
+        let writing_logs = logs.filter(|log| log.has_unsynced_batches());
         let Some(log) = writing_logs.choose(&mut *cluster.random.lock()) else { continue };
         drop(log.copy_durable_state(cluster.draw_seed()));
         cluster.record_coverage(CoveragePoint::InterruptedLogWrite);

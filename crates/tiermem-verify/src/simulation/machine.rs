@@ -11,14 +11,13 @@ use tiermem_node::NodeService;
 use tiermem_proto::BootId;
 use tiermem_storage::disk::MemoryDisk;
 use tiermem_storage::index::{Index, IndexRead, MemoryIndex, WriteBatch};
-use tiermem_storage::log::{LogStore, MemoryLog, ParentDirectory};
+use tiermem_storage::log::{LogStore, SimulatedLog};
 use tiermem_storage::scheduler::Scheduler;
 use tiermem_storage::{Result, StorageError, Tasks};
 use tokio::time::Instant;
 
-const MAX_SYNC_LATENCY: Duration = Duration::from_millis(4);
-/// Small, so that a run of seconds rotates, rewrites and reuses the files of the real log.
-const LOG_FILE_BYTES: u64 = 8 << 10;
+/// Small, so that a run of seconds rotates, rewrites and reuses the files of the Raft log.
+const LOG_FILE_BYTES: u64 = 16 << 10;
 const FLUSH_LATENCY: Duration = Duration::from_millis(15);
 /// The Unix time at which every simulation starts.
 pub(super) const START_TIME_US: u64 = 1_800_000_000_000_000;
@@ -72,17 +71,13 @@ impl Index for SimulatedIndex {
 pub struct DiskImage {
     /// The segments.
     pub disk: Arc<MemoryDisk>,
-    pub(super) log: Arc<MemoryLog>,
+    pub(super) log: Arc<SimulatedLog>,
     pub(super) index: Arc<SimulatedIndex>,
 }
 
 impl DiskImage {
-    pub(super) fn create_empty(seed: u64, log_directory: Option<ParentDirectory>) -> Self {
-        let log = MemoryLog::new(seed, MAX_SYNC_LATENCY);
-        let log = Arc::new(match log_directory {
-            Some(directory) => log.with_engine(directory, LOG_FILE_BYTES),
-            None => log,
-        });
+    pub(super) fn create_empty(seed: u64) -> Self {
+        let log = Arc::new(SimulatedLog::new(!seed, LOG_FILE_BYTES));
         Self { disk: Arc::new(MemoryDisk::new(seed)), log, index: Arc::default() }
     }
 
@@ -91,7 +86,7 @@ impl DiskImage {
         let rows = self.index.rows.copy_durable_state();
         Self {
             disk: Arc::new(self.disk.copy_durable_state(seed)),
-            log: Arc::new(self.log.copy_durable_state(seed)),
+            log: Arc::new(self.log.copy_durable_state(!seed)),
             index: Arc::new(SimulatedIndex { rows, ..SimulatedIndex::default() }),
         }
     }
@@ -119,7 +114,8 @@ impl DiskImage {
     /// Makes each operation of the segment disk and each sync of the log take `latency` longer.
     pub(super) fn set_added_latency(&self, latency: Duration) {
         self.disk.set_added_latency(latency);
-        self.log.set_added_latency(latency);
+        // A synced write is two operations.
+        self.log.get_disk().set_added_latency(latency / 2);
     }
 
     /// Sets the size of the segment disk, which determines its free space.
@@ -130,7 +126,7 @@ impl DiskImage {
     /// Makes all writes fail with ENOSPC, or succeed again.
     pub fn set_full(&self, is_full: bool) {
         self.disk.set_out_of_space(is_full);
-        self.log.set_full(is_full);
+        self.log.get_disk().set_out_of_space(is_full);
         self.index.is_full.store(is_full, Ordering::Relaxed);
     }
 }

@@ -122,9 +122,6 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
         options.config.nvme.capacity = ByteSize::mib(64);
         options.config.dram.capacity *= 8_u64;
     }
-    if shape.has_real_log {
-        options.log_directory = Some(Arc::new(tempfile::tempdir()?));
-    }
     if shape.has_zones {
         (options.node_count, options.zone_count) = (9, 3);
         options.shard_count += 1;
@@ -157,7 +154,7 @@ async fn run_workload(
     let clients = spawn_clients(&cluster, &workload, shape, sets_overrides);
     let upgrade =
         shape.has_upgrade.then(|| tokio::spawn(cluster.clone().run_upgrade(FAULT_DURATION)));
-    if shape.has_real_log {
+    if shape.has_log_audit {
         tokio::spawn(run_log_audit(cluster.clone(), workload.clone()));
     }
     let clock_audit = tokio::spawn(run_clock_audit(cluster.clone(), workload.clone()));

@@ -27,14 +27,14 @@ pub struct RunShape {
     pub has_range_reads: bool,
     /// Whether the cluster starts at the previous cluster version, and is finalized during the faults.
     pub has_upgrade: bool,
-    /// Whether power losses tear the files of the real Raft log.
-    pub has_real_log: bool,
+    /// Whether copies of the Raft logs are recovered during their writes, beside the power losses.
+    pub has_log_audit: bool,
     /// Whether the cluster has nine nodes in three zones, and loses whole zones.
     pub has_zones: bool,
 }
 
 impl RunShape {
-    /// The shape of `seed`. Bursts, large values, zones and the real log multiply the cost of a run, so they
+    /// The shape of `seed`. Bursts, large values and zones multiply the cost of a run, so they
     /// are rare. Their periods are primes, so that they meet all other periodic options.
     pub fn from_seed(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed.rotate_left(32) ^ 0x5EED);
@@ -52,7 +52,7 @@ impl RunShape {
             has_large_values,
             has_range_reads: has_large_values || random.random_bool(0.4),
             has_upgrade: random.random_bool(0.25),
-            has_real_log: seed % 17 == 3,
+            has_log_audit: seed.is_multiple_of(3),
             has_zones: seed % 19 == 8,
         }
     }

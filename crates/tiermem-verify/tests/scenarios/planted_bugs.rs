@@ -232,5 +232,5 @@ fn random_runs_catch_version_reset_at_upgrade() -> Result<()> {
 
 #[test]
 fn random_runs_catch_skipped_log_sync() -> Result<()> {
-    check_shape(Bug::SkippedLogSync, "the real log has", |shape| shape.has_real_log)
+    check_seeds(Bug::SkippedLogSync, "the real log has")
 }

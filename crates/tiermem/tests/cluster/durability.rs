@@ -12,7 +12,7 @@ use crate::support::command::{CommandLine, expect_success, run_command, stop_chi
 use crate::support::{BINARY, PortRange, acquire_cluster_permit, wait_until};
 
 const TRACED_CALLS: &str = "trace=/^(open|openat|mkdir|mkdirat|rename|renameat|renameat2|unlink|\
-                            unlinkat|rmdir|write|writev|pwrite64|pwritev|fsync|fdatasync)$";
+                            unlinkat|rmdir|write|writev|pwrite64|pwritev|io_submit|fsync|fdatasync)$";
 
 /// What a power loss could undo at the end of a trace.
 #[derive(Debug, Default, PartialEq)]
@@ -76,6 +76,7 @@ impl UnsyncedChanges {
                 self.created_entries.retain(|path| path.parent() != Some(descriptor_path));
                 self.removed_entries.retain(|path| path.parent() != Some(descriptor_path));
             }
+            "io_submit" if arguments.contains("PREAD") || arguments.contains("RWF_DSYNC") => {}
             _ => drop(self.contents.insert(descriptor_path.to_owned())),
         }
         Some(())

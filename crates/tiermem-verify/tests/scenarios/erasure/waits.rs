@@ -131,8 +131,15 @@ fn blocked_replica_move_does_not_stop_the_erasure_of_segments() -> Result<()> {
 #[test]
 fn slow_pack_rewrite_does_not_delay_the_erasure_of_other_segments() -> Result<()> {
     run_script_once(create_options(), async |scenario| {
-        tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(1))?;
-        sleep_seconds(10).await;
+        // Only a pack that both groups share is rewritten, and an upload may separate them.
+        loop {
+            tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(1))?;
+            sleep_seconds(10).await;
+            if scenario.list_referenced_packs().len() == 1 {
+                break;
+            }
+            tokio::try_join!(biased; scenario.delete_group(0), scenario.delete_group(1))?;
+        }
         scenario.move_group(0, Tier::Archive).await?;
         scenario.move_group(1, Tier::Archive).await?;
         scenario.delete_group(0).await?;

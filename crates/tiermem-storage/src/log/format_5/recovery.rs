@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 use raft_engine::internals::{FileId, FileNameExt, LogQueue};
 use tiermem_proto::durable_fs::sync_directory;
 
-use super::engine_file::convert_sync_error;
-use super::engine_scrub::starts_with_valid_batch;
+use super::file::convert_sync_error;
+use super::scrub::starts_with_valid_batch;
 use crate::failure::create_stray_file_error;
 use crate::scheduler::CHUNK_BYTES;
 use crate::scrub::read_chunk;
 
 /// Each queue, with the name that hides its unused last file from the engine.
-const UNUSED_FILE_NAMES: [(LogQueue, &str); 2] =
+pub(super) const UNUSED_FILE_NAMES: [(LogQueue, &str); 2] =
     [(LogQueue::Append, "unused-append-file"), (LogQueue::Rewrite, "unused-rewrite-file")];
 
 /// Lists the files of both queues, by sequence number. It refuses a name on which the engine
@@ -65,7 +65,7 @@ pub(super) fn hide_unused_files(directory: &Path) -> io::Result<()> {
             // A reused file has old batches. The sync marker detects a damaged first batch.
             LogQueue::Append => !starts_with_valid_batch(&fs::read(path)?, *last),
             LogQueue::Rewrite => {
-                let header = super::engine_headers::FILE_HEADER;
+                let header = super::headers::FILE_HEADER;
                 path.metadata()?.len() <= header.len() as u64 && fs::read(path)? != header
             }
         };

@@ -24,18 +24,17 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use raft::eraftpb::{Entry, HardState};
 use raft_engine::{Command, Config, Error, LogBatch, MessageExt, ReadableSize};
-use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{ShardId, codec, durable_fs};
 
-use super::engine_file::{SYNC_FAILURE, SyncFunction, convert_sync_error};
-use super::engine_files::{Engine, LogFileSystem};
-use super::engine_headers::check_rewrite_headers;
-use super::engine_recovery::{
+use super::file::{SYNC_FAILURE, convert_sync_error};
+use super::files::{Engine, LogFileSystem};
+use super::headers::check_rewrite_headers;
+use super::recovery::{
     delete_unused_files, hide_unused_files, list_log_files, persist_cached_pages,
 };
-use super::engine_reserve::SpaceReserve;
-use super::engine_scrub::FileLengths;
+use super::scrub::FileLengths;
 use super::{LogWrite, StoredLog};
+use crate::disk::SpaceReserve;
 use crate::failure::{catch_recovery_panic, classify_io_error, parse_os_error};
 use crate::{Result, StorageError};
 
@@ -44,7 +43,7 @@ const NODE_GROUP: u64 = 1 << 32;
 const HARD_STATE_KEY: &[u8] = b"hard_state";
 const FIRST_INDEX_KEY: &[u8] = b"first_index";
 const BATCH_NUMBER_KEY: &[u8] = b"batch_number";
-const SYNC_MARKER_FILE: &str = "last-synced-batch";
+pub(super) const SYNC_MARKER_FILE: &str = "last-synced-batch";
 
 struct RaftEntry;
 
@@ -74,7 +73,6 @@ pub(super) fn open_engine(
     file_bytes: u64,
     lengths: &Arc<FileLengths>,
     reserve: &Arc<SpaceReserve>,
-    sync_file: SyncFunction,
 ) -> Result<Engine, Error> {
     let path = Path::new(directory);
     durable_fs::create_directory(path, 0o700)?;
@@ -90,8 +88,7 @@ pub(super) fn open_engine(
         ..Config::default()
     };
     let paths = list_log_files(path)?.into_iter().map(|(_, path)| path);
-    let files =
-        Arc::new(LogFileSystem::start_recovery(paths.collect(), reserve.clone(), sync_file));
+    let files = Arc::new(LogFileSystem::start_recovery(paths.collect(), reserve.clone()));
     let result =
         catch_read_panic(|| Engine::open_with(config, files.clone(), vec![lengths.clone()]));
     files.check_reads()?;
@@ -285,13 +282,13 @@ impl EngineWriter {
     /// Removes all discarded entries from the files. The caller holds `purge_lock`, and has synced
     /// all batches.
     pub fn purge(&self) -> Result<(), Error> {
-        super::engine_purge::rewrite_files(&self.engine)
+        super::purge::rewrite_files(&self.engine)
     }
 
     fn commit(&mut self, mut batch: LogBatch, sync: bool, has_entries: bool) -> Result<(), Error> {
         let batch_number = self.batch_number + 1;
         batch.put(NODE_GROUP, BATCH_NUMBER_KEY.into(), codec::encode(&batch_number))?;
-        self.engine.write(&mut batch, (sync || has_entries) && !is_planted(Bug::SkippedLogSync))?;
+        self.engine.write(&mut batch, sync || has_entries)?;
         self.batch_number = batch_number;
         if sync
             && let Err(error) = self.sync_marker.write_all_at(&encode_sync_marker(batch_number), 0)

@@ -6,8 +6,8 @@ use std::path::Path;
 use raft::eraftpb::Entry;
 use tiermem_proto::ShardId;
 
-use super::engine_headers::FILE_HEADER;
-use super::{EngineLog, LogStore, LogWrite};
+use super::headers::FILE_HEADER;
+use super::{EngineLog, LogWrite};
 use crate::{Result, StorageError};
 
 const FIRST_APPEND_FILE: &str = "0000000000000001.raftlog";

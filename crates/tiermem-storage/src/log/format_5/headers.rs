@@ -11,7 +11,7 @@ use std::path::Path;
 use raft_engine::Error;
 use raft_engine::internals::{FileId, LogQueue};
 
-use super::engine_recovery::list_log_files;
+use super::recovery::list_log_files;
 
 /// The header of every new file: magic, version 2 and alignment.
 pub(super) const FILE_HEADER: &[u8] =

@@ -14,8 +14,8 @@ use bytes::Buf;
 use parking_lot::Mutex;
 use raft_engine::internals::{EventListener, FileBlockHandle, FileId, FileNameExt};
 
-use super::engine_files::Engine;
-use super::engine_headers::{FILE_HEADER, strip_header};
+use super::files::Engine;
+use super::headers::{FILE_HEADER, strip_header};
 use crate::blocking::run_blocking;
 use crate::scheduler::Scheduler;
 use crate::scrub::read_file;

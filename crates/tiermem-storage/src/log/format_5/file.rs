@@ -13,17 +13,13 @@ use raft_engine::env::{Handle, WriteExt};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use super::engine_reserve::SpaceReserve;
+use crate::disk::SpaceReserve;
 
 /// Starts the message of a failed sync.
 pub(super) const SYNC_FAILURE: &str = "fdatasync failed";
 
-/// `File::sync_data`, or its replacement in the simulation.
-pub(super) type SyncFunction = Arc<dyn Fn(&File) -> io::Result<()> + Send + Sync>;
-
 #[derive(Clone)]
 pub(super) struct LogFile {
-    sync_file: SyncFunction,
     file: Arc<File>,
     /// A purge appends several batches to such a file without a sync, and the recovery verifies the entries
     /// of only the last one. Each write is therefore synced, so that no earlier batch can be torn.
@@ -44,14 +40,9 @@ pub(super) fn convert_sync_error(error: io::Error) -> io::Error {
 }
 
 impl LogFile {
-    pub fn new(
-        file: File,
-        is_rewrite_file: bool,
-        is_recovering: bool,
-        sync_file: SyncFunction,
-    ) -> Self {
+    pub fn new(file: File, is_rewrite_file: bool, is_recovering: bool) -> Self {
         let recovery = Mutex::new(is_recovering.then(Recovery::default));
-        Self { sync_file, is_rewrite_file, file: Arc::new(file), recovery: Arc::new(recovery) }
+        Self { is_rewrite_file, file: Arc::new(file), recovery: Arc::new(recovery) }
     }
 
     /// Returns the first error of a read during the recovery, which the engine may have ignored.
@@ -105,7 +96,7 @@ impl Handle for LogFile {
         if self.recovery.lock().is_some() || std::thread::panicking() {
             return Ok(());
         }
-        (self.sync_file)(&self.file).map_err(convert_sync_error)
+        self.file.sync_data().map_err(convert_sync_error)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The log on disk. One thread writes, and another purges files, so a purge delays only a write
+//! The threads of the engine. One thread writes, and another purges files, so a purge delays only a write
 //! that replaces entries or deletes a group.
 //! After any error other than `Full`, every later write fails with that error.
 //! If a purge lacks space, or the engine panics for lack of file descriptors, the call fails with
@@ -11,17 +11,16 @@ use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use parking_lot::{Mutex, RwLock};
 use tiermem_proto::ShardId;
 use tokio::sync::oneshot;
 
-use super::engine_files::Engine;
-use super::engine_reserve::SpaceReserve;
-use super::engine_scrub::{FileLengths, is_in_use, verify_file};
-use super::engine_store::{EngineWriter, catch_read_panic, classify_error, open_engine, read_logs};
-use super::{LogStore, LogWrite, StoredLog};
+use super::files::Engine;
+use super::scrub::{FileLengths, is_in_use, verify_file};
+use super::store::{EngineWriter, catch_read_panic, classify_error, open_engine, read_logs};
+use super::{LogWrite, StoredLog};
 use crate::blocking::run_blocking;
+use crate::disk::SpaceReserve;
 use crate::failure::{catch_recoverable_panic, is_descriptor_shortage, parse_os_error};
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
@@ -38,7 +37,7 @@ const RESERVE_FILE_COUNT: u64 = 2;
 /// The reserve is allocated this long after the start, when the recovery of the node has its space.
 const RESERVE_DELAY: Duration = Duration::from_secs(1);
 
-/// A [`LogStore`] on raft-engine.
+/// An open log on raft-engine.
 pub struct EngineLog(Arc<Supervisor>);
 
 /// Opens, reopens and closes the engine.
@@ -215,11 +214,9 @@ impl Running {
     fn start(directory: &str, file_bytes: u64, purge_interval: Duration) -> Result<Self> {
         let health = Arc::new(Health { directory: directory.to_owned(), failure: OnceLock::new() });
         let (file_lengths, reserve) = (Arc::default(), Arc::<SpaceReserve>::default());
-        let sync_file = Arc::new(std::fs::File::sync_data);
-        let engine =
-            Arc::new(health.run_read(|| {
-                open_engine(directory, file_bytes, &file_lengths, &reserve, sync_file)
-            })?);
+        let engine = Arc::new(
+            health.run_read(|| open_engine(directory, file_bytes, &file_lengths, &reserve))?,
+        );
         let mut writer = health.run_read(|| EngineWriter::open(engine.clone()))?;
         // A process crash can leave batches only in the page cache, and the node will rely on
         // them. On a full device the engine syncs them too, as it tries its next file.
@@ -284,9 +281,9 @@ fn spawn_thread(
     crate::blocking::spawn_thread(name, move || body(&health))
 }
 
-#[async_trait]
-impl LogStore for EngineLog {
-    fn load(&self) -> Result<BTreeMap<ShardId, StoredLog>> {
+impl EngineLog {
+    /// Reads the logs of all groups.
+    pub fn load(&self) -> Result<BTreeMap<ShardId, StoredLog>> {
         self.access(|running| {
             // A purge could delete a file between the lookup of an entry and its read.
             let _guard = running.purge_lock.lock();
@@ -294,11 +291,13 @@ impl LogStore for EngineLog {
         })
     }
 
-    async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
+    /// Applies `batch` atomically. After `Full`, nothing was written.
+    pub async fn write(&self, batch: &[(ShardId, LogWrite)], sync: bool) -> Result<()> {
         self.call_writer(Operation::Write { batch: batch.to_vec(), sync }).await
     }
 
-    async fn scrub(&self, scheduler: &Scheduler) -> Result<u64> {
+    /// See [`crate::log::LogStore::scrub`].
+    pub async fn scrub(&self, scheduler: &Scheduler) -> Result<u64> {
         let mut total_bytes = 0;
         for file @ (id, length) in self.access(|running| Ok(running.file_lengths.list_files()))? {
             let result = verify_file(Path::new(&self.0.directory), file, scheduler).await;
@@ -310,12 +309,13 @@ impl LogStore for EngineLog {
         Ok(total_bytes)
     }
 
-    async fn purge(&self) -> Result<()> {
+    /// See [`crate::log::LogStore::purge`].
+    pub async fn purge(&self) -> Result<()> {
         self.call_writer(Operation::Purge).await
     }
 
-    fn disk_bytes(&self) -> u64 {
-        let files = std::fs::read_dir(&self.0.directory).into_iter().flatten().flatten();
+    pub(super) fn disk_bytes(&self) -> u64 {
+        let files = super::list_files(Path::new(&self.0.directory)).into_iter().flatten();
         files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
     }
 }

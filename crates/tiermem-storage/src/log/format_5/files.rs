@@ -10,16 +10,15 @@ use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Permission};
 use raft_engine::internals::parse_reserved_file_name;
 
-use super::engine_descriptors::open_with_free_descriptors;
-use super::engine_file::{FileCursor, LogFile, SyncFunction};
-use super::engine_reserve::SpaceReserve;
+use super::descriptors::open_with_free_descriptors;
+use super::file::{FileCursor, LogFile};
+use crate::disk::SpaceReserve;
 
 pub(super) type Engine = raft_engine::Engine<LogFileSystem>;
 
 pub(super) struct LogFileSystem {
     recovery: Mutex<Option<Recovery>>,
     reserve: Arc<SpaceReserve>,
-    sync_file: SyncFunction,
 }
 
 struct Recovery {
@@ -30,15 +29,10 @@ struct Recovery {
 
 impl LogFileSystem {
     /// Starts the recovery of the files `paths`. They stay unchanged until [`Self::finish_recovery`].
-    pub fn start_recovery(
-        paths: BTreeSet<PathBuf>,
-        reserve: Arc<SpaceReserve>,
-        sync_file: SyncFunction,
-    ) -> Self {
+    pub fn start_recovery(paths: BTreeSet<PathBuf>, reserve: Arc<SpaceReserve>) -> Self {
         Self {
             recovery: Mutex::new(Some(Recovery { unopened_paths: paths, files: Vec::new() })),
             reserve,
-            sync_file,
         }
     }
 
@@ -67,7 +61,7 @@ impl LogFileSystem {
         let file = open_with_free_descriptors(|| self.reserve.run_write(|| options.open(path)))?;
         let mut recovery = self.recovery.lock();
         let is_rewrite_file = path.extension().is_some_and(|extension| extension == "rewrite");
-        let file = LogFile::new(file, is_rewrite_file, recovery.is_some(), self.sync_file.clone());
+        let file = LogFile::new(file, is_rewrite_file, recovery.is_some());
         if let Some(recovery) = &mut *recovery {
             recovery.unopened_paths.remove(path);
             recovery.files.push(file.clone());
@@ -134,8 +128,7 @@ mod tests {
             [("0000000000000009.raftlog", true), ("0000000000000001.raftlog.reserved", false)];
         for (target_name, is_created) in cases {
             let target = directory.path().join(target_name);
-            let files =
-                LogFileSystem::start_recovery([].into(), Arc::default(), Arc::new(File::sync_data));
+            let files = LogFileSystem::start_recovery([].into(), Arc::default());
             files.reuse(&source, &target).unwrap();
             assert_eq!(target.exists(), is_created, "target: {target_name}");
         }

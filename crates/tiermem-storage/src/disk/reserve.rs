@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
@@ -17,16 +18,17 @@ const RELEASE_STEP_BYTES: u64 = 256 << 10;
 /// keeps the space of compaction for each smaller one.
 const MIN_FREE_BYTES: u64 = 160 << 20;
 
-fn allows_growth(free_bytes: u64, growth_bytes: u64) -> bool {
+/// Whether the log may take `growth_bytes` before it needs them.
+pub(crate) fn allows_reservation(free_bytes: u64, growth_bytes: u64) -> bool {
     free_bytes >= MIN_FREE_BYTES + growth_bytes
 }
 
 #[derive(Default)]
-pub(super) struct SpaceReserve(Mutex<Option<File>>);
+pub(crate) struct SpaceReserve(Mutex<Option<File>>);
 
 impl SpaceReserve {
     /// Grows to `size_bytes` in `directory`, if the file system then still has `MIN_FREE_BYTES`.
-    pub fn allocate_space(&self, directory: &str, size_bytes: u64) -> io::Result<()> {
+    pub fn allocate_space(&self, directory: impl AsRef<Path>, size_bytes: u64) -> io::Result<()> {
         let mut guard = self.0.lock();
         let file = match &mut *guard {
             Some(file) => file,
@@ -36,7 +38,7 @@ impl SpaceReserve {
         let (length, device) = (file.metadata()?.len(), fstatvfs(&*file)?);
         let free_bytes = device.f_bavail.saturating_mul(device.f_frsize);
         if length < size_bytes
-            && allows_growth(free_bytes, size_bytes - length)
+            && allows_reservation(free_bytes, size_bytes - length)
             && let Err(error) =
                 fallocate(&*file, FallocateFlags::empty(), length, size_bytes - length)
         {
@@ -61,6 +63,10 @@ impl SpaceReserve {
         }
     }
 
+    pub fn release_all(&self) {
+        *self.0.lock() = None;
+    }
+
     /// Returns `None` if it has released nothing.
     fn release_step(&self) -> Option<()> {
         let guard = self.0.lock();
@@ -76,7 +82,7 @@ mod tests {
     fn reserve_leaves_compaction_the_space_for_one_segment() {
         for headroom_mib in 32..=1024 {
             let free_mib = (2 * headroom_mib..4096)
-                .find(|free_mib| super::allows_growth(free_mib << 20, 32 << 20))
+                .find(|free_mib| super::allows_reservation(free_mib << 20, 32 << 20))
                 .unwrap();
             let compaction_mib = free_mib - 32 - headroom_mib;
             assert!(compaction_mib >= headroom_mib.min(64), "headroom_mib={headroom_mib}");

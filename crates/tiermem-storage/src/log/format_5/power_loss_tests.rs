@@ -6,8 +6,8 @@ use std::path::Path;
 use raft::eraftpb::Entry;
 use tiermem_proto::ShardId;
 
-use super::engine_headers::VERSION_1_HEADER;
-use super::{EngineLog, LogStore, LogWrite};
+use super::headers::VERSION_1_HEADER;
+use super::{EngineLog, LogWrite};
 use crate::StorageError;
 use crate::scheduler::Scheduler;
 

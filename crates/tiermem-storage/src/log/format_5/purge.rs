@@ -11,9 +11,9 @@ use std::path::Path;
 use raft_engine::Error;
 use raft_engine::internals::{FileId, FileNameExt, parse_reserved_file_name};
 
-use super::engine_files::Engine;
-use super::engine_scrub::is_in_use;
-use super::engine_store::read_logs;
+use super::files::Engine;
+use super::scrub::is_in_use;
+use super::store::read_logs;
 
 /// The free space that a purge needs beside two copies of the live entries.
 const HEADROOM_BYTES: u64 = 16 << 20;

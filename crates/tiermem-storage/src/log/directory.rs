@@ -1,0 +1,48 @@
+//! The log in a directory of the file system.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use super::disk_log::classify_write_error;
+use super::format_5::EngineDirectory;
+use super::{DiskLog, LogOptions};
+use crate::Result;
+use crate::disk::DirectDisk;
+
+/// The files of a [`DiskLog`] in both formats. Dropping it closes them.
+pub struct LogDirectory {
+    disk: Arc<DirectDisk>,
+    format_5_log: Arc<EngineDirectory>,
+}
+
+impl LogDirectory {
+    /// Opens or creates the directory `path`, and blocks. `forbid_rollback` must make older builds refuse
+    /// the node directory. It is called before the log gets files that they cannot read, and may block.
+    pub fn open(
+        path: &Path,
+        forbid_rollback: impl Fn() -> io::Result<()> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        Ok(Self {
+            disk: Arc::new(DirectDisk::open_for_log(path).map_err(classify_write_error)?),
+            format_5_log: Arc::new(EngineDirectory::new(path.to_owned(), forbid_rollback)),
+        })
+    }
+
+    /// Recovers the log. It may be called once.
+    pub async fn recover_log(&self, options: LogOptions) -> Result<DiskLog> {
+        DiskLog::open(self.disk.clone(), self.format_5_log.clone(), options).await
+    }
+
+    /// Blocks until nothing changes the files. Later writes of the log fail.
+    pub fn close(&self) {
+        self.format_5_log.close();
+        self.disk.close();
+    }
+}
+
+impl Drop for LogDirectory {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
