@@ -19,6 +19,7 @@ mod scrub;
 #[cfg(test)]
 mod scrub_tests;
 pub mod segment;
+pub mod switches;
 mod tasks;
 mod workers;
 

@@ -11,6 +11,7 @@ mod memory;
 mod reserve;
 #[cfg(test)]
 mod tests;
+mod uring;
 
 use std::fmt;
 
