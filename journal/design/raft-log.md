@@ -41,7 +41,7 @@ and they fall when a slow disk enlarges the batches. One or two runs for each ce
 The first row shows the zeros with which a growing log fills its files. That recurs after each erasure pass. No gain in CPU time is
 established, although I had expected one.
 
-Commit EXPERIMENT has the switches, in `LOG_SWITCHES`.
+The commit "Add switches that compare ways to write the Raft log" has these variants, in `LOG_SWITCHES`.
 
 | 300 turns/s, first 6 s | Context switches | System calls |
 |---|---|---|

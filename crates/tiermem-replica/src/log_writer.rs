@@ -1,7 +1,6 @@
 //! Makes the log and the index durable, without blocking an event loop.
 
 use std::collections::VecDeque;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker, ready};
@@ -19,7 +18,6 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_storage::log::{LogPosition, LogWrite};
 use tiermem_storage::scheduler::LatencyClass;
 use tiermem_storage::{Result, StorageError};
-use tokio::time::Sleep;
 
 use crate::host::ReplicaHost;
 use crate::input::Input;
@@ -50,8 +48,6 @@ pub(crate) struct LogBatch {
     /// The writes refer to rows of the index, which must be durable first.
     pub needs_index_flush: bool,
     tokens: UpdateTokens,
-    /// An election or a commit may wait for one of the tokens.
-    is_urgent: bool,
 }
 
 impl LogBatch {
@@ -63,17 +59,19 @@ impl LogBatch {
         entries.map(|entry| entry.data.len() as u64).sum()
     }
 
-    fn merge(&mut self, next: Self) {
+    fn merge(&mut self, mut next: Self) {
+        next.needs_index_flush |= self.needs_index_flush;
+        if self.writes.is_empty() {
+            *self = next;
+            return;
+        }
         self.writes.extend(next.writes);
         self.tokens.extend(next.tokens);
-        self.needs_index_flush |= next.needs_index_flush;
-        self.is_urgent |= next.is_urgent;
+        self.needs_index_flush = next.needs_index_flush;
     }
 
     pub fn add_update(&mut self, shard: ShardId, update: LogUpdate) {
         self.needs_index_flush |= update.needs_index_flush;
-        let is_committed = update.entries.last().is_some_and(|entry| entry.index <= update.hard_state.commit);
-        self.is_urgent |= !is_committed;
         if update.clears_entries {
             self.writes.push((shard, LogWrite::ClearEntries));
         }
@@ -148,8 +146,6 @@ struct WriterState {
     queued: LogBatch,
     /// Returns the batch that waits for it.
     index_flush: Option<BoxFuture<'static, Result<LogBatch>>>,
-    /// The updates that wait for the next urgent one, until the timer expires.
-    deferred: Option<(LogPosition, UpdateTokens, Pin<Box<Sleep>>)>,
     /// The tokens that each of `syncs` confirms.
     unconfirmed: VecDeque<(LogPosition, UpdateTokens)>,
     syncs: FuturesOrdered<BoxFuture<'static, Result<()>>>,
@@ -165,7 +161,6 @@ impl LogWriter {
             host,
             queued: LogBatch::default(),
             index_flush: None,
-            deferred: None,
             unconfirmed: VecDeque::new(),
             syncs: FuturesOrdered::new(),
             output: Ok(Vec::new()),
@@ -210,9 +205,6 @@ impl WriterState {
         while let Some(batch) = self.take_appendable_batch(context)? {
             self.append_batch(batch);
         }
-        if let Some((position, tokens, _)) = self.deferred.take_if(|(.., timer)| timer.poll_unpin(context).is_ready()) {
-            self.start_sync(position, tokens);
-        }
         while let Poll::Ready(Some(result)) = self.syncs.poll_next_unpin(context) {
             result?;
             let (_, tokens) = self.unconfirmed.pop_front().expect("each sync has tokens");
@@ -238,30 +230,15 @@ impl WriterState {
     }
 
     fn append_batch(&mut self, batch: LogBatch) {
-        let entry_bytes = batch.measure_entries();
-        self.host.unflushed_log_bytes.fetch_add(entry_bytes, Ordering::Relaxed);
+        self.host.unflushed_log_bytes.fetch_add(batch.measure_entries(), Ordering::Relaxed);
         let position = self.host.member.environment.log.append(batch.writes);
-        if batch.tokens.is_empty() {
-            return;
-        }
-        let (mut tokens, timer) = self.deferred.take().map_or((Vec::new(), None), |(_, tokens, timer)| (tokens, Some(timer)));
-        tokens.extend(batch.tokens);
-        match tiermem_storage::switches::get_switch("lazy") {
-            Some(delay_ms) if !batch.is_urgent && entry_bytes < 64 << 10 => {
-                let timer = timer.unwrap_or_else(|| Box::pin(tokio::time::sleep(Duration::from_millis(delay_ms))));
-                self.deferred = Some((position, tokens, timer));
-            }
-            _ => self.start_sync(position, tokens),
-        }
-    }
-
-    fn start_sync(&mut self, position: LogPosition, tokens: UpdateTokens) {
         match self.unconfirmed.back_mut() {
-            Some((last_position, last_tokens)) if *last_position == position => {
-                last_tokens.extend(tokens);
+            _ if batch.tokens.is_empty() => {}
+            Some((last_position, tokens)) if *last_position == position => {
+                tokens.extend(batch.tokens);
             }
             _ => {
-                self.unconfirmed.push_back((position, tokens));
+                self.unconfirmed.push_back((position, batch.tokens));
                 let host = self.host.clone();
                 self.syncs.push_back(Box::pin(async move {
                     reach_failpoint(host.member.id, "Log.before_write").await;
@@ -283,7 +260,7 @@ pub(crate) async fn run_idle_syncs(host: Arc<ReplicaHost>) -> Result<()> {
 
 /// Converts the log once no rollback is possible, and then maintains its files.
 pub(crate) async fn run_log_maintenance(host: Arc<ReplicaHost>) -> Result<()> {
-    while tiermem_storage::switches::get_switch("engine").is_some() || !host.member.get_map().extension.cluster_version.supports(Feature::FRAMED_LOG) {
+    while !host.member.get_map().extension.cluster_version.supports(Feature::FRAMED_LOG) {
         tokio::time::sleep(VERSION_POLL_INTERVAL).await;
     }
     host.member.environment.log.run_maintenance(host.segments.scheduler()).await

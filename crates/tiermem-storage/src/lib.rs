@@ -19,7 +19,6 @@ mod scrub;
 #[cfg(test)]
 mod scrub_tests;
 pub mod segment;
-pub mod switches;
 mod tasks;
 mod workers;
 

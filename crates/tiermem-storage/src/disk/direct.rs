@@ -217,14 +217,6 @@ impl Disk for DirectDisk {
         if let Some((queue, file)) = self.prepare_aio(name, buffers.iter().map(Bytes::len).sum()) {
             let mut buffer = AlignedBuffer::default();
             buffer.copy_buffers(&buffers);
-            let is_log = matches!(name, FileName::Log(_));
-            if is_log && crate::switches::get_switch("uring").is_some() {
-                super::uring::overwrite_blocks(&file, offset, buffer).await;
-                return Ok(());
-            }
-            if is_log && crate::switches::get_switch("thread").is_some() {
-                return self.write(name, offset, buffers, Durability::Synced).await;
-            }
             match queue.overwrite_blocks(&file, offset, buffer).await {
                 Ok(Some(_)) => return Ok(()),
                 Ok(None) => {}

@@ -11,7 +11,6 @@ mod memory;
 mod reserve;
 #[cfg(test)]
 mod tests;
-mod uring;
 
 use std::fmt;
 

@@ -138,7 +138,7 @@ impl DiskLog {
             return Err(error.clone());
         }
         if position.0 > state.sealed_number
-            && writes.len() < crate::switches::get_switch("depth").map_or(MAX_WRITES_IN_FLIGHT, |depth| depth as usize)
+            && writes.len() < MAX_WRITES_IN_FLIGHT
             && !writes.iter().any(RunningWrite::is_exclusive)
         {
             writes.push_back(self.start_write(Arc::new(state.seal_frame(self.file_bytes))));
