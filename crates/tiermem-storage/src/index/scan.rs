@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::iter::Peekable;
 
-use lsm_tree::{InternalValue, Slice, Table};
+use lsm_tree::{InternalValue, Slice, Table, ValueType};
 
 use super::Direction;
 
@@ -35,7 +35,8 @@ impl ScanRange {
     }
 }
 
-/// Merges `sources`, which go from the newest to the oldest. It ends after an error.
+/// Merges `sources`, which go from the newest to the oldest. A weak tombstone hides no older item.
+/// The result ends after an error.
 pub(super) fn merge_sources<'a>(
     sources: Vec<Source<'a>>,
     direction: Direction,
@@ -57,11 +58,14 @@ pub(super) fn merge_sources<'a>(
             }
         }
         let (position, _) = selected?;
-        let newest = sources[position].next()?.ok()?;
+        let mut newest = sources[position].next()?.ok()?;
         for source in &mut sources[position + 1..] {
-            source.next_if(
+            let older = source.next_if(
                 |item| matches!(item, Ok(item) if item.key.user_key == newest.key.user_key),
             );
+            if let (Some(Ok(older)), ValueType::WeakTombstone) = (older, newest.key.value_type) {
+                newest = older;
+            }
         }
         Some(Ok(newest))
     })

@@ -167,6 +167,19 @@ async fn scans_merge_many_runs_of_unflushed_keys() {
     assert_matches_model(&*index.snapshot(), &model, random);
 }
 
+#[tokio::test]
+async fn scan_yields_an_item_for_each_unflushed_key_without_a_visible_row() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
+    let create_row = |key: &'static str, value: &'static str| (key.into(), Some(value.into()));
+    index.write(vec![create_row("a", "old")]);
+    index.flush().await.unwrap();
+    let snapshot = index.snapshot();
+    index.write(vec![create_row("a", "new"), create_row("b", "new")]);
+    let rows = snapshot.scan_with_tombstones(b"a", b"z", Direction::Forward).map(Result::unwrap);
+    assert_eq!(Vec::from_iter(rows), [create_row("a", "old"), ("b".into(), None)]);
+}
+
 #[test]
 fn transaction_and_keyspace_match_model() {
     let random = &mut SmallRng::seed_from_u64(2);

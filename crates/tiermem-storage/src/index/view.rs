@@ -85,14 +85,18 @@ impl Snapshot {
         ReadPoint { sequence: self.sequence, flushed_sequence: self.view.flushed_sequence }
     }
 
-    /// Reads the rows of `range` that are newer than the tables, and possibly cached ones.
+    /// Reads the rows of `range` that are newer than the tables, and possibly cached ones. A key
+    /// without a visible version yields a weak tombstone, so that each item takes a bounded time.
     fn scan_unflushed(&self, range: &ScanRange) -> Source<'_> {
         let View { rows, active, sealed, .. } = &*self.view;
         let generations = std::iter::once(active).chain(sealed);
         let cursors = generations
             .flat_map(|keys| keys.open_cursors(&range.start, &range.end, range.direction));
         let keys = merge_keys(cursors.collect());
-        Box::new(keys.filter_map(|key| rows.export_row(key, self.sequence)).map(Ok))
+        Box::new(keys.map(|key| {
+            let row = rows.export_row(key.clone(), self.sequence);
+            Ok(row.unwrap_or_else(|| InternalValue::new_weak_tombstone(key, 0)))
+        }))
     }
 }
 
