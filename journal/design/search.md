@@ -4,7 +4,7 @@
 
 The server could not search. The LangGraph store downloaded 32 MB for a query over 20,000 vectors of 1,536 dimensions, and all
 items for a filter. A search must be a linearizable read of one snapshot, and its index must follow migration, repair, quotas,
-backups and erasure. Each of those is a source of past bugs, so the design adds no new kind of file and no new table.
+backups and erasure. Each of those is a source of past bugs, so the design adds no new kind of file, and only one table: the directory of the stored pages.
 
 ## Where the fields are
 

@@ -25,12 +25,16 @@ use crate::convert::{
     export_target, import_bytes, import_target,
 };
 use crate::process::ProcessLocal;
+use crate::search::{
+    SearchArguments, SearchFieldsTuple, export_fields, export_search_result, import_fields,
+};
 use crate::transfer::{Download, Upload};
 
 type Address = (String, String);
 type OverrideAddress = (String, Option<String>, Option<String>);
 type NameRangeTuple = (String, String, String);
-type PutTuple<'py> = (String, Bound<'py, PyAny>, i32, BTreeMap<String, String>, bool);
+type PutTuple<'py> =
+    (String, Bound<'py, PyAny>, i32, BTreeMap<String, String>, bool, Option<SearchFieldsTuple>);
 type ObjectReadTuple = (String, u64, Option<u64>, bool);
 type RangeReadTuple = (NameRangeTuple, bool, u32, String, bool);
 type TraceReadTuple = (String, Option<u64>, u64, Option<u64>);
@@ -103,13 +107,16 @@ impl CommitArguments<'_> {
     }
 }
 
-fn import_put((name, value, kind, metadata, if_absent): PutTuple<'_>) -> PyResult<(String, Put)> {
+fn import_put(
+    (name, value, kind, metadata, if_absent, fields): PutTuple<'_>,
+) -> PyResult<(String, Put)> {
     let kind = Kind::try_from(kind).map_err(|error| PyValueError::new_err(error.to_string()))?;
     let put = match value.cast::<Upload>() {
         Ok(upload) => upload.get().create_put()?,
         Err(_) => Put::new(import_bytes(value.extract()?)),
     };
     let put = metadata.into_iter().fold(put.kind(kind), |put, (key, text)| put.metadata(key, text));
+    let put = fields.into_iter().map(import_fields).fold(put, Put::search_fields);
     Ok((name, if if_absent { put.if_absent() } else { put }))
 }
 
@@ -122,7 +129,7 @@ fn import_range((prefix, start, end): NameRangeTuple) -> NameRange {
 }
 
 fn import_object_read((name, offset, length, metadata_only): ObjectReadTuple) -> ObjectRead {
-    ObjectRead { name, offset, length, metadata_only }
+    ObjectRead { name, offset, length, metadata_only, search_fields: false }
 }
 
 fn import_range_read((range, reverse, limit, cursor, metadata_only): RangeReadTuple) -> RangeRead {
@@ -131,6 +138,23 @@ fn import_range_read((range, reverse, limit, cursor, metadata_only): RangeReadTu
 
 fn import_trace_read((name, last, offset, limit): TraceReadTuple) -> TraceRead {
     TraceRead { name, start: Some(last.map_or(Start::Offset(offset), Start::Last)), limit }
+}
+
+fn import_read(
+    (namespace, group): Address,
+    objects: Vec<ObjectReadTuple>,
+    ranges: Vec<RangeReadTuple>,
+    traces: Vec<TraceReadTuple>,
+    touch: bool,
+) -> ReadRequest {
+    ReadRequest {
+        namespace,
+        group,
+        objects: objects.into_iter().map(import_object_read).collect(),
+        ranges: ranges.into_iter().map(import_range_read).collect(),
+        traces: traces.into_iter().map(import_trace_read).collect(),
+        no_touch: !touch,
+    }
 }
 
 /// A Rust client that is created again after `close` or a fork.
@@ -240,15 +264,38 @@ impl Client {
         touch: bool,
     ) -> PyResult<Call> {
         let client = self.get_client(py)?;
-        let request = ReadRequest {
-            namespace: address.0,
-            group: address.1,
-            objects: objects.into_iter().map(import_object_read).collect(),
-            ranges: ranges.into_iter().map(import_range_read).collect(),
-            traces: traces.into_iter().map(import_trace_read).collect(),
-            no_touch: !touch,
-        };
+        let request = import_read(address, objects, ranges, traces, touch);
         Ok(Call::new(async move { client.read(request).await.map(export_snapshot) }))
+    }
+
+    fn read_many(
+        &self,
+        py: Python<'_>,
+        addresses: Vec<Address>,
+        objects: Vec<ObjectReadTuple>,
+        ranges: Vec<RangeReadTuple>,
+        traces: Vec<TraceReadTuple>,
+        touch: bool,
+    ) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        let request = import_read(Address::default(), objects, ranges, traces, touch);
+        let copy_request = |(namespace, group)| ReadRequest { namespace, group, ..request.clone() };
+        let requests = addresses.into_iter().map(copy_request).collect();
+        Ok(Call::new(async move {
+            Ok(Vec::from_iter(client.read_many(requests).await?.into_iter().map(export_snapshot)))
+        }))
+    }
+
+    fn search(&self, py: Python<'_>, arguments: SearchArguments) -> PyResult<Call> {
+        let client = self.get_client(py)?;
+        Ok(Call::new(
+            async move { client.search(arguments.into()).await.map(export_search_result) },
+        ))
+    }
+
+    fn get_search_fields(&self, py: Python<'_>, address: Address, name: String) -> PyResult<Call> {
+        let group = self.get_client(py)?.group(address.0, address.1);
+        Ok(Call::new(async move { Ok(group.get_search_fields(&name).await?.map(export_fields)) }))
     }
 
     fn open_download(

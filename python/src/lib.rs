@@ -8,6 +8,7 @@ mod call;
 mod client;
 mod convert;
 mod process;
+mod search;
 mod transfer;
 
 #[pyo3::pymodule(name = "_native")]

@@ -17,6 +17,7 @@ CLIENT_CALLS = {
     "upload": lambda _, group, __: group.commit(puts={"b": io.BytesIO(LARGE_VALUE)}),
     "read": lambda _, group, __: group.get("a"),
     "download": lambda _, group, __: group.download("a", io.BytesIO()),
+    "search": lambda client, _, name: client.search(name),
     "stat": lambda _, group, __: group.stat(),
     "explain": lambda _, group, __: group.explain(),
     "move": lambda _, group, __: group.move("nvme"),

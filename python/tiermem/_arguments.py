@@ -6,7 +6,9 @@ A wrong type raises `TypeError` and a wrong value `InvalidArgumentError`. Both n
 from __future__ import annotations
 
 import io
+import json
 import math
+import numbers
 import operator
 from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
@@ -87,7 +89,7 @@ def convert_put(
 ) -> _native.Put:
     """Convert one entry of `puts`. A file is added to `uploads`."""
     if isinstance(value, bytes):
-        return (name, value, 0, {}, False)
+        return (name, value, 0, {}, False, None)
     parameter = f"puts[{name!r}]"
     data: Any = value.data if isinstance(value, Put) else value
     options = value if isinstance(value, Put) else Put(b"")
@@ -106,7 +108,61 @@ def convert_put(
     source = _native.Upload() if is_file else convert_bytes(parameter, data)
     if isinstance(source, _native.Upload):
         uploads.append((source, data))
-    return (name, source, KINDS.index(kind), metadata, bool(options.if_absent))
+    fields = _convert_search_fields(parameter, options)
+    return (name, source, KINDS.index(kind), metadata, bool(options.if_absent), fields)
+
+
+def _convert_search_fields(parameter: str, put: Put) -> _native.SearchFields | None:
+    if put.embedding is None and put.text is None and put.attributes is None:
+        return None
+    vectors: list[Any] = []
+    if put.embedding is not None:
+        items = _convert_list(f"the embedding of {parameter}", put.embedding)
+        vectors = items if items and isinstance(items[0], Iterable) else [items]
+    attributes = {} if put.attributes is None else put.attributes
+    return (
+        [convert_vector(f"the embedding of {parameter}", vector) for vector in vectors],
+        "" if put.text is None else check_string(f"the text of {parameter}", put.text),
+        convert_json(f"the attributes of {parameter}", attributes),
+        bool(put.allow_mixed_dimensions),
+    )
+
+
+def _convert_list(parameter: str, value: Any) -> list[Any]:
+    # `tolist` of an array is much faster than its iterator.
+    return list(check_list(parameter, value.tolist() if hasattr(value, "tolist") else value))
+
+
+def convert_vector(parameter: str, value: object) -> list[float]:
+    values = _convert_list(parameter, value)
+    if not values:
+        raise InvalidArgumentError(f"{parameter} has 0 dimensions")
+    for value_type in set(map(type, values)):
+        if not issubclass(value_type, numbers.Real):
+            raise TypeError(f"{parameter} must have numbers, not {value_type.__name__}")
+    return values
+
+
+def _convert_collection(value: Any) -> Any:
+    if isinstance(value, Mapping):
+        return dict(value)
+    if isinstance(value, (set, frozenset)):
+        return sort_if_set(value)
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    raise TypeError(f"{type(value).__name__} is no JSON type")
+
+
+def convert_json(parameter: str, value: object) -> str:
+    if not isinstance(value, Mapping):
+        raise create_type_error(parameter, "a dict", value)
+    try:
+        options: Any = {"allow_nan": False, "ensure_ascii": False, "separators": (",", ":")}
+        text = json.dumps(value, default=_convert_collection, **options)
+        text.encode()
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidArgumentError(f"{parameter} must be valid JSON: {error}") from None
+    return text
 
 
 def convert_records(name: str, records: Iterable[object]) -> list[bytes]:

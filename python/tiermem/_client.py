@@ -5,11 +5,11 @@ from __future__ import annotations
 import functools
 import math
 import os
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from datetime import timedelta
-from typing import TypeAlias, TypeVar
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
+from datetime import datetime, timedelta
+from typing import Any, TypeAlias, TypeVar
 
-from . import _native, _overrides
+from . import _native, _overrides, _search
 from ._arguments import (
     check_list,
     check_optional_integer,
@@ -19,9 +19,20 @@ from ._arguments import (
     convert_timeout,
     create_type_error,
 )
-from ._group import AsyncGroup, Group
+from ._group import AsyncGroup, Group, convert_selections, create_snapshot
 from ._operation import Operation, make_async, make_blocking, run_async, run_call
-from ._types import NameRange, Overrides, Tier
+from ._types import (
+    Metric,
+    NameRange,
+    ObjectRead,
+    Overrides,
+    RangeRead,
+    SearchResult,
+    Snapshot,
+    Tier,
+    TraceRead,
+    Vector,
+)
 
 _Client = TypeVar("_Client", bound="ClientBase")
 _Listing: TypeAlias = Callable[[str], "_native.Call[_native.NamePage]"]
@@ -90,6 +101,68 @@ class ClientBase:
 
     def _select_namespaces(self, prefix: str) -> _Listing:
         return functools.partial(self._native.list_namespaces, check_string("prefix", prefix))
+
+
+def read_many(
+    self: ClientBase,
+    groups: Iterable[tuple[str, str]],
+    objects: Iterable[str | ObjectRead] | None = None,
+    traces: Mapping[str, int | TraceRead | None] | None = None,
+    *,
+    ranges: Iterable[RangeRead] | None = None,
+    touch: bool = True,
+) -> Operation[list[Snapshot]]:
+    """Run the same `Group.read` for each namespace and name in `groups`, and keep their order.
+
+    Each snapshot is one version of its group. The error of any read fails the call.
+    """
+    addresses = list(map(_convert_address, check_list("groups", groups)))
+    selections = convert_selections(objects, traces, ranges)
+    call = self._native.read_many(addresses, *selections, bool(touch))
+    return list(map(create_snapshot, (yield from run_call(call))))
+
+
+def _convert_address(value: object) -> _native.Address:
+    if not isinstance(value, (tuple, list)) or len(value) != 2:
+        raise create_type_error("an item of groups", "a tuple (namespace, group)", value)
+    return check_string("a namespace", value[0]), check_string("a group name", value[1])
+
+
+def search(
+    self: ClientBase,
+    namespace: str,
+    prefix: str = "",
+    *,
+    vector: Vector | None = None,
+    text: str | None = None,
+    filter: Mapping[str, Any] | None = None,
+    limit: int = 10,
+    offset: int = 0,
+    metric: Metric = "cosine",
+    exact: bool = True,
+    name_prefix: str = "",
+    written_after: datetime | float | None = None,
+    written_before: datetime | float | None = None,
+    metadata_only: bool = False,
+    touch: bool = True,
+) -> Operation[SearchResult]:
+    """Run `Group.search` over one version of each group whose name starts with `prefix`."""
+    request = _search.create_request(
+        (namespace, None, prefix),
+        vector=vector,
+        text=text,
+        filter=filter,
+        limit=limit,
+        offset=offset,
+        metric=metric,
+        exact=exact,
+        name_prefix=name_prefix,
+        written_after=written_after,
+        written_before=written_before,
+        metadata_only=metadata_only,
+        touch=touch,
+    )
+    return _search.run_search(self._native, request)
 
 
 def delete_namespace(
@@ -194,6 +267,8 @@ class Client(ClientBase):
     delete_namespace = make_blocking(delete_namespace)
     erase = make_blocking(erase)
     create_token = make_blocking(create_token)
+    read_many = make_blocking(read_many)
+    search = make_blocking(search)
     prefetch = make_blocking(prefetch)
     set_target = make_blocking(set_target)
     set_ttl = make_blocking(set_ttl)
@@ -242,6 +317,8 @@ class AsyncClient(ClientBase):
     delete_namespace = make_async(delete_namespace)
     erase = make_async(erase)
     create_token = make_async(create_token)
+    read_many = make_async(read_many)
+    search = make_async(search)
     prefetch = make_async(prefetch)
     set_target = make_async(set_target)
     set_ttl = make_async(set_ttl)

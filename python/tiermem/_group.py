@@ -5,11 +5,13 @@ from __future__ import annotations
 import asyncio
 import errno
 import io
+import json
 from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
+from typing import Any
 
 from . import _arguments as arguments
-from . import _native, _overrides
+from . import _native, _overrides, _search
 from ._errors import InvalidArgumentError, NotFoundError
 from ._operation import (
     MethodCall,
@@ -29,6 +31,7 @@ from ._types import (
     CommitResult,
     Explanation,
     GroupStat,
+    Metric,
     NameRange,
     Object,
     ObjectRead,
@@ -39,10 +42,13 @@ from ._types import (
     RangePage,
     RangeRead,
     Readable,
+    SearchFields,
+    SearchResult,
     Snapshot,
     Tier,
     Trace,
     TraceRead,
+    Vector,
     Writable,
 )
 
@@ -194,24 +200,35 @@ def read(
         ranges: Name ranges, each of which returns one page.
         touch: If false, the idle time and the placement of the group stay unchanged.
     """
-    call = self._client.read(
-        self._address,
+    selections = convert_selections(objects, traces, ranges)
+    call = self._client.read(self._address, *selections, bool(touch))
+    return create_snapshot((yield from run_call(call)))
+
+
+def convert_selections(
+    objects: Iterable[str | ObjectRead] | None,
+    traces: Mapping[str, int | TraceRead | None] | None,
+    ranges: Iterable[RangeRead] | None,
+) -> tuple[list[_native.ObjectRead], list[_native.RangeRead], list[_native.TraceRead]]:
+    return (
         [arguments.convert_object_read(item) for item in arguments.check_list("objects", objects)],
         [arguments.convert_range_read(item) for item in arguments.check_list("ranges", ranges)],
         [arguments.convert_trace_read(*item) for item in arguments.check_mapping("traces", traces)],
-        bool(touch),
     )
-    version, tier, found_objects, pages, found_traces = yield from run_call(call)
+
+
+def create_snapshot(result: _native.Snapshot) -> Snapshot:
+    version, tier, found_objects, pages, found_traces = result
     return Snapshot(
         version,
         TIERS[tier],
-        {fields[0]: _create_object(fields) for fields in found_objects},
-        [RangePage(list(map(_create_object, page)), cursor or None) for page, cursor in pages],
+        {fields[0]: create_object(fields) for fields in found_objects},
+        [RangePage(list(map(create_object, page)), cursor or None) for page, cursor in pages],
         {fields[0]: Trace(*fields) for fields in found_traces},
     )
 
 
-def _create_object(fields: _native.Object) -> Object:
+def create_object(fields: _native.Object) -> Object:
     name, kind, version, size, metadata, data, trace_length, start_offset = fields
     return Object(name, KINDS[kind], version, size, metadata, data, trace_length, start_offset)
 
@@ -220,6 +237,68 @@ def get(self: GroupBase, name: str, *, touch: bool = True) -> Operation[bytes | 
     """Return the value of one object, or `None` if it is absent."""
     snapshot = yield from read(self, [arguments.check_string("name", name)], touch=touch)
     return _check_value(snapshot.objects[name]).data if snapshot.objects else None
+
+
+def search(
+    self: GroupBase,
+    *,
+    vector: Vector | None = None,
+    text: str | None = None,
+    filter: Mapping[str, Any] | None = None,
+    limit: int = 10,
+    offset: int = 0,
+    metric: Metric = "cosine",
+    exact: bool = True,
+    name_prefix: str = "",
+    written_after: datetime | float | None = None,
+    written_before: datetime | float | None = None,
+    metadata_only: bool = False,
+    touch: bool = True,
+) -> Operation[SearchResult]:
+    """Find the best objects with an embedding, text or attributes in one version of the group.
+
+    Args:
+        vector: Rank by the similarity of the embeddings with this vector.
+        text: Rank the objects with any of these words by BM25. With `vector`, both rankings are
+            merged by reciprocal rank fusion. Without either, hits are in name order.
+        filter: Select by attributes, such as `{"topic": "travel", "rank": {"$gte": 2}}`.
+        limit: The number of hits, at most 10,000.
+        offset: The number of best hits to skip, at most 100,000.
+        metric: The similarity. The score of "l2" is the negated distance.
+        exact: If false, a vector search is faster, and may miss some of the best objects.
+        name_prefix: Select by object name.
+        written_after: Select the objects written at or after this time (a number is Unix time).
+        written_before: Select the objects written before this time.
+        metadata_only: Return the hits without their data.
+        touch: If false, the idle time and the placement of the group stay unchanged.
+
+    Raises:
+        InvalidArgumentError: The filter is invalid, or `vector` has a NaN or another length than
+            the embedding of a selected object.
+    """
+    request = _search.create_request(
+        (*self._address, ""),
+        vector=vector,
+        text=text,
+        filter=filter,
+        limit=limit,
+        offset=offset,
+        metric=metric,
+        exact=exact,
+        name_prefix=name_prefix,
+        written_after=written_after,
+        written_before=written_before,
+        metadata_only=metadata_only,
+        touch=touch,
+    )
+    return _search.run_search(self._client, request)
+
+
+def get_search_fields(self: GroupBase, name: str) -> Operation[SearchFields | None]:
+    """Return the embeddings, the text and the attributes of an object, or `None` without any."""
+    call = self._client.get_search_fields(self._address, arguments.check_string("name", name))
+    fields = yield from run_call(call)
+    return fields and SearchFields(fields[0], fields[1], json.loads(fields[2] or "{}"))
 
 
 def _check_value(description: Object) -> Object:
@@ -237,7 +316,7 @@ def _open_download(
     )
     if result is None:
         raise NotFoundError(f"object {selection.name!r} does not exist in {group!r}")
-    return _check_value(_create_object(result[0])), ChunkBuffer(result[1])
+    return _check_value(create_object(result[0])), ChunkBuffer(result[1])
 
 
 def download(
@@ -392,6 +471,8 @@ class Group(GroupBase):
     commit = make_blocking(commit)
     read = make_blocking(read)
     get = make_blocking(get)
+    search = make_blocking(search)
+    get_search_fields = make_blocking(get_search_fields)
     download = make_blocking(download)
     stat = make_blocking(stat)
     explain = make_blocking(explain)
@@ -416,6 +497,8 @@ class AsyncGroup(GroupBase):
     commit = make_async(commit)
     read = make_async(read)
     get = make_async(get)
+    search = make_async(search)
+    get_search_fields = make_async(get_search_fields)
     download = make_async(download)
     stat = make_async(stat)
     explain = make_async(explain)

@@ -11,8 +11,10 @@ Address: TypeAlias = tuple[str, str]
 """namespace, group"""
 NameRange: TypeAlias = tuple[str, str, str]
 """prefix, start, end"""
-Put: TypeAlias = tuple[str, bytes | Upload, int, dict[str, str], bool]
-"""name, value, kind, metadata, if_absent"""
+SearchFields: TypeAlias = tuple[list[list[float]], str, str, bool]
+"""embeddings, text, attributes_json, allow_mixed_dimensions"""
+Put: TypeAlias = tuple[str, bytes | Upload, int, dict[str, str], bool, SearchFields | None]
+"""name, value, kind, metadata, if_absent, search fields"""
 ObjectRead: TypeAlias = tuple[str, int, int | None, bool]
 """name, offset, length, metadata_only"""
 RangeRead: TypeAlias = tuple[NameRange, bool, int, str, bool]
@@ -25,6 +27,8 @@ Trace: TypeAlias = tuple[str, int, int, int, list[bytes], int]
 """name, version, length, first_offset, records, start_offset"""
 Snapshot: TypeAlias = tuple[int, int, list[Object], list[tuple[list[Object], str]], list[Trace]]
 """version, tier, objects, ranges (objects, next_cursor), traces"""
+SearchHit: TypeAlias = tuple[str, int, Object, float | None, str, str, int]
+"""group, group_version, object, score, text, attributes_json, write_time_us"""
 Stat: TypeAlias = tuple[int, int, int, tuple[int, int, int, int, int, int, int]]
 """version, tier, idle_time_us, the remaining fields of `GroupStat`"""
 OverrideAddress: TypeAlias = tuple[str, str | None, str | None]
@@ -63,6 +67,27 @@ class CommitArguments(TypedDict):
     last_access_time_us: int | None
     idle_time_us: int | None
     request_id: str | None
+
+class SearchArguments(TypedDict):
+    """The fields of the gRPC message `SearchRequest`."""
+
+    namespace: str
+    group: str | None
+    group_prefix: str
+    name_prefix: str
+    vector: list[float]
+    metric: int
+    approximate: bool
+    text: str
+    filter_json: str
+    written_after_us: int | None
+    written_before_us: int | None
+    limit: int
+    offset: int
+    metadata_only: bool
+    no_touch: bool
+    include_unranked: bool
+    list_partial_groups: bool
 
 @final
 class CompletionQueue:
@@ -115,6 +140,17 @@ class Client:
         traces: list[TraceRead],
         touch: bool,
     ) -> Call[Snapshot]: ...
+    def read_many(
+        self,
+        addresses: list[Address],
+        objects: list[ObjectRead],
+        ranges: list[RangeRead],
+        traces: list[TraceRead],
+        touch: bool,
+    ) -> Call[list[Snapshot]]: ...
+    def search(self, arguments: SearchArguments) -> Call[tuple[int, list[SearchHit], list[str]]]:
+        """The result is the version, the hits and the partial groups."""
+    def get_search_fields(self, address: Address, name: str) -> Call[SearchFields | None]: ...
     def open_download(
         self, address: Address, selection: ObjectRead, touch: bool
     ) -> Call[tuple[Object, Download] | None]: ...

@@ -1,12 +1,14 @@
 """The arguments and results of calls."""
 
-from collections.abc import Awaitable, Mapping
+from collections.abc import Awaitable, Iterable, Mapping
 from dataclasses import KW_ONLY, dataclass, field
-from datetime import timedelta
-from typing import Literal, Protocol, TypeAlias
+from datetime import datetime, timedelta
+from typing import Any, Literal, Protocol, TypeAlias
 
 Kind: TypeAlias = Literal["state", "vector", "blob", "trace"]
 Tier: TypeAlias = Literal["dram", "nvme", "archive"]
+Metric: TypeAlias = Literal["cosine", "dot", "l2"]
+Vector: TypeAlias = Iterable[float]
 BytesLike: TypeAlias = bytes | bytearray | memoryview
 
 TAG_PREFIX = ".tiermem-tag/"
@@ -14,6 +16,7 @@ TAG_PREFIX = ".tiermem-tag/"
 
 # Indexed by the numbers of the gRPC enums.
 KINDS: tuple[Kind, ...] = ("state", "vector", "blob", "trace")
+METRICS: tuple[Metric, ...] = ("cosine", "dot", "l2")
 TIER_NAMES: tuple[Tier, ...] = ("dram", "nvme", "archive")
 TIERS: tuple[Tier | None, ...] = (None, *TIER_NAMES)
 
@@ -39,6 +42,10 @@ class Put:
         kind: By default "state" for bytes and "blob" for a file.
         metadata: At most 4 KiB of keys and values.
         if_absent: Skip this put, without a conflict, if the object exists.
+        embedding: The vector by which a search finds the object, or a list of such vectors.
+        text: The text by which a search finds the object.
+        attributes: The JSON values that the filter of a search matches.
+        allow_mixed_dimensions: Accept `embedding` although others in the group have another length.
     """
 
     data: BytesLike | Readable = field(repr=False)
@@ -46,6 +53,10 @@ class Put:
     _: KW_ONLY
     metadata: Mapping[str, str] | None = None
     if_absent: bool = False
+    embedding: Vector | Iterable[Vector] | None = field(default=None, repr=False)
+    text: str | None = field(default=None, repr=False)
+    attributes: Mapping[str, Any] | None = field(default=None, repr=False)
+    allow_mixed_dimensions: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -169,6 +180,51 @@ class Snapshot:
     objects: dict[str, Object]
     ranges: list[RangePage]
     traces: dict[str, Trace]
+
+
+@dataclass(slots=True)
+class SearchFields:
+    """The embeddings, the text and the attributes of one object."""
+
+    embeddings: list[list[float]]
+    text: str
+    attributes: dict[str, Any]
+
+
+@dataclass(slots=True)
+class SearchHit:
+    """An object that a search has found.
+
+    Attributes:
+        score: Higher is better; `None` if the search has neither a vector nor text.
+        group_version: The version of `group` that was searched.
+        version: The group version that last changed the object.
+    """
+
+    name: str
+    score: float | None
+    data: bytes
+    attributes: dict[str, Any]
+    text: str
+    group: str
+    group_version: int
+    kind: Kind
+    version: int
+    size: int
+    metadata: dict[str, str]
+    write_time: datetime
+
+
+@dataclass(slots=True)
+class SearchResult:
+    """The hits of a search, the best first.
+
+    Attributes:
+        version: The version of the searched group; 0 if it is absent, and for a namespace.
+    """
+
+    version: int
+    hits: list[SearchHit]
 
 
 @dataclass(slots=True)

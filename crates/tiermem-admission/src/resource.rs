@@ -40,10 +40,14 @@ pub enum Resource {
     DeletionScans,
     /// The bytes with which streams read ahead or write behind. A stream also runs without them.
     StreamBuffers,
+    /// The bytes from which running searches load the pages that are not in DRAM.
+    SearchMemory,
     /// The bytes that reads of clients have requested from the archive.
     ArchiveReads,
     /// The bytes of the running steps of streams and scans, which stand for their CPU and disk time.
     Bulk,
+    /// The running computations of searches, each of which occupies a thread.
+    SearchSteps,
     /// The payload bytes that migrations hold in memory for uploads.
     UploadMemory,
     /// The same for promotions, which must not wait for uploads to a slow archive.
@@ -67,7 +71,7 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 20] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -76,8 +80,10 @@ impl Resource {
         Self::CallMemory,
         Self::DeletionScans,
         Self::StreamBuffers,
+        Self::SearchMemory,
         Self::ArchiveReads,
         Self::Bulk,
+        Self::SearchSteps,
         Self::UploadMemory,
         Self::PromotionMemory,
         Self::RepairMemory,
@@ -101,6 +107,8 @@ impl Resource {
             Self::StreamBuffers => "stream_buffers",
             Self::ArchiveReads => "archive_reads",
             Self::Bulk => "bulk",
+            Self::SearchMemory => "search_memory",
+            Self::SearchSteps => "search_steps",
             Self::UploadMemory => "upload_memory",
             Self::PromotionMemory => "promotion_memory",
             Self::RepairMemory => "repair_memory",
@@ -158,6 +166,8 @@ impl Resource {
             // that stalls for 10 s by default.
             Self::Bulk => Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * MIB) },
             Self::DeletionScans => Limits { max_delay: Duration::from_secs(3), ..Limits::new(1) },
+            Self::SearchMemory => Limits::new(256 * MIB),
+            Self::SearchSteps => Limits { max_delay: Duration::from_secs(2), ..Limits::new(16) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

@@ -77,6 +77,31 @@ impl Put {
         self
     }
 
+    /// Adds an embedding. A search gives the object the score of its best one.
+    pub fn embedding(mut self, values: impl Into<Vec<f32>>) -> Self {
+        let embedding = api::Embedding { values: values.into() };
+        self.message.search.get_or_insert_default().embeddings.push(embedding);
+        self
+    }
+
+    /// Sets the text for searches by keywords.
+    pub fn text(mut self, text: impl Into<String>) -> Self {
+        self.message.search.get_or_insert_default().text = text.into();
+        self
+    }
+
+    /// Sets the JSON object that filters match, such as a `serde_json::Value`.
+    pub fn attributes(mut self, json: impl ToString) -> Self {
+        self.message.search.get_or_insert_default().attributes_json = json.to_string();
+        self
+    }
+
+    /// Replaces the embeddings, the text and the attributes, with their options.
+    pub fn search_fields(mut self, fields: api::SearchFields) -> Self {
+        self.message.search = Some(api::SearchFields { name: String::new(), ..fields });
+        self
+    }
+
     /// Skips this put, without a conflict, if the object exists.
     pub fn if_absent(mut self) -> Self {
         self.message.if_absent = true;
@@ -259,7 +284,7 @@ fn concatenate_sources(
     parts.chain(stream::iter([Ok(Part::End(End {}))])).boxed()
 }
 
-fn to_microseconds(duration: Duration) -> u64 {
+pub(crate) fn to_microseconds(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use crate::api::{
     CommitRequest, ExplainRequest, ExplainResponse, MoveRequest, ObjectRead, PrefetchRequest,
-    PrefetchResponse, ReadRequest, SetOverridesRequest, StatRequest,
+    PrefetchResponse, ReadRequest, SearchFields, SearchRequest, SetOverridesRequest, StatRequest,
 };
 use crate::download::check_value_kind;
 use crate::{
-    Bytes, Client, CommitBuilder, Download, ReadBuilder, Result, StatResponse, Target, Tier,
-    encode_ttl,
+    Bytes, Client, CommitBuilder, Download, Error, ReadBuilder, Result, SearchBuilder,
+    StatResponse, Target, Tier, encode_ttl,
 };
 
 /// A sibling group: the unit of atomicity. The handle holds no state.
@@ -45,6 +45,25 @@ impl Group {
     /// Starts a read of one version. Awaiting the builder sends it.
     pub fn read(&self) -> ReadBuilder {
         ReadBuilder::new(self.client.clone(), self.create_read_request())
+    }
+
+    /// Starts a search of one version. Awaiting the builder sends it.
+    pub fn search(&self) -> SearchBuilder {
+        let (namespace, group) = (self.namespace.clone(), Some(self.name.clone()));
+        SearchBuilder::new(
+            self.client.clone(),
+            SearchRequest { namespace, group, ..Default::default() },
+        )
+    }
+
+    /// Reads the embeddings, the text and the attributes of an object, if it has any.
+    pub async fn get_search_fields(&self, name: &str) -> Result<Option<SearchFields>> {
+        let selection = ObjectRead { name: name.into(), search_fields: true, ..Default::default() };
+        let snapshot = self.read().object_with(selection).await?;
+        let data = snapshot.data(name).filter(|data| !data.is_empty()).cloned();
+        data.map(prost::Message::decode).transpose().map_err(|error| {
+            Error::internal(format!("the search fields of {name:?} do not decode: {error}"))
+        })
     }
 
     /// Reads the value of one object, or `None` if it is absent. A trace is `InvalidArgument`.

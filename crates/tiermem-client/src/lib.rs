@@ -44,6 +44,7 @@ mod request_id;
 mod retry;
 mod router;
 mod row_repair;
+mod search;
 mod shard_map;
 mod status;
 mod upgrade;
@@ -60,9 +61,11 @@ pub use listing::NameStream;
 pub use placement::encode_ttl;
 pub use read::{ReadBuilder, Snapshot};
 pub use request_id::{format_request_id, parse_request_id};
+pub use search::SearchBuilder;
 pub use status::probe_node_status;
 pub use tiermem_proto::api::{
-    NameRange, Object, RangeRead, RequestId, StatResponse, Target, Trace,
+    Metric, NameRange, Object, RangeRead, RequestId, SearchHit, SearchResponse, StatResponse,
+    Target, Trace,
 };
 pub use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api, limits};
 pub use tiermem_security::{ClientCredentials, SecurityError, Token};

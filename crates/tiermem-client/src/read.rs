@@ -3,10 +3,28 @@
 use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::api::trace_read::Start;
 use crate::api::{ObjectRead, RangeResult, ReadRequest, ReadResponse, TraceRead};
 use crate::{Bytes, Client, NameRange, Object, RangeRead, Result, Tier, Trace};
+
+impl Client {
+    /// Reads one version of each of many groups, and returns the responses in the same order. Small
+    /// reads share one stream to each node. The first error fails the whole call.
+    pub async fn read_many(&self, requests: Vec<ReadRequest>) -> Result<Vec<ReadResponse>> {
+        requests.iter().try_for_each(crate::limits::validate_read)?;
+        let mut responses = vec![ReadResponse::default(); requests.len()];
+        let read =
+            |(index, request)| async move { Result::<_>::Ok((index, self.read(request).await?)) };
+        let mut reads =
+            stream::iter(requests).enumerate().map(read).buffer_unordered(crate::window::MAX_LIMIT);
+        while let Some((index, response)) = reads.try_next().await? {
+            responses[index] = response;
+        }
+        Ok(responses)
+    }
+}
 
 /// Collects the selections of one consistent read. Awaiting it sends the read.
 #[must_use = "the read is sent when the builder is awaited"]
@@ -34,7 +52,7 @@ impl ReadBuilder {
     /// Selects `length` bytes of an object from `offset`, clamped to its size.
     pub fn byte_range(self, name: impl Into<String>, offset: u64, length: u64) -> Self {
         let (name, length) = (name.into(), Some(length));
-        self.object_with(ObjectRead { name, offset, length, metadata_only: false })
+        self.object_with(ObjectRead { name, offset, length, ..Default::default() })
     }
 
     /// Selects the description of an object without its data.

@@ -60,6 +60,7 @@ mod pack_erasure;
 mod pack_scrub;
 mod packs;
 mod payload_touches;
+mod payload_write;
 mod pending_pins;
 mod pins;
 mod planted;

@@ -1,7 +1,4 @@
 //! Rewrites payloads without the trimmed records with which they begin, for erasure.
-//!
-//! A rewrite is an attempt without groups. Erasure therefore waits for it as for a migration, so it
-//! brings back no data that is deleted meanwhile.
 
 use std::sync::Arc;
 
@@ -10,11 +7,11 @@ use tiermem_holder::{RewriteTrimmedPayloads, get_copy_count};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{Epoch, Error, PayloadId, Result};
+use tiermem_proto::{Error, PayloadId, Result};
 use tiermem_shard::trimmed_payloads::{
     PayloadReplacement, TraceAddress, TrimmedPayload, find_trimmed_payload,
 };
-use tiermem_shard::{Command, NewPayload, Outcome, get_inline_payload, query};
+use tiermem_shard::{Command, NewPayload, get_inline_payload, query};
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
@@ -23,6 +20,7 @@ use tiermem_transport::split_by_size;
 
 use crate::engine::Engine;
 use crate::migrator::Migrator;
+use crate::payload_write::PayloadWrite;
 
 /// The payload bytes of one entry.
 const WRITE_BYTES: u64 = 1 << 20;
@@ -36,15 +34,6 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
             rewrite.await.unwrap_or_else(|| Err(Error::not_leader(None)))
         },
     );
-}
-
-/// Keeps housekeeping from closing an attempt.
-struct AttemptGuard<'a>(&'a Engine, Epoch);
-
-impl Drop for AttemptGuard<'_> {
-    fn drop(&mut self) {
-        self.0.claims.lock().epochs.remove(&self.1);
-    }
 }
 
 /// The remaining records of the payload `old_id`.
@@ -66,13 +55,7 @@ impl Engine {
             return Ok(());
         }
         drop(rows);
-        let Outcome::Began(epoch) =
-            self.shard.propose(&Command::BeginMigration(Vec::new())).await?
-        else {
-            return Err(Error::internal("BeginMigration did not yield Began"));
-        };
-        self.claims.lock().epochs.insert(epoch);
-        let _attempt = AttemptGuard(self, epoch);
+        let _attempt = PayloadWrite::begin(self).await?;
         let (suffixes, result) = self.read_suffixes(traces).await?;
         // After `Unavailable`, the caller would look for another leader and report none.
         let mut result = result.map_err(|error| Error::internal(error.message));

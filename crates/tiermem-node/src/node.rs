@@ -13,7 +13,7 @@ use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::{SegmentOptions, SegmentStore};
 
 use crate::cluster::{FailureDetector, PolicyVotes, RunningDeclarations};
-use crate::data::ArchiveFetches;
+use crate::data::{ArchiveFetches, PageWriter};
 use crate::quota::TenantUsage;
 
 /// The subsystems of a node that belongs to a cluster. Each one uses only those before it.
@@ -30,6 +30,8 @@ pub struct Node {
     pub backups: Arc<BackupService>,
     /// The stored bytes of each tenant.
     pub tenant_usage: TenantUsage,
+    /// Stores the index pages of the led groups.
+    pub page_writer: PageWriter,
     pub(crate) archive_fetches: ArchiveFetches,
     pub(crate) declarations: RunningDeclarations,
     pub(crate) failure_detector: FailureDetector,
@@ -66,6 +68,7 @@ impl Node {
             migrator,
             store,
             tenant_usage: TenantUsage::default(),
+            page_writer: PageWriter::default(),
             archive_fetches: ArchiveFetches::default(),
             declarations: RunningDeclarations::default(),
             failure_detector: FailureDetector::default(),

@@ -121,6 +121,17 @@ impl NodeService {
         data::read_inline(self.get_node()?, tenant, request).await
     }
 
+    /// Serves `Memory.Search` for one shard. If the response has `shard` and the request has not, the
+    /// namespace spans shards, and needs `tiermem_search::search_shards`.
+    pub async fn search(
+        &self,
+        tenant: &str,
+        request: &api::SearchRequest,
+    ) -> Result<api::SearchResponse> {
+        // Without the type erasure, the `Send` check of a caller exceeds the recursion limit.
+        futures::FutureExt::boxed(data::search(self.get_node()?, tenant, request)).await
+    }
+
     /// Serves `Memory.ReadStream`. The stream is present if the response is `streamed`.
     pub async fn read_stream(
         &self,

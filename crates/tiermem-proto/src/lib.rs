@@ -14,6 +14,7 @@ mod ids;
 mod key;
 pub mod limits;
 mod membership;
+pub mod search_limits;
 pub mod tags;
 mod time;
 mod time_bounds;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::api::{CommitRequest, NameRange, ReadRequest, SetOverridesRequest, target};
+use crate::search_limits::validate_fields;
 use crate::{Error, ErrorKind, GroupKey, Kind, Result, Tier};
 
 /// The longest namespace, group or object name.
@@ -207,6 +208,7 @@ pub fn validate_commit(request: &CommitRequest) -> Result<()> {
         let size: usize = put.metadata.iter().map(|(key, value)| key.len() + value.len()).sum();
         let quantity = format_args!("the metadata size of {:?} in bytes", put.name);
         check_limit(quantity, size as u64, MAX_METADATA_BYTES)?;
+        put.search.iter().try_for_each(|fields| validate_fields(&put.name, fields))?;
     }
     for append in &request.appends {
         for record in &append.records {

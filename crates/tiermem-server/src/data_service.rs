@@ -6,6 +6,7 @@
 
 mod authorization;
 mod forwarded_upload;
+mod search;
 mod streams;
 mod unary;
 

@@ -73,6 +73,11 @@ impl Memory for MemoryService {
         Ok(Response::new(parts.err_into()))
     }
 
+    async fn search(&self, request: Request<api::SearchRequest>) -> Reply<api::SearchResponse> {
+        let (service, options) = self.decode_call(&request)?;
+        Ok(Response::new(service.search(options, request.into_inner()).await?))
+    }
+
     async fn stat(&self, request: Request<api::StatRequest>) -> Reply<api::StatResponse> {
         let (service, options) = self.decode_call(&request)?;
         Ok(Response::new(service.stat(options, request.into_inner()).await?))

@@ -83,6 +83,7 @@ impl Generator {
             metadata: Default::default(),
             if_absent: false,
             payloads: self.create_payload(0, size),
+            document: None,
         }));
         operations.push(Operation::Append {
             name: "trace".to_owned(),

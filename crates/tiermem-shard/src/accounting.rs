@@ -42,7 +42,10 @@ pub struct GroupExtension {
     /// The placement of single payloads.
     #[serde(rename = "p", skip_serializing_if = "is_default")]
     pub parts: crate::parts::PartState,
-    /// The number of trimmed payloads that have been replaced.
+    /// Present once the group has had an object with search fields.
+    #[serde(rename = "s", skip_serializing_if = "is_default")]
+    pub(crate) search: Option<Box<crate::search::SearchState>>,
+    /// The number of payloads that no commit has added: index pages, and replacements of trimmed ones.
     #[serde(rename = "r", skip_serializing_if = "is_default")]
     pub(crate) replacement_count: u64,
     /// Present if the group has a TTL that has restarted at cluster version 6 or later.

@@ -206,7 +206,8 @@ pub fn has_foreign_rows(index: &dyn IndexRead) -> Result<bool> {
 
 /// The rows of a large group are still in the garbage queue when the trimming ends.
 fn has_foreign_garbage(index: &dyn IndexRead, range: &KeyRange) -> Result<bool> {
-    let tables = [Table::Objects, Table::Chunks, Table::Payloads].map(RowRange::of_table);
+    let tables = [Table::Objects, Table::Chunks, Table::Payloads, Table::SearchPages]
+        .map(RowRange::of_table);
     for row in RowRange::of_table(Table::Garbage).scan(index) {
         let start = codec::decode::<Garbage>(&row?.1)?.rows.start.to_vec().into();
         let mut reader = KeyReader::new(&start);

@@ -206,6 +206,8 @@ pub enum Command {
         /// An upper bound of the time, from clocks that were read after `counter`.
         time: TtlTime,
     },
+    /// Adds index pages to a group, and changes no version. It needs cluster version 6.
+    StoreSearchPages(crate::search::PageWrite),
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.
@@ -320,6 +322,8 @@ pub enum Operation {
         metadata: BTreeMap<String, String>,
         if_absent: bool,
         payloads: Vec<NewPayload>,
+        /// Present if the first payload begins with search fields. It needs cluster version 6.
+        document: Option<crate::search::NewDocument>,
     },
     /// The concatenation of the records equals that of `payloads`; a record may span payloads.
     /// An append to an object that is not a trace is refused. If the append creates its trace, the

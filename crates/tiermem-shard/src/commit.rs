@@ -16,6 +16,7 @@ use crate::request::Execution;
 use crate::rows::{
     self, ChunkRow, IndexEntries, ObjectRow, PayloadRun, TraceId, TraceRow, get_row,
 };
+use crate::search::NewDocument;
 use crate::trace_trimming::TraceExtension;
 use crate::writer::Writer;
 use crate::{
@@ -99,6 +100,7 @@ impl Writer<'_> {
             has_deleted_objects: false,
             copies_targets: metadata_bytes.is_some(),
             has_tags: commit.has_tags,
+            allows_mixed_dimensions: true,
         };
         for operation in operations {
             match editor.apply_operation(operation)? {
@@ -108,6 +110,11 @@ impl Writer<'_> {
                 }
                 Err(error) => return Ok(Execution::Refused(error)),
             }
+        }
+        if let Err(error) =
+            editor.record.get_search_state().check_dimensions(editor.allows_mixed_dimensions)
+        {
+            return Ok(Execution::Refused(error));
         }
         let GroupEditor { mut record, receipt, stale_segments, has_deleted_objects, .. } = editor;
         if !stale_segments.is_empty() {
@@ -205,6 +212,8 @@ struct GroupEditor<'w, 'a> {
     /// Whether new payloads get the target of their object, which format 3 did not do.
     copies_targets: bool,
     has_tags: bool,
+    /// No embedding so far requires that the group has one dimension count.
+    allows_mixed_dimensions: bool,
 }
 
 impl GroupEditor<'_, '_> {
@@ -234,8 +243,8 @@ impl GroupEditor<'_, '_> {
                     self.writer.delete_object_row(&key)?;
                 }
             }
-            Operation::Put { name, kind, metadata, if_absent, payloads } => {
-                return self.put_value(&name, kind, metadata, if_absent, payloads);
+            Operation::Put { name, kind, metadata, if_absent, payloads, document } => {
+                return self.put_value(&name, kind, metadata, if_absent, payloads, document);
             }
             Operation::Append { name, record_sizes, payloads, initial_offset } => {
                 let start_offset = initial_offset.unwrap_or(0);
@@ -274,6 +283,7 @@ impl GroupEditor<'_, '_> {
         metadata: BTreeMap<String, String>,
         if_absent: bool,
         payloads: Vec<NewPayload>,
+        document: Option<NewDocument>,
     ) -> Result<Result<(), Error>> {
         let put_index = self.put_count;
         self.put_count += 1;
@@ -301,8 +311,15 @@ impl GroupEditor<'_, '_> {
         {
             self.writer.set_tag(self.group, self.record.created_version, tag, true)?;
         }
-        let payloads = self.add_payloads(kind, target, payloads)?;
-        self.put_object(&key, &ObjectRow::Value { kind, metadata, payloads, target });
+        if let Some(NewDocument { shape, allows_mixed_dimensions }) = document {
+            let version = self.record.version;
+            self.record.extension.search.get_or_insert_default().add_document(version, shape);
+            self.allows_mixed_dimensions &= allows_mixed_dimensions || shape.dimension_count == 0;
+        }
+        let document =
+            codec::Extension(document.map(|document| document.shape).unwrap_or_default());
+        let payloads = self.add_payloads(kind, target, payloads, document.size)?;
+        self.put_object(&key, &ObjectRow::Value { kind, metadata, payloads, target, document });
         Ok(Ok(()))
     }
 
@@ -349,7 +366,7 @@ impl GroupEditor<'_, '_> {
         }
         self.receipt.first_offsets.push(trace.length);
         if !record_sizes.is_empty() {
-            let payloads = self.add_payloads(ObjectKind::Trace, trace.target, payloads)?;
+            let payloads = self.add_payloads(ObjectKind::Trace, trace.target, payloads, 0)?;
             trace.version = version;
             trace.length = length;
             trace.size += payloads.size();
@@ -392,6 +409,7 @@ impl GroupEditor<'_, '_> {
         kind: ObjectKind,
         target: Option<Target>,
         payloads: Vec<NewPayload>,
+        mut search_field_size: u32,
     ) -> Result<PayloadRun> {
         let target = target.filter(|_| self.copies_targets);
         let mut extension = PayloadExtension::for_new_payload(target, self.time);
@@ -420,6 +438,7 @@ impl GroupEditor<'_, '_> {
                     self.stale_segments.insert(segment);
                 }
             }
+            extension.search_field_size = std::mem::take(&mut search_field_size);
             let payload = PayloadRecord {
                 id,
                 size,
@@ -463,8 +482,12 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
                 validate_bound("object", name)?
             }
             Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
-            Operation::Put { name, payloads, .. } => {
+            Operation::Put { name, payloads, document, .. } => {
                 validate_bound("object", name)?;
+                let field_sizes = 1..=payloads.first().map_or(0, |payload| payload.size);
+                if document.is_some_and(|document| !field_sizes.contains(&document.shape.size)) {
+                    return report("has search fields outside its first payload");
+                }
                 payloads.iter().try_for_each(validate_payload)?;
             }
             Operation::Append { name, record_sizes, payloads, initial_offset } => {

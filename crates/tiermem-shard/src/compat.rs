@@ -151,7 +151,8 @@ fn downgrade_operations(operations: Vec<Operation>) -> Vec<PositionalOperation> 
                 PositionalOperation::DeleteRange { prefix, start, end }
             }
             Operation::Delete { name } => PositionalOperation::Delete { name },
-            Operation::Put { name, kind, metadata, if_absent, payloads } => {
+            Operation::Put { name, kind, metadata, if_absent, payloads, document } => {
+                assert!(document.is_none(), "search fields need a tagged entry");
                 PositionalOperation::Put { name, kind, metadata, if_absent, payloads }
             }
             Operation::Append { name, record_sizes, payloads, initial_offset } => {
@@ -180,7 +181,7 @@ fn upgrade_operations(
             }
             PositionalOperation::Delete { name } => Operation::Delete { name },
             PositionalOperation::Put { name, kind, metadata, if_absent, payloads } => {
-                Operation::Put { name, kind, metadata, if_absent, payloads }
+                Operation::Put { name, kind, metadata, if_absent, payloads, document: None }
             }
             PositionalOperation::Append { name, record_sizes, payloads } => {
                 let initial_offset = next_initial_offset.take();

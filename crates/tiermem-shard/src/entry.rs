@@ -141,7 +141,7 @@ define_record!(enum Operation {
     0 => DeleteGroup { ; },
     1 => DeleteRange { prefix, start, end; },
     2 => Delete { name; },
-    3 => Put { name, kind, payloads; 1 => metadata, 2 => if_absent },
+    3 => Put { name, kind, payloads; 1 => metadata, 2 => if_absent, 3 => document },
     4 => Append { name, record_sizes, payloads; 1 => initial_offset },
     5 => Trim { name, bound; },
 });
@@ -181,7 +181,7 @@ macro_rules! define_positional_values {
 
 define_positional_values!(bool, u32, u64, usize, String, BTreeMap<String, String>);
 define_positional_values!(AgingTime, TtlTime, GroupKey, PayloadId, Location, ContentDigest);
-define_positional_values!(RequestKey, Condition, ObjectKind, TrimBound);
+define_positional_values!(RequestKey, Condition, ObjectKind, TrimBound, crate::search::NewDocument);
 
 impl EntryValue for Bytes {
     fn encode_into(&self, entry: &mut Vec<u8>) {

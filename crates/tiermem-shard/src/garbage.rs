@@ -69,11 +69,15 @@ impl Writer<'_> {
             record.get_index_entries(),
             IndexEntries::NONE,
         );
+        let has_pages = record.get_search_state().paged_count > 0;
         for (table, kind) in [
             (Table::Payloads, GarbageKind::GroupPayloads),
             (Table::Objects, GarbageKind::GroupRows),
             (Table::Chunks, GarbageKind::GroupRows),
-        ] {
+        ]
+        .into_iter()
+        .chain(has_pages.then_some((Table::SearchPages, GarbageKind::GroupRows)))
+        {
             let rows = keys::select_versions(table, group, record.created_version, record.version);
             self.discard(Garbage { kind, rows })?;
         }
@@ -93,7 +97,10 @@ impl Writer<'_> {
         record.overrides.remove_object(object.kind(), object.target())?;
         record.logical_bytes.decrease(object.size())?;
         match object {
-            ObjectRow::Value { payloads, .. } => {
+            ObjectRow::Value { payloads, document, .. } => {
+                if document.size > 0 {
+                    self.remove_document(group, record, payloads.first_slot, *document)?;
+                }
                 for (slot, _) in payloads.iter() {
                     let key = keys::encode_payload(group, slot);
                     let payload = rows::get_referenced_payload(&self.rows, &key)?;

@@ -19,6 +19,7 @@
 //! | `PayloadDueTimes` | group, due time, version, ordinal | `true` |
 //! | `PayloadTargets` | group, latency target in microseconds, version, ordinal | `true` |
 //! | `UnstampedGroups` | counter of the TTL mark | group |
+//! | `SearchPages` | group, slot after the last document of the page | `StoredPage` |
 //! | `Erasure` | | `ErasureRecord` |
 //! | `Deletions` | sequence number | hash of a deleted group or namespace |
 //! | `Uploads` | | the packs of the open uploads |
@@ -76,6 +77,7 @@ pub(crate) enum Table {
     TagMarkerCounts = 41,
     InlinePayloads = 70,
     Backups = 80,
+    SearchPages = 90,
 }
 
 /// A row key or a prefix of one.

@@ -44,6 +44,7 @@ mod request;
 mod request_results;
 mod requirement;
 mod rows;
+pub mod search;
 mod shard_extension;
 mod split;
 pub mod tags;
@@ -223,6 +224,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
                 .into_iter()
                 .try_for_each(|new| writer.replace_trimmed_payload(new, time))?;
         }
+        Command::StoreSearchPages(write) => writer.store_search_pages(write)?,
         Command::Backup(step) => return writer.apply_backup_step(step),
         Command::Split { .. } => {}
         Command::Resume { term } => writer.skip_lost_versions(term),

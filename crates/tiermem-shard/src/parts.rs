@@ -49,6 +49,9 @@ pub struct PayloadExtension {
     /// The [`PartState::load_time`] before its import, which is therefore no access to it.
     #[serde(rename = "i", skip_serializing_if = "is_default")]
     pub ignored_load_time: AgingTime,
+    /// The size of the search fields with which it begins.
+    #[serde(rename = "s", skip_serializing_if = "is_default")]
+    pub search_field_size: u32,
 }
 
 /// What the group row stores about the placement of its payloads.

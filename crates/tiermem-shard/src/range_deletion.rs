@@ -75,8 +75,13 @@ impl RangeDeletion {
 impl GroupRecord {
     /// Whether `object`, which is stored under `key`, has been deleted.
     pub(crate) fn is_object_hidden(&self, key: &[u8], object: &ObjectRow) -> bool {
+        self.is_version_hidden(key, object.version())
+    }
+
+    /// As [`Self::is_object_hidden`], for an object with `object_version`.
+    pub(crate) fn is_version_hidden(&self, key: &[u8], object_version: u64) -> bool {
         self.range_deletions.iter().any(|RangeDeletion { version, rows, .. }| {
-            object.version() < *version && rows.contains(key)
+            object_version < *version && rows.contains(key)
         })
     }
 

@@ -176,7 +176,7 @@ impl Planner<'_> {
             if let Some(row) = self.get_object(&read.name)? {
                 let length = if read.metadata_only { 0 } else { read.length.unwrap_or(u64::MAX) };
                 let bytes = read.offset..read.offset.saturating_add(length);
-                let object = self.plan_object(read.name.clone(), row, bytes)?;
+                let object = self.plan_object(read.name.clone(), row, bytes, read.search_fields)?;
                 self.response.objects.push(object);
             }
             true
@@ -221,7 +221,7 @@ impl Planner<'_> {
                 break;
             }
             let name = keys::decode_object_name(&key, prefix_length)?;
-            page.objects.push(self.plan_object(name, object, bytes.clone())?);
+            page.objects.push(self.plan_object(name, object, bytes.clone(), false)?);
         }
         self.response.ranges.push(page);
         Ok(self.remaining_rows.is_none())
@@ -282,6 +282,7 @@ impl Planner<'_> {
         name: String,
         row: ObjectRow,
         bytes: Range<u64>,
+        selects_search_fields: bool,
     ) -> Result<api::Object> {
         let mut object = api::Object {
             name,
@@ -291,8 +292,15 @@ impl Planner<'_> {
             ..api::Object::default()
         };
         match row {
-            ObjectRow::Value { metadata, payloads, .. } => {
-                object.metadata = metadata;
+            ObjectRow::Value { metadata, payloads, document, .. } => {
+                let field_size = u64::from(document.size);
+                let bytes = match selects_search_fields {
+                    true => bytes.start..bytes.end.min(field_size),
+                    false => {
+                        bytes.start.saturating_add(field_size)..bytes.end.saturating_add(field_size)
+                    }
+                };
+                (object.metadata, object.size) = (metadata, object.size - field_size);
                 object.data_length = self.add_slices(payloads.iter(), bytes)?;
             }
             ObjectRow::Trace(trace) => {

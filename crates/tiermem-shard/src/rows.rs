@@ -172,6 +172,9 @@ pub(crate) enum ObjectRow {
         metadata: BTreeMap<String, String>,
         payloads: PayloadRun,
         target: Option<Target>,
+        /// The row of a value without search fields ends before it, as in format 5.
+        #[serde(skip_serializing_if = "codec::is_default")]
+        document: codec::Extension<crate::search::DocumentShape>,
     },
     Trace(TraceRow),
 }
@@ -215,6 +218,7 @@ impl ObjectRow {
         }
     }
 
+    /// The size of a value includes its search fields.
     pub fn size(&self) -> u64 {
         match self {
             Self::Value { payloads, .. } => payloads.size(),

@@ -55,6 +55,13 @@ pub struct PayloadReplacement {
 }
 
 impl GroupRecord {
+    /// Returns a slot with the version of `sibling` that has never been used.
+    pub(crate) fn allocate_sibling_slot(&mut self, sibling: Slot) -> Slot {
+        let ordinal = FIRST_ORDINAL + (self.extension.replacement_count % ORDINAL_COUNT) as u32;
+        self.extension.replacement_count += 1;
+        Slot { ordinal, ..sibling }
+    }
+
     /// False if the group has no [`TrimmedPayload`].
     pub fn may_have_trimmed_payloads(&self) -> bool {
         let Usage { fresh_bytes, warm_bytes, cold_bytes } = self.usage;
@@ -152,9 +159,7 @@ impl Writer<'_> {
             return Ok(());
         }
 
-        let ordinal = FIRST_ORDINAL + (record.extension.replacement_count % ORDINAL_COUNT) as u32;
-        record.extension.replacement_count += 1;
-        let slot = Slot { ordinal, ..old.slot };
+        let slot = record.allocate_sibling_slot(old.slot);
         self.remove_payload(&keys::encode_payload(group, old.slot), &old.record)?;
         record.usage.decrease(old.record.usage())?;
         let NewPayload { id, size, checksum, locations, .. } = suffix;

@@ -11,6 +11,7 @@ use tiermem_storage::{Result, StorageError, index::IndexRead};
 use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders, is_reachable, measure_redundancy};
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, ChunkRow, Garbage, GarbageKind, NamespaceRow, ObjectRow, ShardRow};
+use crate::search::{SearchState, list_stored_pages, scan_documents};
 use crate::ttl_stamps::list_unstamped_groups;
 use crate::{
     FileRecord, GroupOverrides, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, Usage,
@@ -52,7 +53,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
     verify_ttl_marks(index, &shard_row)?;
 
     let mut audit = Audit::default();
-    let (mut object_count, mut chunk_count) = (0, 0);
+    let (mut object_count, mut chunk_count, mut page_count) = (0, 0, 0);
     for (group, record) in &groups {
         let contents = read_contents(index, group, record)?;
         verify_group(index, shard, group, record, &contents)?;
@@ -63,6 +64,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
         )?;
         object_count += contents.object_count;
         chunk_count += contents.chunk_count;
+        page_count += verify_documents(index, group, record, &contents.search)?;
         for payload in contents.payloads.values() {
             let intact = payload.locations.iter().filter(|location| {
                 is_reachable(location, membership) && !files[&location.file].is_damaged
@@ -81,6 +83,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
             (Table::DueTimes, due_count.count() as u64),
             (Table::Objects, object_count),
             (Table::Chunks, chunk_count),
+            (Table::SearchPages, page_count),
             (Table::Payloads, audit.live_payload_count),
         ] {
             let row_count = RowRange::of_table(table).scan(index).count() as u64;
@@ -107,6 +110,8 @@ struct Contents {
     metadata_bytes: u64,
     /// Only the object counts are set.
     overrides: GroupOverrides,
+    /// Only the totals are set.
+    search: SearchState,
     payloads: BTreeMap<Slot, PayloadRecord>,
 }
 
@@ -128,6 +133,11 @@ fn read_contents(
         contents.overrides.add_object(object.kind(), object.target());
         contents.logical_bytes += object.size();
         contents.metadata_bytes += record.measure_object(group, &key, &object);
+        if let ObjectRow::Value { document, .. } = &object
+            && document.size > 0
+        {
+            contents.search.add_document(object.version(), **document);
+        }
         if record.is_object_hidden(&key, &object) {
             continue;
         }
@@ -182,7 +192,31 @@ fn read_contents(
             check(is_unique, format_args!("two objects of {group:?} refer to {slot:?}"))?;
         }
     }
+    for page in list_stored_pages(index, group, record)? {
+        let payload = rows::get_referenced_payload(index, &keys::encode_payload(group, page.slot))?;
+        contents.search.paged_count += u64::from(page.document_count);
+        contents.payloads.insert(page.slot, payload);
+    }
     Ok(contents)
+}
+
+/// Checks the search state against `counted`, and that each page has exactly the documents of its
+/// slots. Returns the number of pages.
+fn verify_documents(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    counted: &SearchState,
+) -> Result<u64> {
+    let state = record.get_search_state();
+    check_equal(format_args!("the search state of {group:?}"), state, &state.with_totals(counted))?;
+    let pages = list_stored_pages(index, group, record)?;
+    let ranges = pages.iter().map(|page| (page.slots.clone(), page.document_count.into()));
+    for (slots, stored) in ranges.chain([(record.get_document_slots(), state.document_count)]) {
+        let count = scan_documents(index, group, slots.clone()).count() as u64;
+        check_equal(format_args!("the document count of {slots:?} in {group:?}"), stored, count)?;
+    }
+    Ok(pages.len() as u64)
 }
 
 fn verify_group(

@@ -10,6 +10,7 @@
 //! Groups are hashed to partitions, each with its own lock. The budget and the eviction order are
 //! global. A partition is locked before the history, and never together with another partition.
 
+mod attachment;
 mod erasure;
 mod group;
 mod history;

@@ -9,6 +9,8 @@ use crate::{StorageError, Workers};
 
 /// Bounds the concurrent file operations of background tasks, and the memory of their threads.
 const MAX_BACKGROUND_IO_THREAD_COUNT: usize = 16;
+/// With it, a computation gets a third of the CPU time of a request worker on the same core.
+const COMPUTATION_NICENESS: i32 = 5;
 
 /// Spawns the tasks of one node. A shutdown, a fatal error or a simulated crash stops them all.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +28,8 @@ pub struct Tasks {
 struct Runtimes {
     foreground: Workers,
     background: Handle,
+    /// Only its blocking threads are used.
+    computation: Handle,
 }
 
 impl Tasks {
@@ -40,14 +44,23 @@ impl Tasks {
                 .thread_name("background-io")
                 .max_blocking_threads(MAX_BACKGROUND_IO_THREAD_COUNT)
                 .build()?;
-            let handle = runtime.handle().clone();
+            let computation = Builder::new_current_thread()
+                .thread_name("computation")
+                .max_blocking_threads(std::thread::available_parallelism()?.get())
+                .on_thread_start(|| _ = rustix::process::nice(COMPUTATION_NICENESS))
+                .build()?;
+            let handles = (runtime.handle().clone(), computation.handle().clone());
+            let run = move || {
+                runtime.block_on(token.cancelled());
+                drop(computation);
+            };
             let thread = std::thread::Builder::new().name("background".into());
-            thread.spawn(move || runtime.block_on(token.cancelled())).map(|_| handle)
+            thread.spawn(run).map(|_| handles)
         };
-        let background = start_thread().map_err(|error: std::io::Error| {
+        let (background, computation) = start_thread().map_err(|error: std::io::Error| {
             StorageError::Fatal(format!("cannot start the background thread: {error}"))
         })?;
-        tasks.runtimes = Some(Arc::new(Runtimes { foreground, background }));
+        tasks.runtimes = Some(Arc::new(Runtimes { foreground, background, computation }));
         Ok(tasks)
     }
 
@@ -66,6 +79,19 @@ impl Tasks {
             Some(runtimes) => drop(runtimes.background.spawn(self.bind(future))),
             None => self.spawn(future),
         }
+    }
+
+    /// Runs CPU-bound `work` on a thread of a lower priority. It completes even if the future is dropped.
+    pub async fn run_computation<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, StorageError> {
+        let Some(runtimes) = &self.runtimes else {
+            tokio::task::yield_now().await;
+            return Ok(work());
+        };
+        let result = runtimes.computation.spawn_blocking(work).await;
+        result.map_err(|error| StorageError::Unavailable(format!("a computation failed: {error}")))
     }
 
     /// Wraps `future` so that it is not polled again after the node stops.

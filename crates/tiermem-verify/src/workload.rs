@@ -1,6 +1,7 @@
 //! Concurrent commits, reads and moves on shared groups, recorded in a history.
 
 mod byte_ranges;
+mod searches;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -30,6 +31,8 @@ pub trait Store: Send + Sync {
     async fn commit(&self, request: api::CommitRequest) -> Result<api::CommitResponse>;
     /// Reads, with all data inline.
     async fn read(&self, request: api::ReadRequest) -> Result<api::ReadResponse>;
+    /// Searches.
+    async fn search(&self, request: api::SearchRequest) -> Result<api::SearchResponse>;
     /// Migrates a group.
     async fn move_group(&self, request: api::MoveRequest) -> Result<()>;
 }
@@ -77,6 +80,7 @@ pub struct Workload {
     /// The group and the logical end time of each call that set a short TTL.
     pub(crate) short_ttls: parking_lot::Mutex<Vec<(String, i64)>>,
     write_count: AtomicU64,
+    has_searches: AtomicBool,
     is_stopped: AtomicBool,
 }
 
@@ -109,6 +113,7 @@ impl Workload {
             counts: Counts::default(),
             short_ttls: Default::default(),
             write_count: AtomicU64::new(0),
+            has_searches: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
         }
     }
@@ -169,6 +174,8 @@ impl Workload {
                 CommitOutcome::Applied { version, .. } => Some(version),
                 _ => None,
             }
+        } else if self.should_search(random) {
+            self.search(store, group, random).await.ok().map(|snapshot| snapshot.version)
         } else {
             let tail = random.random_bool(0.95).then(|| random.random_range(1..10));
             let snapshot = self.read(store, group, tail, random.random_bool(0.7)).await;
@@ -181,7 +188,10 @@ impl Workload {
     pub async fn run_reader(&self, store: &dyn Store, seed: u64) {
         let mut random = SmallRng::seed_from_u64(seed);
         while !self.is_stopped() {
-            let _ = self.read(store, 0, Some(2), true).await;
+            let _ = match self.should_search(&mut random) {
+                true => self.search(store, 0, &mut random).await,
+                false => self.read(store, 0, Some(2), true).await,
+            };
             self.pause(&mut random).await;
         }
     }
@@ -241,6 +251,7 @@ impl Workload {
             name: name.to_string(),
             kind: [Kind::State, Kind::Vector, Kind::Blob][usize::from(*name) % 3].into(),
             data: derive_bytes(*id),
+            search: self.derive_search_fields(*id),
             ..api::Put::default()
         });
         let records: Vec<Bytes> = commit.records.iter().map(|id| derive_bytes(*id)).collect();

@@ -81,6 +81,8 @@ enum Command {
     Put(data::PutArguments),
     /// Write an object to standard output or a file
     Get(data::GetArguments),
+    /// Find objects by vector, keywords and attributes
+    Search(data::SearchArguments),
     /// Append records to a trace
     Append(data::AppendArguments),
     /// Print the newest records of a trace
@@ -165,6 +167,7 @@ impl Command {
             Self::Status(arguments) => arguments.print_cluster().await,
             Self::Put(arguments) => arguments.run().await,
             Self::Get(arguments) => arguments.run().await,
+            Self::Search(arguments) => arguments.run().await,
             Self::Append(arguments) => arguments.run().await,
             Self::Tail(arguments) => arguments.run().await,
             Self::Trim(arguments) => arguments.run().await,

@@ -101,6 +101,7 @@ impl Traffic {
                 metadata: Default::default(),
                 if_absent: false,
                 payloads: vec![payload],
+                document: None,
             },
         });
         let request = RequestKey { issue_time_us: number, nonce: [0; 16] };

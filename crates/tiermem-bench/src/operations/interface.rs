@@ -193,7 +193,7 @@ async fn call_client(client: &Client, step: &Step) -> Result<Answer> {
         }
         Operation::DeleteGroup => group.commit().delete_group(),
         Operation::Get { name, offset, length } => {
-            let selection = ObjectRead { name, offset, length, metadata_only: false };
+            let selection = ObjectRead { name, offset, length, ..Default::default() };
             let objects = group.read().object_with(selection).await?.objects.into_values();
             return Ok(Answer::Values(objects.map(|object| object.data).collect()));
         }

@@ -355,6 +355,10 @@ impl Memory for MockNode {
         Err(Status::unimplemented("Stat"))
     }
 
+    async fn search(&self, _: Request<SearchRequest>) -> Reply<SearchResponse> {
+        Err(Status::unimplemented("Search"))
+    }
+
     async fn explain(&self, _: Request<ExplainRequest>) -> Reply<ExplainResponse> {
         Err(Status::unimplemented("Explain"))
     }

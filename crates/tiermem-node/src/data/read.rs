@@ -7,6 +7,7 @@ pub(super) mod export;
 mod export_spool;
 mod inline_source;
 mod permits;
+pub(super) mod search;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -122,6 +122,7 @@ impl TestShard {
                 metadata: BTreeMap::new(),
                 if_absent: false,
                 payloads: vec![NewPayload { id, size, checksum: 0, locations, inline_data: None }],
+                document: None,
             }
         };
         let operations = (0..count).map(&mut build_put).collect();

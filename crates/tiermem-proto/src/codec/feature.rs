@@ -143,6 +143,9 @@ impl Feature {
     /// Map: a node converts its Raft log from the files of raft-engine to its own frames.
     pub const FRAMED_LOG: Self = Self(ClusterVersion::V6);
 
+    /// Shard: a value may have search fields, and an entry stores the index pages of such values.
+    pub const SEARCH: Self = Self(ClusterVersion::V6);
+
     /// Map: a seed writes a join marker to the archive before it registers a new node.
     pub const JOIN_MARKERS: Self = Self(ClusterVersion::V6);
 

@@ -33,6 +33,7 @@ implement_addressed!(
     MoveRequest,
     PrefetchRequest,
     ReadRequest,
+    SearchRequest,
     SetOverridesRequest,
     StatRequest
 );

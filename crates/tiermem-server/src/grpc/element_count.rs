@@ -9,6 +9,7 @@ use super::method::DataMethod;
 
 /// One operation can be an append, its record and its initial offset.
 const MAX_ELEMENT_COUNT: u64 = 3 * MAX_OPERATION_COUNT;
+const MAX_TOTAL_EMBEDDING_COUNT: u64 = 20 * MAX_OPERATION_COUNT;
 
 /// The messages that have repeated fields, or contain such messages.
 #[derive(Clone, Copy)]
@@ -17,6 +18,7 @@ enum MessageType {
     CommitPart,
     CommitRequest,
     Put,
+    SearchFields,
     /// `Append` and `CommitPart.AppendRecords`.
     Append,
     ReadRequest,
@@ -25,6 +27,7 @@ enum MessageType {
 #[derive(Default)]
 struct Totals {
     element_count: u64,
+    embedding_count: u64,
     metadata_key_count: u64,
 }
 
@@ -62,6 +65,11 @@ fn count_elements(
                 metadata_key_count += 1;
                 (false, None)
             }
+            (Put, 6) => (false, Some(SearchFields)),
+            (SearchFields, 1) => {
+                totals.embedding_count += 1;
+                (false, None)
+            }
             _ => continue,
         };
         totals.element_count += u64::from(is_element);
@@ -69,6 +77,8 @@ fn count_elements(
             format!("{MAX_OPERATION_COUNT} operations or selections")
         } else if metadata_key_count > MAX_METADATA_BYTES {
             format!("{MAX_METADATA_BYTES} bytes of metadata for an object")
+        } else if totals.embedding_count > MAX_TOTAL_EMBEDDING_COUNT {
+            format!("{MAX_TOTAL_EMBEDDING_COUNT} embeddings")
         } else {
             value_type.map_or(Ok(()), |value_type| count_elements(value_type, value, totals))?;
             continue;

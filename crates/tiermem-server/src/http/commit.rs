@@ -120,7 +120,7 @@ impl From<Condition> for api::Condition {
 
 impl From<Put> for api::Put {
     fn from(Put { name, data, kind, metadata, if_absent }: Put) -> Self {
-        Self { name: name.0, kind: kind as i32, data: data.0, metadata, if_absent }
+        Self { name: name.0, kind: kind as i32, data: data.0, metadata, if_absent, search: None }
     }
 }
 

@@ -197,6 +197,7 @@ async fn open_value(
             offset: range.start,
             length: (range.end < u64::MAX).then(|| range.end - range.start),
             metadata_only: range.is_empty(),
+            search_fields: false,
         }],
         no_touch: !touch,
         ..Default::default()

@@ -135,7 +135,7 @@ pub(super) async fn read_group(
 
 impl From<ObjectRead> for api::ObjectRead {
     fn from(ObjectRead { name, offset, length, metadata_only }: ObjectRead) -> Self {
-        Self { name: name.0, offset, length, metadata_only }
+        Self { name: name.0, offset, length, metadata_only, search_fields: false }
     }
 }
 

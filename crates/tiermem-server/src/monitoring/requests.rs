@@ -37,13 +37,14 @@ pub(crate) enum Operation {
     List,
     DeleteNamespace,
     ExportGroup,
+    Search,
 }
 
 const READ_TIERS: &[Tier] = &[Tier::Unspecified, Tier::Dram, Tier::Nvme, Tier::Archive];
 const NO_TIER: &[Tier] = &[Tier::Unspecified];
 
 /// The name and the tiers of each [`Operation`], in the order of its variants.
-const OPERATIONS: [(&str, &[Tier]); 13] = [
+const OPERATIONS: [(&str, &[Tier]); 14] = [
     ("read", READ_TIERS),
     ("large_read", READ_TIERS),
     ("commit", &[Tier::Nvme]),
@@ -57,6 +58,7 @@ const OPERATIONS: [(&str, &[Tier]); 13] = [
     ("list", NO_TIER),
     ("delete_namespace", NO_TIER),
     ("export_group", NO_TIER),
+    ("search", NO_TIER),
 ];
 
 impl Operation {
@@ -95,6 +97,7 @@ macro_rules! define_operations {
 
 define_operations!(
     CommitResponse => Commit,
+    SearchResponse => Search,
     StatResponse => Stat,
     MoveResponse => Move,
     ExplainResponse => Explain,

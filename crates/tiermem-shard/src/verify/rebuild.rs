@@ -117,7 +117,9 @@ impl Writer<'_> {
         if let Ok(Some(record)) = rows::get_group_row(&self.rows, group) {
             self.set_tag(group, record.created_version, "", false)?;
         }
-        for table in [Table::Groups, Table::Objects, Table::Chunks, Table::Payloads] {
+        for table in
+            [Table::Groups, Table::Objects, Table::Chunks, Table::Payloads, Table::SearchPages]
+        {
             let range = keys::encode_group(table, group).into_prefix_range();
             for (key, _) in self.read_rows(&range, usize::MAX)? {
                 self.delete_object_row(&key)?;
@@ -202,6 +204,9 @@ impl Writer<'_> {
             (contents.object_count, contents.logical_bytes);
         if let Some(bytes) = &mut record.extension.metadata_bytes {
             *bytes = contents.metadata_bytes;
+        }
+        if let Some(state) = &mut record.extension.search {
+            **state = state.with_totals(&contents.search);
         }
         let GroupOverrides { own, inherited, .. } = record.overrides;
         record.overrides = GroupOverrides { own, inherited, ..contents.overrides };

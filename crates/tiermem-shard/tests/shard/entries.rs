@@ -39,6 +39,7 @@ pub fn create_commit_with_all_fields() -> Command {
             metadata: [("k".into(), "v".into())].into(),
             if_absent: true,
             payloads: vec![create_payload(8, 9)],
+            document: None,
         },
         Operation::Append {
             name: "t".into(),
@@ -161,6 +162,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             metadata,
             if_absent,
             payloads,
+            document: None,
         },
     );
     let append = ("[st]", generate_payloads(), initial_offset).prop_map(

@@ -282,7 +282,7 @@ pub fn create_payload(sequence: u64, size: u32) -> NewPayload {
 
 pub fn build_put(name: &str, payloads: Vec<NewPayload>) -> Operation {
     let (kind, metadata) = (ObjectKind::State, Default::default());
-    Operation::Put { name: name.into(), kind, metadata, if_absent: false, payloads }
+    Operation::Put { name: name.into(), kind, metadata, if_absent: false, payloads, document: None }
 }
 
 /// An append with one record for each payload.

@@ -90,6 +90,7 @@ impl Simulation {
                 kind: ObjectKind::Blob,
                 if_absent: self.random.random_bool(0.3),
                 payloads,
+                document: None,
             },
             choice => {
                 let mut remaining: u32 = payloads.iter().map(|payload| payload.size).sum();
@@ -342,6 +343,7 @@ impl Simulation {
                 offset: self.choose_length().unwrap_or(0),
                 length: self.choose_length(),
                 metadata_only: self.random.random_bool(0.2),
+                search_fields: false,
             }],
             ranges: vec![
                 api::RangeRead { limit: 100, ..Default::default() },

@@ -25,6 +25,8 @@ pub(super) enum Queue {
 pub(super) struct Group {
     /// Each copy, with the counter of its last use.
     copies: BTreeMap<PayloadId, (Bytes, u64)>,
+    /// With its charge in bytes.
+    pub attachment: Option<(super::attachment::Attachment, u64)>,
     pub recency: Recency,
     pub charged_bytes: u64,
     pub payload_bytes: u64,
@@ -47,6 +49,7 @@ impl Group {
         let charged_bytes = compute_group_charge(key);
         Self {
             copies: BTreeMap::new(),
+            attachment: None,
             recency,
             charged_bytes,
             payload_bytes: 0,
@@ -74,7 +77,10 @@ impl Group {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.copies.is_empty() && !self.is_resident && self.reserved_bytes == 0
+        self.copies.is_empty()
+            && self.attachment.is_none()
+            && !self.is_resident
+            && self.reserved_bytes == 0
     }
 
     pub fn insert_copy(&mut self, id: PayloadId, data: Bytes) {

@@ -108,6 +108,10 @@ impl Store for Monitor {
         self.record_result(self.client.read(request).await, |all| &mut all.reads)
     }
 
+    async fn search(&self, request: api::SearchRequest) -> Result<api::SearchResponse> {
+        self.record_result(self.client.search(request).await, |all| &mut all.reads)
+    }
+
     async fn move_group(&self, request: api::MoveRequest) -> Result<()> {
         self.record_result(self.client.move_group(request).await.map(drop), |all| &mut all.moves)
     }

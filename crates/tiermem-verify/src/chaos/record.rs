@@ -52,7 +52,12 @@ pub async fn run_recording(options: &RecordOptions) -> Result<Vec<Result<()>>> {
         if second % ROUND_SECONDS == 0 {
             rounds.last().inspect(|traffic| traffic.stop());
             let seed = options.seed.wrapping_add(second << 32);
-            rounds.push(Traffic::start(&store, &format!("{prefix}-r{}", rounds.len() + 1), seed));
+            rounds.push(Traffic::start(
+                &store,
+                &format!("{prefix}-r{}", rounds.len() + 1),
+                seed,
+                false,
+            ));
         }
         sleep_until(start + Duration::from_secs(second + 1)).await;
         let current = store.get_statistics();

@@ -113,7 +113,8 @@ pub async fn run_chaos(options: &ChaosOptions) -> Result<ChaosReport> {
     let (deadline, mut passed_count) = (Instant::now() + options.duration, 0);
     let failure = loop {
         let round = passed_count + 1;
-        let mut traffic = Traffic::start(&run.store, &format!("r{round}"), run.random.random());
+        let mut traffic =
+            Traffic::start(&run.store, &format!("r{round}"), run.random.random(), true);
         let duration = options.round_duration.min(options.duration);
         match run.run_round(round, &mut traffic, duration, deadline).await {
             Ok(is_last) => {

@@ -49,7 +49,7 @@ pub(super) struct FinalState {
 
 impl Traffic {
     /// Starts clients on the groups whose names begin with `prefix`, which must be absent.
-    pub fn start(store: &Arc<Monitor>, prefix: &str, seed: u64) -> Self {
+    pub fn start(store: &Arc<Monitor>, prefix: &str, seed: u64, has_searches: bool) -> Self {
         let small = Arc::new(Workload::new(WorkloadOptions {
             prefix: format!("{prefix}-small"),
             group_count: SMALL_GROUP_COUNT,
@@ -64,6 +64,9 @@ impl Traffic {
             large_bytes: 6 << 20,
             max_pause: Duration::from_millis(400),
         }));
+        if has_searches {
+            small.enable_searches();
+        }
         let roles = [
             (&small, Role::Client, 8),
             (&small, Role::Reader, 1),

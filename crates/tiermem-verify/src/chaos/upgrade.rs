@@ -142,7 +142,7 @@ pub async fn run_upgrade(options: &UpgradeOptions) -> Result<String> {
     let testbed = Testbed::start(ClusterOptions::new(&options.binary)).await?;
     let client = testbed.cluster.create_client();
     let monitor = Arc::new(Monitor::new(client.clone()));
-    let mut traffic = Traffic::start(&monitor, "upgrade", options.seed);
+    let mut traffic = Traffic::start(&monitor, "upgrade", options.seed, false);
     let mut upgrade =
         Upgrade { options, testbed, client, random: SmallRng::seed_from_u64(options.seed) };
     upgrade.run_steps().await?;

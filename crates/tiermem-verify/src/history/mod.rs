@@ -76,7 +76,8 @@ pub enum Call {
     Commit(Commit, CommitOutcome),
     /// A successful read.
     Read {
-        /// The number of newest records that it asked for; `None` for all.
+        /// The number of newest records that it asked for; `None` for all. A search has 0, and
+        /// knows no offset of the trace.
         tail: Option<u64>,
         /// The answer.
         snapshot: Snapshot,

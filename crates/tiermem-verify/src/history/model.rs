@@ -94,7 +94,7 @@ impl GroupState {
         let first_offset = first_offset.max(self.start_offset as usize);
         self.reveal_version(snapshot.version)
             && snapshot.objects == self.objects
-            && snapshot.first_offset == first_offset as u64
+            && (tail == Some(0) || snapshot.first_offset == first_offset as u64)
             && self.records.skip(first_offset).iter().eq(&snapshot.records)
     }
 }

@@ -164,6 +164,14 @@ impl Store for SimulatedClient {
         self.call(call).await.0
     }
 
+    async fn search(&self, request: api::SearchRequest) -> Result<api::SearchResponse> {
+        let call = |service: Arc<NodeService>| async move {
+            service.get_node()?.page_writer.enable_eager_writes();
+            service.search(DEFAULT_TENANT, &request).await
+        };
+        self.call(call).await.0
+    }
+
     async fn move_group(&self, request: api::MoveRequest) -> Result<()> {
         self.call(|service| async move { service.move_group(DEFAULT_TENANT, &request).await })
             .await

@@ -112,6 +112,10 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
         large_bytes: 80_000,
         max_pause: Duration::from_millis(200),
     }));
+    // Search fields need the newest cluster version.
+    if seed % 19 >= 12 && !shape.has_upgrade {
+        workload.enable_searches();
+    }
     if random.random_bool(0.15) {
         options.config.split.group_count = 4;
     }

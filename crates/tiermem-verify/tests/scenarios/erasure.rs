@@ -27,7 +27,7 @@ async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static st
 }
 
 /// Lists the kinds of storage that have `pattern`.
-async fn find_bytes(scenario: &Scenario, pattern: &[u8]) -> Result<Vec<&'static str>> {
+pub async fn find_bytes(scenario: &Scenario, pattern: &[u8]) -> Result<Vec<&'static str>> {
     let mut contents: Vec<(&str, Bytes)> = Vec::new();
     for storage in scenario.cluster.list_machines().iter().map(|machine| machine.get_storage()) {
         for (file, length) in storage.disk.list_files().await? {

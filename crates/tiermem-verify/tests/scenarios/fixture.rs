@@ -404,6 +404,13 @@ impl Store for DirectClient {
         self.0.read(DEFAULT_TENANT, &request).await
     }
 
+    async fn search(
+        &self,
+        request: api::SearchRequest,
+    ) -> tiermem_proto::Result<api::SearchResponse> {
+        self.0.search(DEFAULT_TENANT, &request).await
+    }
+
     async fn move_group(&self, request: api::MoveRequest) -> tiermem_proto::Result<()> {
         self.0.move_group(DEFAULT_TENANT, &request).await.map(drop)
     }

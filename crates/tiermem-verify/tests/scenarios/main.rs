@@ -36,6 +36,7 @@ mod policy;
 mod promotions;
 mod reconciler;
 mod scrubs;
+mod search;
 mod slow_nodes;
 mod space_pressure;
 mod splits;

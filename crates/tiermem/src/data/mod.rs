@@ -5,6 +5,7 @@ mod group;
 mod object;
 mod overrides;
 mod prefetch;
+mod search;
 mod trace;
 
 pub use explain::ExplainArguments;
@@ -12,4 +13,5 @@ pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments, de
 pub use object::{GetArguments, PutArguments};
 pub use overrides::OverrideArguments;
 pub use prefetch::PrefetchArguments;
+pub use search::SearchArguments;
 pub use trace::{AppendArguments, TailArguments, TrimArguments};

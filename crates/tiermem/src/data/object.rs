@@ -9,11 +9,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::TryStreamExt;
-use tiermem_client::api::ObjectRead;
+use tiermem_client::api::{Embedding, ObjectRead};
 use tiermem_client::{
     CommitBuilder, CommitResult, Download, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, limits,
 };
 
+use super::search::parse_embedding;
 use crate::address::Address;
 use crate::connection::Connection;
 use crate::output::{StdoutClosed, print_diagnostic, print_line, write_stdout};
@@ -38,6 +39,15 @@ pub struct PutArguments {
     /// Entry of user metadata; repeatable
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata)]
     metadata: Vec<(String, String)>,
+    /// Vector by which `search` finds the object, such as '[0.1, 0.2]'; repeatable
+    #[arg(long, value_name = "JSON", value_parser = parse_embedding, allow_hyphen_values = true)]
+    embedding: Vec<Embedding>,
+    /// Text by which `search` finds the object
+    #[arg(long, allow_hyphen_values = true)]
+    text: Option<String>,
+    /// JSON object for the filters of `search`
+    #[arg(long, value_name = "JSON")]
+    attributes: Option<String>,
     /// Fail unless the group has this version; 0 requires that it is absent
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
@@ -127,6 +137,10 @@ impl PutArguments {
         for (key, value) in &self.metadata {
             put = put.metadata(key, value);
         }
+        put =
+            self.embedding.iter().fold(put, |put, embedding| put.embedding(&embedding.values[..]));
+        put = self.text.iter().fold(put, Put::text);
+        put = self.attributes.iter().fold(put, Put::attributes);
         let put = if self.if_absent { put.if_absent() } else { put };
         let commit = group.commit().put_with(name, put);
         match self.if_version {
@@ -163,7 +177,7 @@ impl GetArguments {
     pub async fn run(self) -> Result<()> {
         let Self { address, output, offset, length, no_touch, connection } = self;
         let (group, name) = address.resolve_object(&connection.create_client()?)?;
-        let selection = ObjectRead { name: name.to_owned(), offset, length, metadata_only: false };
+        let selection = ObjectRead { name: name.to_owned(), offset, length, ..Default::default() };
         let download = group.download_with(selection, !no_touch).await?;
         let mut download = download.ok_or_else(|| address.report_absent())?;
         ensure!(

@@ -61,7 +61,10 @@ pub fn is_system_error(error: &anyhow::Error) -> bool {
 /// Checks the sizes in `page`, and returns the length of its data.
 pub fn measure_page(page: &ExportPage) -> Result<u64> {
     for entry in &page.entries {
-        limits::validate_object_size(&entry.name, entry.size)?;
+        let value_size = entry.size.checked_sub(entry.search_field_size.into());
+        let value_size = value_size
+            .with_context(|| format!("{:?} is smaller than its search fields", entry.name))?;
+        limits::validate_object_size(&entry.name, value_size)?;
         let record_bytes: u64 = entry.record_sizes.iter().copied().map(u64::from).sum();
         let expected = if entry.kind() == Kind::Trace { entry.size } else { 0 };
         ensure!(

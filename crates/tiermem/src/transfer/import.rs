@@ -428,13 +428,19 @@ async fn commit_page(
         Ok(data.map(|data| (data, reader)))
     });
     let chunks = chunks.inspect_ok(move |data| progress.add_bytes(data.len() as u64));
-    let (mut data, mut large_value) = (Bytes::new(), None);
-    if size > MAX_BUFFERED_PAGE_BYTES {
-        large_value = Some(Put::from_stream(chunks));
+    let (mut data, mut large_value) = if size > MAX_BUFFERED_PAGE_BYTES {
+        let (mut chunks, mut start) = (Box::pin(chunks), Vec::new());
+        let field_size = page.entries[0].search_field_size as usize;
+        while start.len() < field_size {
+            start.extend(chunks.try_next().await?.context("a page ends within search fields")?);
+        }
+        let remainder = stream::iter([Ok(start.split_off(field_size).into())]);
+        (Bytes::from(start), Some(Put::from_stream(futures::StreamExt::chain(remainder, chunks))))
     } else {
-        data = chunks.try_collect::<Vec<_>>().await?.concat().into();
+        let data = Bytes::from(chunks.try_collect::<Vec<_>>().await?.concat());
         ensure!(data.len() as u64 == size, "a page has {} bytes, expected {size}", data.len());
-    }
+        (data, None)
+    };
     for entry in &page.entries {
         if entry.kind() == Kind::Trace {
             let records = entry.record_sizes.iter().map(|size| data.split_to(*size as usize));
@@ -444,8 +450,16 @@ async fn commit_page(
             }
             continue;
         }
-        let put =
-            large_value.take().unwrap_or_else(|| Put::new(data.split_to(entry.size as usize)));
+        let fields = data.split_to(entry.search_field_size as usize);
+        let value_size = entry.size as usize - fields.len();
+        let mut put = large_value.take().unwrap_or_else(|| Put::new(data.split_to(value_size)));
+        if !fields.is_empty() {
+            let fields = prost::Message::decode(fields).context("cannot decode search fields")?;
+            put = put.search_fields(tiermem_client::api::SearchFields {
+                allow_mixed_dimensions: true,
+                ..fields
+            });
+        }
         let put = entry.metadata.iter().fold(put, |put, (key, value)| put.metadata(key, value));
         commit = commit.put_with(&entry.name, put.kind(entry.kind()));
     }

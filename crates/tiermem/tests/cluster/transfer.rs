@@ -338,7 +338,7 @@ async fn damaged_export_is_refused_before_any_write() {
         (data, |data| data.extend(data.clone()), damaged),
         (manifest, |data| data.truncate(50), damaged),
         (manifest, |data| replace_text(data, "source", "sourcf"), "the checksum does not match"),
-        (manifest, |data| replace_text(data, r#"version": 2"#, r#"version": 3"#), "version 3"),
+        (manifest, |data| replace_text(data, r#"version": 3"#, r#"version": 4"#), "version 4"),
     ];
     for (name, damage, expected) in cases {
         let path = fixture.get_path().join(name);

@@ -71,9 +71,11 @@ fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Ope
     }));
     operations.extend(header.deletes.into_iter().map(|name| Operation::Delete { name }));
     let mut values = values.into_iter();
-    for (put, Value { kind, payloads, .. }) in header.puts.into_iter().zip(values.by_ref()) {
+    for (put, Value { kind, payloads, document, .. }) in
+        header.puts.into_iter().zip(values.by_ref())
+    {
         let api::Put { name, metadata, if_absent, .. } = put;
-        operations.push(Operation::Put { name, kind, metadata, if_absent, payloads });
+        operations.push(Operation::Put { name, kind, metadata, if_absent, payloads, document });
     }
     for (append, Value { record_sizes, payloads, .. }) in header.appends.into_iter().zip(values) {
         let initial_offset = header.initial_offsets.get(&append.name).copied();

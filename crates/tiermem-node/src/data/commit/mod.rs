@@ -79,14 +79,15 @@ impl PendingCommit {
         let group = GroupKey::new(tenant, &request.namespace, &request.group);
         let shard = node.replicas.find_led_shard(&group)?;
         let mut header = api::CommitRequest { request_id: None, ..request.clone() };
+        let target = CommitTarget { node, shard, group, scope };
         let mut commit = Self {
             request_id: None,
-            values: Values::take_from_request(&mut header),
+            values: Values::take_from_request(&target, &mut header)?,
             header,
             staging: Staging::default(),
-            quota: CommitQuota::find(&node, tenant),
+            quota: CommitQuota::find(&target.node, tenant),
             permit: CommitPermit::new(tenant, request),
-            target: CommitTarget { node, shard, group, scope },
+            target,
         };
         request.request_id.map(|id| commit.replace_request_id(id)).transpose()?;
         Ok(commit)
@@ -185,6 +186,8 @@ impl PendingCommit {
             None => None,
         };
         reach_failpoint(node_id, "Commit.after_copies").await;
+        let may_need_pages = self.header.puts.iter().any(|put| put.search.is_some())
+            || !self.header.deletes.is_empty();
         let commit = PreparedCommit::prepare(&self.target, identity, self.header, self.values)?;
         let result = match counting {
             None => commit.propose().await,
@@ -194,6 +197,10 @@ impl PendingCommit {
                 quota.count_commit(node, shard, (group, bytes), Box::pin(commit.propose())).await
             }
         };
+        if may_need_pages {
+            let CommitTarget { node, shard, group, .. } = &self.target;
+            node.page_writer.record_commit(node, shard, group);
+        }
         result.inspect(|_| self.permit.finish_call())
     }
 

@@ -9,12 +9,14 @@ use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{Location, Result, api, codec};
+use tiermem_shard::search::NewDocument;
 use tiermem_shard::{NewPayload, ObjectKind};
 use tiermem_storage::Payload;
 use tiermem_storage::segment::SegmentWrite;
 
 use super::CommitTarget;
 use super::operation_order::ValueOrder;
+use crate::data::read::search::encode_search_fields;
 
 /// Smaller than for values, because a read of the newest records fetches whole payloads.
 const TRACE_PAYLOAD_BYTES: usize = 256 << 10;
@@ -30,6 +32,7 @@ pub(in crate::data) struct Value {
     pub size: u64,
     pub record_sizes: Vec<u32>,
     pub payloads: Vec<NewPayload>,
+    pub document: Option<NewDocument>,
 }
 
 /// Payloads that are written together, with the index of the value that each belongs to.
@@ -60,18 +63,27 @@ pub(in crate::data) struct Values {
 
 impl Values {
     /// Moves the data out of `request`.
-    pub(super) fn take_from_request(request: &mut api::CommitRequest) -> Self {
+    pub(super) fn take_from_request(
+        target: &CommitTarget,
+        request: &mut api::CommitRequest,
+    ) -> Result<Self> {
         let value_count = request.puts.len() + request.appends.len();
         let mut values = Self { hashers: Vec::with_capacity(value_count), ..Self::default() };
         for put in &mut request.puts {
             let index = values.add_value(put.kind().into());
+            if let Some((fields, document)) =
+                encode_search_fields(&target.node, &target.shard, put)?
+            {
+                values.values[index].document = Some(document);
+                values.queue_bytes(index, fields);
+            }
             values.add_bytes(index, std::mem::take(&mut put.data));
         }
         for append in &mut request.appends {
             let index = values.add_value(ObjectKind::Trace);
             values.add_records(index, std::mem::take(&mut append.records));
         }
-        values
+        Ok(values)
     }
 
     /// The puts, then the appends.
@@ -86,13 +98,23 @@ impl Values {
 
     fn add_value(&mut self, kind: ObjectKind) -> usize {
         self.hashers.push(ValueHasher::default());
-        self.values.push(Value { kind, size: 0, record_sizes: Vec::new(), payloads: Vec::new() });
+        self.values.push(Value {
+            kind,
+            size: 0,
+            record_sizes: Vec::new(),
+            payloads: Vec::new(),
+            document: None,
+        });
         self.values.len() - 1
     }
 
     fn add_bytes(&mut self, value_index: usize, data: Bytes) {
-        self.values[value_index].size += data.len() as u64;
         self.hashers[value_index].add_data(&data);
+        self.queue_bytes(value_index, data);
+    }
+
+    fn queue_bytes(&mut self, value_index: usize, data: Bytes) {
+        self.values[value_index].size += data.len() as u64;
         self.received_bytes += data.len();
         if !data.is_empty() {
             self.received.push_back((value_index, data));

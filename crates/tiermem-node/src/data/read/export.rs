@@ -294,10 +294,14 @@ impl Pager {
             size: object.size,
             record_sizes: Vec::new(),
             start_offset: object.trace_start_offset,
+            search_field_size: 0,
         };
         if object.kind() != Kind::Trace {
-            let objects = vec![api::ObjectRead { name: object.name.clone(), ..Default::default() }];
+            let value = api::ObjectRead { name: object.name.clone(), ..Default::default() };
+            let objects = vec![api::ObjectRead { search_fields: true, ..value.clone() }, value];
             let plan = self.plan_read(api::ReadRequest { objects, ..Default::default() })?;
+            entry.search_field_size = plan.response.objects[0].data_length as u32;
+            entry.size += u64::from(entry.search_field_size);
             return Ok((entry, plan.slices));
         }
         let record_count = object.trace_length - object.trace_start_offset;

@@ -282,6 +282,7 @@ fn commit_write(state: &mut State, write: usize) {
             locations,
             inline_data: None,
         }],
+        document: None,
     };
     if apply_commit(state, write as u8, operation) {
         state.expected_payload = Some(id);

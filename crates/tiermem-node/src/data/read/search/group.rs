@@ -1,0 +1,283 @@
+//! The pages of one snapshot of a group.
+//!
+//! Pages are copies in the DRAM tier, and the layout is the attachment of the group there. They
+//! therefore share its budget, and leave with the group at an eviction or an erasure.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tiermem_holder::is_only_in_archive;
+use tiermem_migration::Leadership;
+use tiermem_proto::{AgingTime, Result};
+use tiermem_search::{GroupScope, Layout, PageBuilder, PageInput, PageSpan, has_documents};
+use tiermem_shard::query::{self, Slice};
+use tiermem_shard::search::scan_documents;
+use tiermem_shard::{GroupRecord, Slot};
+use tiermem_storage::index::Keyspace;
+
+use super::super::bulk::{Parts, PlanSource};
+use super::super::inline_source::InlineSource;
+use super::super::{Reader, SMALL_READ_BYTES, measure_payloads, split_windows};
+use super::{CONCURRENCY, run_step};
+
+/// The payload bytes that one fetch holds.
+const FETCH_BYTES: u64 = 8 << 20;
+/// The charge for a cache, and for each of its spans.
+const CACHE_BYTES: u64 = 3 << 10;
+const SPAN_BYTES: u64 = 256;
+
+/// What the searches of a group share during one term.
+struct GroupCache {
+    leadership: Weak<Leadership>,
+    /// It is locked during an update, so that concurrent searches scan the index once.
+    layout: Arc<tokio::sync::Mutex<Arc<Layout>>>,
+    /// The same for the loads of pages, by the index of their span.
+    load_locks: [tokio::sync::Mutex<()>; CONCURRENCY],
+    /// The latest touch of all documents; `NEVER` while one runs.
+    touch_time: Mutex<Option<AgingTime>>,
+}
+
+impl GroupCache {
+    /// Returns the cache of the group of `reader`. A new one is attached only for a touch.
+    fn find_or_create(reader: &Reader) -> Arc<Self> {
+        let Reader { node, shard, group, .. } = reader;
+        let leadership = node.migrator.get_leadership(shard).ok();
+        let weak = leadership.as_ref().map(Arc::downgrade).unwrap_or_default();
+        Self::find(reader).filter(|cache| cache.leadership.ptr_eq(&weak)).unwrap_or_else(|| {
+            let (layout, touch_time) = Default::default();
+            let load_locks = std::array::from_fn(|_| Default::default());
+            let cache = Arc::new(Self { leadership: weak, layout, load_locks, touch_time });
+            if let Some(time) = reader.touch_time.filter(|_| leadership.is_some()) {
+                node.store.dram.set_attachment(group, cache.clone(), CACHE_BYTES, time);
+            }
+            cache
+        })
+    }
+
+    fn find(reader: &Reader) -> Option<Arc<Self>> {
+        reader.node.store.dram.get_attachment(&reader.group)?.downcast().ok()
+    }
+
+    /// The time with which `reader` may add to DRAM. After an erasure, it must not bring data back.
+    fn get_insertion_time(self: &Arc<Self>, reader: &Reader) -> Option<AgingTime> {
+        reader
+            .touch_time
+            .filter(|_| Self::find(reader).is_some_and(|cache| Arc::ptr_eq(&cache, self)))
+    }
+
+    /// Replaces `layout` by that of `record`, and drops the pages that it no longer has.
+    fn update_layout(
+        self: &Arc<Self>,
+        layout: &mut Arc<Layout>,
+        (reader, rows, record): (&Reader, &Keyspace, &GroupRecord),
+    ) -> Result<Arc<Layout>> {
+        let Reader { node, group, .. } = reader;
+        let new = layout.update(rows, (group, record), || node.store.allocate_payload_id());
+        let old = std::mem::replace(layout, Arc::new(node.member.check_index(new)?));
+        let mut ids = Vec::from_iter(layout.spans.iter().map(|span| span.id));
+        ids.sort_unstable();
+        let obsolete =
+            old.spans.iter().map(|span| span.id).filter(|id| ids.binary_search(id).is_err());
+        node.store.dram.remove_payloads(group, &Vec::from_iter(obsolete));
+        if let Some(time) = self.get_insertion_time(reader) {
+            let bytes = CACHE_BYTES + SPAN_BYTES * ids.len() as u64;
+            node.store.dram.set_attachment(group, self.clone(), bytes, time);
+        }
+        Ok(layout.clone())
+    }
+}
+
+/// One snapshot of a group, with the layout of its pages.
+pub(super) struct SearchedGroup {
+    pub reader: Reader,
+    pub rows: Keyspace,
+    pub record: GroupRecord,
+    layout: Arc<Layout>,
+    cache: Arc<GroupCache>,
+}
+
+impl SearchedGroup {
+    /// `record` is from the confirmed snapshot `rows`. If another search has seen a later state, this
+    /// one takes a new snapshot, and returns `None` if that lacks the group.
+    pub async fn open(
+        reader: Reader,
+        mut rows: Keyspace,
+        mut record: GroupRecord,
+    ) -> Result<Option<Self>> {
+        let (Reader { node, shard, group, .. }, cache) =
+            (&reader, GroupCache::find_or_create(&reader));
+        let mut latest = cache.layout.clone().lock_owned().await;
+        if latest.position > record.get_search_position() {
+            rows = shard.take_owning_snapshot(group.as_bytes()).await?.rows;
+            let Some(current) = node.member.check_index(query::get_group(&rows, group))? else {
+                return Ok(None);
+            };
+            record = current;
+        }
+        let layout = if latest.position == record.get_search_position() {
+            latest.clone()
+        } else {
+            node.page_writer.schedule_group(node, group, &record);
+            let (cache, state) = (cache.clone(), (reader.clone(), rows.clone(), record.clone()));
+            let update = move || cache.update_layout(&mut latest, (&state.0, &state.1, &state.2));
+            run_step(node, reader.flow, update).await?
+        };
+        Ok(Some(Self { reader, rows, record, layout, cache }))
+    }
+
+    pub fn create_scope(&self, index: usize) -> Arc<GroupScope> {
+        let record_with_deletions =
+            (!self.record.range_deletions.is_empty()).then(|| self.record.clone());
+        Arc::new(GroupScope { index, key: self.reader.group.clone(), record_with_deletions })
+    }
+
+    /// The bytes from which each page is loaded.
+    pub fn list_load_sizes(&self) -> impl Iterator<Item = u32> {
+        self.layout.spans.iter().map(|span| span.load_bytes as u32)
+    }
+
+    pub fn get_cached_page(&self, scope: &Arc<GroupScope>, span_index: usize) -> Option<PageInput> {
+        let (Reader { node, group, touch_time, .. }, span) =
+            (&self.reader, &self.layout.spans[span_index]);
+        let data = node.store.dram.get(group, &[span.id], *touch_time).pop()??;
+        has_documents(&data, span).then(|| PageInput {
+            group: scope.clone(),
+            data,
+            removed: span.removed.clone(),
+        })
+    }
+
+    /// Returns `None` if the page must be built from a document that has been collected.
+    pub async fn load_page(
+        &self,
+        scope: &Arc<GroupScope>,
+        span_index: usize,
+    ) -> Result<Option<PageInput>> {
+        let _lock = self.cache.load_locks[span_index % CONCURRENCY].lock().await;
+        if let Some(page) = self.get_cached_page(scope, span_index) {
+            return Ok(Some(page));
+        }
+        let (Reader { node, flow, .. }, span) = (&self.reader, &self.layout.spans[span_index]);
+        // Neither the stored page nor its documents enter DRAM under their own IDs.
+        let source = Reader { touch_time: None, ..self.reader.clone() };
+        let (stored, mut documents) = (self.fetch_stored_page(&source, span).await, Vec::new());
+        if stored.is_none() {
+            let (reader, rows, slots) = (source.clone(), self.rows.clone(), span.slots.clone());
+            let slices = run_step(node, *flow, move || reader.list_documents(&rows, slots)).await?;
+            let Some(fetched) = source.fetch_documents(&self.rows, &self.record, slices).await?
+            else {
+                return Ok(None);
+            };
+            documents = fetched;
+        }
+        let (cache, reader, id) = (self.cache.clone(), self.reader.clone(), span.id);
+        let build = move || {
+            let data =
+                stored.map_or_else(|| PageBuilder::new(&documents).map(|page| page.build()), Ok)?;
+            if let Some(time) = cache.get_insertion_time(&reader) {
+                reader.node.store.dram.insert(&reader.group, vec![(id, data.clone())], time);
+            }
+            Ok(data)
+        };
+        let data = run_step(node, *flow, build).await?;
+        Ok(Some(PageInput { group: scope.clone(), data, removed: span.removed.clone() }))
+    }
+
+    /// Returns `None` if the page is not stored, or cannot be used.
+    async fn fetch_stored_page(&self, source: &Reader, span: &PageSpan) -> Option<Bytes> {
+        let slice = source.select_payload(&self.rows, span.stored_slot?).ok()??;
+        let data = source.fetch_slices(&self.rows, &self.record, vec![slice]).await.ok()??.pop()?;
+        has_documents(&data, span).then_some(data)
+    }
+
+    /// Touches the group, and from time to time all its documents and pages, since the search could
+    /// have returned any of them.
+    pub fn record_touch(&self) {
+        let Some(time) = self.reader.touch_time else { return };
+        self.reader.record_touch(&self.record, &[]);
+        let node = &self.reader.node;
+        let mut touch_time = self.cache.touch_time.lock();
+        let interval = node.member.policy.get_config().policy.hot_window;
+        if touch_time.is_some_and(|previous| {
+            previous == AgingTime::NEVER || time.duration_since(previous) < interval
+        }) {
+            return;
+        }
+        *touch_time = Some(AgingTime::NEVER);
+        let (reader, layout, cache) =
+            (self.reader.clone(), self.layout.clone(), self.cache.clone());
+        node.member.tasks.spawn_background(async move {
+            for span in &layout.spans {
+                // After an error, the next touch repeats the work.
+                let _ = reader.touch_span(span);
+                tokio::task::yield_now().await;
+            }
+            *cache.touch_time.lock() = Some(time);
+        });
+    }
+}
+
+impl Reader {
+    fn list_documents(&self, rows: &Keyspace, slots: Range<Slot>) -> Result<Vec<Slice>> {
+        self.node.member.check_index(scan_documents(rows, &self.group, slots).collect())
+    }
+
+    /// Selects all bytes of the payload in `slot`.
+    pub(super) fn select_payload(&self, rows: &Keyspace, slot: Slot) -> Result<Option<Slice>> {
+        let payload = self.node.member.check_index(query::get_payload(rows, &self.group, slot))?;
+        Ok(payload.map(|payload| Slice { slot, range: 0..payload.size, payload }))
+    }
+
+    fn touch_span(&self, span: &PageSpan) -> Result<()> {
+        let rows = self.shard.take_snapshot().rows;
+        if let Some(record) = self.node.member.check_index(query::get_group(&rows, &self.group))? {
+            let mut slices = self.list_documents(&rows, span.slots.clone())?;
+            slices.extend(
+                span.stored_slot.map_or(Ok(None), |slot| self.select_payload(&rows, slot))?,
+            );
+            self.record_touch(&record, &self.list_stale_slots(&record, &slices));
+        }
+        Ok(())
+    }
+
+    /// As [`Reader::fetch`], for any number of `slices` of the snapshot `rows`.
+    pub(super) async fn fetch_slices(
+        &self,
+        rows: &Keyspace,
+        record: &GroupRecord,
+        slices: Vec<Slice>,
+    ) -> Result<Parts> {
+        let inline_source = InlineSource::new(rows, &slices);
+        let needs_archive = slices.iter().any(|slice| is_only_in_archive(&slice.payload));
+        if measure_payloads(&slices) <= SMALL_READ_BYTES / 2 && !needs_archive {
+            return Box::pin(self.fetch(slices, &inline_source)).await;
+        }
+        let source = PlanSource { record: record.clone(), stale_slots: Vec::new(), inline_source };
+        let (windows, mut parts) = (split_windows(slices, FETCH_BYTES), Vec::new());
+        // A part would keep its whole payload in memory.
+        let must_copy = windows.len() > 1;
+        for window in windows {
+            let Some(fetched) = Box::pin(self.fetch_in_steps(window, &source)).await? else {
+                return Ok(None);
+            };
+            parts.extend(
+                fetched.into_iter().map(|p| if must_copy { Bytes::copy_from_slice(&p) } else { p }),
+            );
+        }
+        Ok(Some(parts))
+    }
+
+    /// Fetches search fields, as [`PageBuilder::new`] takes them.
+    pub(super) async fn fetch_documents(
+        &self,
+        rows: &Keyspace,
+        record: &GroupRecord,
+        slices: Vec<Slice>,
+    ) -> Result<Option<Vec<(Slot, Bytes)>>> {
+        let slots = Vec::from_iter(slices.iter().map(|slice| slice.slot));
+        let parts = self.fetch_slices(rows, record, slices).await?;
+        Ok(parts.map(|parts| slots.into_iter().zip(parts).collect()))
+    }
+}

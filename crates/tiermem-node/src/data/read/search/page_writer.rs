@@ -1,0 +1,222 @@
+//! Stores the pages of documents in the background, so that a first search need not read them all.
+//!
+//! The schedule is in memory. After a change of the leader, the next commit or search renews it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tiermem_admission::{FlowId, Resource};
+use tiermem_holder::{Pin, get_copy_count, is_only_in_archive};
+use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
+use tiermem_proto::{GroupKey, Result};
+use tiermem_replica::Shard;
+use tiermem_search::{PageBuilder, plan_stored_page};
+use tiermem_shard::search::{NewPage, PageWrite};
+use tiermem_shard::{Command, DurableTier, GroupRecord, NewPayload, Slot, query};
+use tiermem_storage::Payload;
+use tiermem_storage::index::Keyspace;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+use tokio::sync::Semaphore;
+
+use super::super::Reader;
+use super::run_step;
+use crate::node::Node;
+use crate::quota::CommitQuota;
+
+/// A search reads fewer documents than this about as fast as one page.
+const MIN_UNPAGED_COUNT: u64 = 64;
+/// The time for which new documents are collected.
+const WRITE_DELAY: Duration = Duration::from_secs(2);
+/// The same in a group with removals, each of which drops a page. It bounds their write amplification.
+const REWRITE_DELAY: Duration = Duration::from_secs(300);
+const EAGER_DELAY: Duration = Duration::from_millis(50);
+/// The pages of one entry, which fences a running migration of the group.
+const ENTRY_PAGE_COUNT: usize = 16;
+const MAX_SCHEDULED_COUNT: usize = 1 << 16;
+const CONCURRENT_GROUP_COUNT: usize = 4;
+
+/// Schedules and writes the pages of the groups that a node leads.
+pub struct PageWriter {
+    scheduled: Mutex<BTreeSet<GroupKey>>,
+    running: Semaphore,
+    is_eager: AtomicBool,
+}
+
+impl Default for PageWriter {
+    fn default() -> Self {
+        let (scheduled, is_eager) = Default::default();
+        Self { scheduled, running: Semaphore::new(CONCURRENT_GROUP_COUNT), is_eager }
+    }
+}
+
+impl PageWriter {
+    /// Stores a page soon after each change, so that the small groups of a simulation have pages.
+    pub fn enable_eager_writes(&self) {
+        self.is_eager.store(true, Ordering::Relaxed);
+    }
+
+    /// The delay of the next pages of the group with `record`; `None` if it needs none.
+    fn compute_delay(&self, record: &GroupRecord) -> Option<Duration> {
+        let state = record.get_search_state();
+        let (min_count, delay) = match state.removal_count {
+            _ if self.is_eager.load(Ordering::Relaxed) => (1, EAGER_DELAY),
+            0 => (MIN_UNPAGED_COUNT, WRITE_DELAY),
+            _ => (MIN_UNPAGED_COUNT, REWRITE_DELAY),
+        };
+        let is_needed = state.document_count >= state.paged_count + min_count;
+        (is_needed && record.placement.tier == DurableTier::Nvme).then_some(delay)
+    }
+
+    /// Must follow each commit that has search fields or deletions.
+    pub(crate) fn record_commit(&self, node: &Arc<Node>, shard: &Shard, group: &GroupKey) {
+        if let Ok(Some(record)) = query::get_group(&shard.take_snapshot().rows, group) {
+            self.schedule_group(node, group, &record);
+        }
+    }
+
+    pub(super) fn schedule_group(&self, node: &Arc<Node>, group: &GroupKey, record: &GroupRecord) {
+        let Some(delay) = self.compute_delay(record) else { return };
+        let mut scheduled = self.scheduled.lock();
+        if scheduled.len() < MAX_SCHEDULED_COUNT && scheduled.insert(group.clone()) {
+            let (tasks, node, group) = (&node.member.tasks, node.clone(), group.clone());
+            tasks.spawn_background(async move {
+                tokio::time::sleep(delay).await;
+                let result = Box::pin(write_group(&node, &group)).await;
+                node.page_writer.scheduled.lock().remove(&group);
+                match result {
+                    Ok((reader, version)) => reader.schedule_if_changed(version),
+                    Err(error) => tracing::debug!(kind = ?error.kind(), "cannot store index pages"),
+                }
+            });
+        }
+    }
+}
+
+/// Returns the version that the group had at the start.
+async fn write_group(node: &Arc<Node>, group: &GroupKey) -> Result<(Reader, Option<u64>)> {
+    let shard = node.replicas.find_led_shard(group)?;
+    let flow = FlowId::of_tenant(&group.decode_names()[0]).to_stream_flow();
+    let reader = Reader { node: node.clone(), shard, group: group.clone(), touch_time: None, flow };
+    let version = reader.read_current_state()?.map(|(_, record)| record.version);
+    let mut cursor = Some(Slot::default());
+    while cursor.is_some() {
+        let _permit = node.page_writer.running.acquire().await;
+        // Erasure waits for the attempt, so it finds the copies of pages that the shard refuses.
+        let _attempt = node.migrator.get_leadership(&reader.shard)?.begin_payload_write().await?;
+        reader.write_pages(&mut cursor).await?;
+    }
+    Ok((reader, version))
+}
+
+impl Reader {
+    fn read_current_state(&self) -> Result<Option<(Keyspace, GroupRecord)>> {
+        let rows = self.shard.take_snapshot().rows;
+        let record = self.node.member.check_index(query::get_group(&rows, &self.group))?;
+        Ok(record.map(|record| (rows, record)))
+    }
+
+    /// A commit during the write could not schedule the group.
+    fn schedule_if_changed(&self, version: Option<u64>) {
+        if let Ok(Some((_, record))) = self.read_current_state()
+            && Some(record.version) != version
+        {
+            self.node.page_writer.schedule_group(&self.node, &self.group, &record);
+        }
+    }
+
+    /// Proposes the pages of one entry, and advances `cursor`, which is `None` at the end.
+    async fn write_pages(&self, cursor: &mut Option<Slot>) -> Result<()> {
+        let Self { node, shard, group, .. } = self;
+        let is_on_nvme =
+            |(_, record): &(_, GroupRecord)| record.placement.tier == DurableTier::Nvme;
+        let Some((rows, record)) = self.read_current_state()?.filter(is_on_nvme) else {
+            *cursor = None;
+            return Ok(());
+        };
+        let quota = CommitQuota::find(node, &group.decode_names()[0]);
+        let (pin, mut pages, mut bytes) = (Pin::new(&node.store, []), Vec::new(), 0);
+        while let Some(start) = cursor.filter(|_| pages.len() < ENTRY_PAGE_COUNT) {
+            let (data, slots);
+            (data, slots, *cursor) = self.build_page(&rows, &record, start).await?;
+            let (Some(&first_slot), Some(&last_slot)) = (slots.first(), slots.last()) else {
+                continue;
+            };
+            bytes += data.len() as u64;
+            quota.iter().try_for_each(|quota| quota.check_space(node, bytes))?;
+            let payload = self.write_copies(data).await?;
+            pin.add(&payload.locations);
+            pages.push(NewPage {
+                first_slot,
+                last_slot,
+                document_count: slots.len() as u32,
+                payload,
+            });
+        }
+        drop(rows);
+        if pages.is_empty() {
+            return Ok(());
+        }
+        reach_failpoint(node.member.id, "SearchPages.after_copies").await;
+        let command = Command::StoreSearchPages(PageWrite {
+            group: group.clone(),
+            created_version: record.created_version,
+            removal_count: record.get_search_state().removal_count,
+            pages,
+            time: node.member.get_aging_time(),
+        });
+        match quota {
+            Some(quota) => {
+                quota.count_commit(node, shard, (group, bytes), shard.propose(&command)).await
+            }
+            None => shard.propose(&command).await,
+        }
+        .map(drop)
+    }
+
+    /// Returns the next page from `start`, the slots of its documents, and the start of the page after
+    /// it. It skips documents that are only in the archive, or too large for a page.
+    async fn build_page(
+        &self,
+        rows: &Keyspace,
+        record: &GroupRecord,
+        start: Slot,
+    ) -> Result<(bytes::Bytes, Vec<Slot>, Option<Slot>)> {
+        let (reader, state) = (self.clone(), (rows.clone(), record.clone()));
+        let plan = move || {
+            reader.node.member.check_index(plan_stored_page(
+                &state.0,
+                (&reader.group, &state.1),
+                start,
+            ))
+        };
+        let mut slices = run_step(&self.node, self.flow, plan).await?;
+        let end = slices.last().map(|slice| slice.slot.get_successor());
+        let cold_index = slices.iter().rposition(|slice| is_only_in_archive(&slice.payload));
+        slices.drain(..cold_index.map_or(0, |index| index + 1));
+        let documents = self.fetch_documents(rows, record, slices).await?.unwrap_or_default();
+        let build = move || {
+            let (data, count) = PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
+            let next =
+                documents.get(count.max(1)).map(|(slot, _)| start.get_successor().max(*slot));
+            Ok((data, documents[..count].iter().map(|(slot, _)| *slot).collect(), next.or(end)))
+        };
+        run_step(&self.node, self.flow, build).await
+    }
+
+    async fn write_copies(&self, data: bytes::Bytes) -> Result<NewPayload> {
+        let Self { node, shard, group, .. } = self;
+        let (id, size, checksum) =
+            (node.store.allocate_payload_id(), data.len() as u32, compute_checksum(&data));
+        let payload = Payload { id, checksum, data };
+        let writes = [SegmentWrite { group: group.clone(), lifetime: Lifetime::Long, payload }];
+        let permit = node.store.admission.admit_step(Resource::Bulk, self.flow, size.into()).await;
+        let mut copies =
+            permit.run_work(node.store.replicate(shard, &writes, get_copy_count(), &[])).await?;
+        Ok(NewPayload { id, size, checksum, locations: copies.remove(0), inline_data: None })
+    }
+}

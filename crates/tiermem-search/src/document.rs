@@ -1,0 +1,36 @@
+//! The stored form of search fields: a `SearchFields` message that precedes the value of its object.
+
+use bytes::Bytes;
+use prost::Message;
+use tiermem_proto::{Error, Result, api};
+use tiermem_shard::search::{DocumentShape, NewDocument};
+
+use crate::attributes;
+
+/// Encodes the `fields` of the object `name`, which have passed `limits::validate_commit`. `now_us`
+/// is their write time, unless they have one.
+pub fn encode_document(
+    name: &str,
+    fields: &api::SearchFields,
+    now_us: u64,
+) -> Result<(Bytes, NewDocument)> {
+    attributes::parse_attributes(&fields.attributes_json).map_err(|error| {
+        Error::invalid_argument(format!("the attributes of {name:?} are no JSON object: {error}"))
+    })?;
+    let stored = api::SearchFields {
+        name: name.to_owned(),
+        write_time_us: if fields.write_time_us == 0 { now_us } else { fields.write_time_us },
+        allow_mixed_dimensions: false,
+        ..fields.clone()
+    };
+    let data = stored.encode_to_vec();
+    let dimension_count = fields.embeddings.first().map_or(0, |first| first.values.len() as u32);
+    let shape = DocumentShape { size: data.len() as u32, dimension_count };
+    Ok((data.into(), NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions }))
+}
+
+/// Decodes a result of [`encode_document`].
+pub fn decode_document(data: &[u8]) -> Result<api::SearchFields> {
+    api::SearchFields::decode(data)
+        .map_err(|error| Error::internal(format!("stored search fields do not decode: {error}")))
+}

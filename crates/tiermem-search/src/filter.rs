@@ -1,0 +1,220 @@
+//! Filters on attributes. `docs/guide/search.md` defines the operators.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+
+use serde_json::{Map, Value};
+use tiermem_proto::limits::check_limit;
+use tiermem_proto::search_limits::{MAX_FILTER_CONDITION_COUNT, MAX_FILTER_DEPTH};
+use tiermem_proto::{Error, Result};
+
+use crate::attributes::{Encoded, encode_value};
+
+const OPERATOR_NAMES: &str =
+    "$eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $contains, $exists, $and, $or and $not";
+
+/// A predicate on a value that may be absent. Operands are encoded values.
+pub enum Filter {
+    All(Vec<Self>),
+    Any(Vec<Self>),
+    Not(Box<Self>),
+    /// An object whose field with this name, present or absent, matches.
+    Field(String, Box<Self>),
+    /// An array whose items match pairwise.
+    Items(Vec<Self>),
+    IsObject,
+    Exists(bool),
+    Equals(Vec<u8>),
+    In(BTreeSet<Vec<u8>>),
+    Contains(Vec<u8>),
+    Compares(Vec<u8>, fn(Ordering) -> bool),
+}
+
+impl Filter {
+    pub fn parse(json: &str) -> Result<Self> {
+        let fields = serde_json::from_str(json).map_err(|error| {
+            Error::invalid_argument(format!("the filter is no JSON object: {error}"))
+        })?;
+        Compiler::default().compile_fields(&fields, 1)
+    }
+
+    pub fn matches(&self, value: Option<Encoded<'_>>) -> bool {
+        let present = value.unwrap_or(Encoded::NULL);
+        match self {
+            Self::All(filters) => filters.iter().all(|filter| filter.matches(value)),
+            Self::Any(filters) => filters.iter().any(|filter| filter.matches(value)),
+            Self::Not(filter) => !filter.matches(value),
+            Self::Field(name, filter) => {
+                present.is_object() && filter.matches(present.get_field(name))
+            }
+            Self::Items(filters) => present.list_items().is_some_and(|mut items| {
+                let matches_next =
+                    |filter: &Self| items.next().is_some_and(|item| filter.matches(Some(item)));
+                filters.iter().all(matches_next) && items.next().is_none()
+            }),
+            Self::IsObject => present.is_object(),
+            Self::Exists(expected) => value.is_some() == *expected,
+            Self::Equals(operand) => present.0 == operand,
+            Self::In(operands) => operands.contains(present.0),
+            Self::Contains(operand) => match present.list_items() {
+                Some(mut items) => items.any(|item| item.0 == operand),
+                None => (present.get_string().zip(Encoded(operand).get_string()))
+                    .is_some_and(|(text, part)| memchr::memmem::find(text, part).is_some()),
+            },
+            Self::Compares(operand, accepts) => {
+                present.compare(Encoded(operand)).is_some_and(accepts)
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Compiler {
+    condition_count: u64,
+}
+
+impl Compiler {
+    fn count_conditions(&mut self, count: usize, depth: u64) -> Result<()> {
+        self.condition_count += count.max(1) as u64;
+        check_limit("the depth of the filter", depth, MAX_FILTER_DEPTH)?;
+        let quantity = "the condition count of the filter";
+        check_limit(quantity, self.condition_count, MAX_FILTER_CONDITION_COUNT)
+    }
+
+    fn compile_fields(&mut self, fields: &Map<String, Value>, depth: u64) -> Result<Filter> {
+        self.count_conditions(fields.len(), depth)?;
+        let mut filters = Vec::new();
+        for (key, value) in fields {
+            filters.push(match key.starts_with('$') {
+                true => self.compile_operator(key, value, depth + 1)?,
+                false => Filter::Field(key.clone(), self.compile_pattern(value, depth + 1)?.into()),
+            });
+        }
+        Ok(match filters.len() {
+            0 => Filter::IsObject,
+            1 => filters.remove(0),
+            _ => Filter::All(filters),
+        })
+    }
+
+    fn compile_pattern(&mut self, pattern: &Value, depth: u64) -> Result<Filter> {
+        match pattern {
+            Value::Object(fields) => self.compile_fields(fields, depth),
+            Value::Array(items) => {
+                self.count_conditions(items.len(), depth)?;
+                let filters = items.iter().map(|item| self.compile_pattern(item, depth + 1));
+                filters.collect::<Result<_>>().map(Filter::Items)
+            }
+            _ => Ok(Filter::Equals(encode_value(pattern))),
+        }
+    }
+
+    fn compile_operator(&mut self, name: &str, operand: &Value, depth: u64) -> Result<Filter> {
+        let create_error = |expected: &str| {
+            Error::invalid_argument(format!("the filter operator {name} needs {expected}"))
+        };
+        Ok(match name {
+            "$eq" => Filter::Equals(encode_value(operand)),
+            "$ne" => Filter::Not(Filter::Equals(encode_value(operand)).into()),
+            "$gt" => Filter::Compares(encode_value(operand), Ordering::is_gt),
+            "$gte" => Filter::Compares(encode_value(operand), Ordering::is_ge),
+            "$lt" => Filter::Compares(encode_value(operand), Ordering::is_lt),
+            "$lte" => Filter::Compares(encode_value(operand), Ordering::is_le),
+            "$contains" => Filter::Contains(encode_value(operand)),
+            "$exists" => {
+                Filter::Exists(operand.as_bool().ok_or_else(|| create_error("true or false"))?)
+            }
+            "$in" | "$nin" => {
+                let items = operand.as_array().ok_or_else(|| create_error("a list of values"))?;
+                let filter = Filter::In(items.iter().map(encode_value).collect());
+                if name == "$in" { filter } else { Filter::Not(filter.into()) }
+            }
+            "$not" => {
+                let fields = operand.as_object().ok_or_else(|| create_error("a filter"))?;
+                Filter::Not(self.compile_fields(fields, depth)?.into())
+            }
+            "$and" | "$or" => {
+                let create_error = || create_error("a list of filters");
+                let compile = |item: &Value| {
+                    self.compile_fields(item.as_object().ok_or_else(create_error)?, depth)
+                };
+                let items = operand.as_array().ok_or_else(create_error)?;
+                let filters = items.iter().map(compile).collect::<Result<_>>()?;
+                if name == "$and" { Filter::All(filters) } else { Filter::Any(filters) }
+            }
+            _ => {
+                return Err(Error::invalid_argument(format!(
+                    "the filter has the operator {name:?}, but supports only {OPERATOR_NAMES}"
+                )));
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tiermem_proto::ErrorKind::{InvalidArgument, LimitExceeded};
+
+    use super::*;
+
+    #[test]
+    fn each_operator_selects_the_expected_values() {
+        let values = [
+            ('a', json!({"rank": 1, "tags": ["red", 1], "trip": {"city": "Lisbon", "day": 2}})),
+            ('b', json!({"rank": 2.5, "tags": ["dark red", {"id": 1}], "trip": {"city": "Porto"}})),
+            ('c', json!({"rank": true, "tags": "dark red", "trip": null, "id": u64::MAX})),
+            ('d', json!({"id": u64::MAX - 1, "debt": -3})),
+        ];
+        let cases = [
+            (json!({}), "abcd"),
+            (json!({"rank": 1.0}), "a"),
+            (json!({"rank": {"$ne": 1}}), "bcd"),
+            (json!({"rank": {"$gt": 1, "$lte": 2.5}}), "b"),
+            (json!({"rank": {"$gte": 1, "$lt": 2.5}}), "a"),
+            (json!({"rank": {"$gt": false}}), ""),
+            (json!({"id": {"$gt": u64::MAX - 1}}), "c"),
+            (json!({"id": {"$lt": 18446744073709551616.0}}), "cd"),
+            (json!({"debt": {"$gt": -3.5, "$lt": 0}}), "d"),
+            (json!({"trip": {"city": {"$gt": "M"}}}), "b"),
+            (json!({"trip": {"$eq": {"day": 2.0, "city": "Lisbon"}}}), "a"),
+            (json!({"trip": {"city": {"$ne": "Porto"}}}), "a"),
+            (json!({"trip": {}}), "ab"),
+            (json!({"trip": null}), "cd"),
+            (json!({"trip": {"$exists": false}}), "d"),
+            (json!({"rank": {"$in": [1.0, null]}}), "ad"),
+            (json!({"rank": {"$nin": [1, 2.5]}}), "cd"),
+            (json!({"tags": {"$contains": "red"}}), "ac"),
+            (json!({"tags": {"$contains": {"id": 1}}}), "b"),
+            (json!({"tags": ["red", {"$lt": 2}]}), "a"),
+            (json!({"tags": ["red"]}), ""),
+            (json!({"$or": [{"rank": 1}, {"rank": true}]}), "ac"),
+            (json!({"$or": []}), ""),
+            (json!({"$and": [{"rank": {"$gte": 1}}, {"$not": {"rank": 1}}]}), "b"),
+        ];
+        for (json, expected) in cases {
+            let filter = Filter::parse(&json.to_string()).unwrap();
+            let matches = |value| filter.matches(Some(Encoded(&encode_value(value))));
+            let actual: String = values.iter().filter(|(_, v)| matches(v)).map(|v| v.0).collect();
+            assert_eq!(actual, expected, "filter: {json}");
+        }
+    }
+
+    #[test]
+    fn invalid_filters_are_refused() {
+        let cases = [
+            (json!([]), InvalidArgument),
+            (json!({"$or": [{"a": [{"$regex": "r"}]}]}), InvalidArgument),
+            (json!({"$and": [1]}), InvalidArgument),
+            (json!({"$not": 1}), InvalidArgument),
+            (json!({"a": {"$in": "12"}}), InvalidArgument),
+            (json!({"a": {"$exists": 1}}), InvalidArgument),
+            ((0..33).fold(json!(1), |inner, _| json!({"a": inner})), LimitExceeded),
+            (json!({"$or": vec![json!({}); 1000]}), LimitExceeded),
+        ];
+        for (json, expected) in cases {
+            let actual = Filter::parse(&json.to_string()).err().map(|error| error.kind());
+            assert_eq!(actual, Some(expected), "filter: {json}");
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Vector, keyword and filtered search over index pages, without I/O.
+//!
+//! A *document* is an object with search fields. A *page* indexes the documents in a range of slots
+//! of one group. `journal/design/search.md` has the reasons and the measurements.
+//!
+//! Invariant: the hits and scores of an exact search do not depend on how the documents are divided
+//! into pages, or on the removed documents that a page still has.
+
+mod attributes;
+mod document;
+mod filter;
+mod layout;
+mod page;
+mod query;
+mod ranking;
+mod scan;
+mod shards;
+#[cfg(test)]
+mod tests;
+mod text;
+mod vector;
+
+pub use document::{decode_document, encode_document};
+pub use layout::{Layout, PageSpan, plan_stored_page};
+pub use page::{PageBuilder, has_documents};
+pub use query::Query;
+pub use ranking::{DocumentKey, Ranked};
+pub use scan::{GroupScope, PageInput, Scan, count_terms};
+pub use shards::search_shards;

@@ -1,0 +1,215 @@
+//! The format of a page: columns of bytes with one row for each document, which a search reads in
+//! place. Integers are little-endian. The checksum of its payload protects a stored page.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::{Error, Result, codec};
+use tiermem_shard::Slot;
+
+use crate::attributes::{self, Encoded};
+use crate::document::decode_document;
+use crate::layout::PageSpan;
+use crate::text::split_tokens;
+use crate::vector::{QuantizedVector, VectorBlock};
+
+/// A page of another version is ignored, and built again from its documents.
+const FORMAT_VERSION: u8 = 1;
+/// Row numbers have 16 bits. A larger page would take longer to build again after an overwrite.
+pub const MAX_ROW_COUNT: usize = 4096;
+/// The version and ordinal of the slot, the token count and the write time.
+const ROW_BYTES: usize = 24;
+/// The row and the frequency of the term.
+const POSTING_BYTES: usize = 4;
+
+/// A list of byte strings.
+#[derive(Default, Serialize, Deserialize)]
+struct Strings<Column> {
+    /// The end offset of each string in `bytes`, in 32 bits.
+    ends: Column,
+    bytes: Column,
+}
+
+impl Strings<Vec<u8>> {
+    fn push(&mut self, string: &[u8]) {
+        self.bytes.extend(string);
+        self.ends.extend((self.bytes.len() as u32).to_le_bytes());
+    }
+}
+
+impl<'a> Strings<&'a [u8]> {
+    fn get(&self, index: usize) -> &'a [u8] {
+        let get_end = |index: usize| u32::from_le_bytes(self.ends.as_chunks().0[index]) as usize;
+        &self.bytes[index.checked_sub(1).map_or(0, get_end)..get_end(index)]
+    }
+}
+
+/// Finds the index of `key` among `count` sorted keys.
+fn find_sorted<K: Ord>(count: usize, key: K, get_key: impl Fn(usize) -> K) -> Option<usize> {
+    let (mut low, mut high) = (0, count);
+    while low < high {
+        let middle = usize::midpoint(low, high);
+        (low, high) = if get_key(middle) < key { (middle + 1, high) } else { (low, middle) };
+    }
+    (low < count && get_key(low) == key).then_some(low)
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Page<Column> {
+    rows: Column,
+    names: Strings<Column>,
+    attributes: Strings<Column>,
+    /// In ascending order.
+    terms: Strings<Column>,
+    /// For each term, its postings in the order of their rows.
+    postings: Strings<Column>,
+    /// The number of rows with a token, and the number of all tokens.
+    pub text_totals: (u64, u64),
+    pub vector_blocks: Vec<VectorBlock<Column>>,
+}
+
+impl<'a> Page<&'a [u8]> {
+    pub fn open(data: &'a [u8]) -> Result<Self> {
+        let columns = data.strip_prefix(&[FORMAT_VERSION]);
+        let page = columns.and_then(|columns| postcard::from_bytes(columns).ok());
+        page.ok_or_else(|| Error::internal("an index page has an unknown format"))
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.rows.len() / ROW_BYTES
+    }
+
+    fn get_field<const LENGTH: usize>(&self, row: usize, offset: usize) -> [u8; LENGTH] {
+        *self.rows[row * ROW_BYTES + offset..].first_chunk().expect("the row exists")
+    }
+
+    pub fn get_slot(&self, row: usize) -> Slot {
+        let version = u64::from_le_bytes(self.get_field(row, 0));
+        Slot { version, ordinal: u32::from_le_bytes(self.get_field(row, 8)) }
+    }
+
+    pub fn get_token_count(&self, row: usize) -> u32 {
+        u32::from_le_bytes(self.get_field(row, 12))
+    }
+
+    pub fn get_write_time_us(&self, row: usize) -> u64 {
+        u64::from_le_bytes(self.get_field(row, 16))
+    }
+
+    pub fn get_name(&self, row: usize) -> &'a [u8] {
+        self.names.get(row)
+    }
+
+    pub fn get_attributes(&self, row: usize) -> Encoded<'a> {
+        Encoded(self.attributes.get(row))
+    }
+
+    pub fn find_row(&self, slot: Slot) -> Option<usize> {
+        find_sorted(self.get_row_count(), slot, |row| self.get_slot(row))
+    }
+
+    /// The rows that have `term`, with its frequency in each.
+    pub fn list_postings(&self, term: &str) -> impl Iterator<Item = (usize, u16)> + use<'a> {
+        let term_count = self.terms.ends.len() / size_of::<u32>();
+        let index = find_sorted(term_count, term.as_bytes(), |index| self.terms.get(index));
+        let postings = index.map_or(&[][..], |index| self.postings.get(index));
+        postings
+            .as_chunks::<POSTING_BYTES>()
+            .0
+            .iter()
+            .map(|&[a, b, c, d]| (u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d])))
+    }
+}
+
+/// Whether `data`, which was stored or built for `span` at any time, is a page with all its documents.
+pub fn has_documents(data: &[u8], span: &PageSpan) -> bool {
+    Page::open(data).is_ok_and(|page| {
+        let removed_count = span.removed.iter().filter_map(|slot| page.find_row(*slot)).count();
+        page.get_row_count() == span.document_count + removed_count
+    })
+}
+
+struct Row {
+    slot: Slot,
+    name: String,
+    write_time_us: u64,
+    attributes: Vec<u8>,
+    /// Sorted.
+    tokens: Vec<String>,
+    vectors: Vec<QuantizedVector>,
+}
+
+/// The analyzed documents of one page.
+pub struct PageBuilder(Vec<Row>);
+
+impl PageBuilder {
+    /// Analyzes the stored search fields of at most `MAX_ROW_COUNT` documents, in slot order.
+    pub fn new(documents: &[(Slot, Bytes)]) -> Result<Self> {
+        assert!(documents.len() <= MAX_ROW_COUNT, "a page has {} documents", documents.len());
+        let analyze = |(slot, data): &(Slot, Bytes)| {
+            let fields = decode_document(data)?;
+            let attributes = attributes::parse_attributes(&fields.attributes_json)
+                .map_err(|error| Error::internal(format!("invalid stored attributes: {error}")))?;
+            let mut tokens = split_tokens(&fields.text);
+            tokens.sort_unstable();
+            let embeddings = fields.embeddings.iter();
+            Ok(Row {
+                slot: *slot,
+                write_time_us: fields.write_time_us,
+                attributes: attributes::encode_value(&attributes),
+                tokens,
+                vectors: embeddings.map(|vector| QuantizedVector::new(&vector.values)).collect(),
+                name: fields.name,
+            })
+        };
+        documents.iter().map(analyze).collect::<Result<_>>().map(Self)
+    }
+
+    /// Encodes all documents.
+    pub fn build(&self) -> Bytes {
+        encode_rows(&self.0)
+    }
+
+    /// Encodes the first documents within `max_bytes`, and returns their count, which may be 0.
+    pub fn build_prefix(&self, max_bytes: usize) -> (Bytes, usize) {
+        let mut row_count = self.0.len();
+        loop {
+            let data = encode_rows(&self.0[..row_count]);
+            if data.len() <= max_bytes || row_count == 0 {
+                return (data, row_count);
+            }
+            row_count = (row_count * max_bytes / data.len() * 99 / 100).max(row_count / 4);
+        }
+    }
+}
+
+fn encode_rows(rows: &[Row]) -> Bytes {
+    let mut page = Page::<Vec<u8>>::default();
+    let mut postings = BTreeMap::<&str, Vec<u8>>::new();
+    let mut vectors = BTreeMap::<usize, Vec<_>>::new();
+    for (row, index) in rows.iter().zip(0u16..) {
+        page.rows.extend(row.slot.version.to_le_bytes());
+        page.rows.extend(row.slot.ordinal.to_le_bytes());
+        page.rows.extend((row.tokens.len() as u32).to_le_bytes());
+        page.rows.extend(row.write_time_us.to_le_bytes());
+        page.names.push(row.name.as_bytes());
+        page.attributes.push(&row.attributes);
+        page.text_totals.0 += u64::from(!row.tokens.is_empty());
+        page.text_totals.1 += row.tokens.len() as u64;
+        for equal_tokens in row.tokens.chunk_by(PartialEq::eq) {
+            let frequency = u16::try_from(equal_tokens.len()).unwrap_or(u16::MAX);
+            let posting = [index, frequency].into_iter().flat_map(u16::to_le_bytes);
+            postings.entry(&equal_tokens[0]).or_default().extend(posting);
+        }
+        for vector in &row.vectors {
+            vectors.entry(vector.get_dimension_count()).or_default().push((index, vector));
+        }
+    }
+    for (term, postings) in postings {
+        page.terms.push(term.as_bytes());
+        page.postings.push(&postings);
+    }
+    page.vector_blocks = vectors.values().map(|vectors| VectorBlock::build(vectors)).collect();
+    codec::encode(&(FORMAT_VERSION, page)).into()
+}

@@ -1,0 +1,83 @@
+//! A validated search request.
+
+use std::ops::Range;
+
+use tiermem_proto::limits::check_limit;
+use tiermem_proto::search_limits::{DEFAULT_HIT_COUNT, MAX_TERM_COUNT, validate_search};
+use tiermem_proto::{Error, Result, api};
+
+use crate::filter::Filter;
+use crate::page::Page;
+use crate::text::split_tokens;
+use crate::vector::VectorQuery;
+
+/// Each ranking of a hybrid search has at least this many documents.
+const MIN_FUSION_DEPTH: usize = 100;
+
+/// What a search selects, and how it ranks.
+pub struct Query {
+    pub(crate) vector: Option<VectorQuery>,
+    /// The distinct tokens of the text, if the request has text.
+    pub(crate) terms: Option<Vec<String>>,
+    filter: Option<Filter>,
+    name_prefix: String,
+    write_times_us: Option<Range<u64>>,
+    /// Whether documents without a score are hits.
+    pub(crate) includes_unranked: bool,
+    /// The positions of the hits in the final ranking.
+    pub(crate) hit_indexes: Range<usize>,
+}
+
+impl Query {
+    /// Fails with `InvalidArgument` or `LimitExceeded` for an invalid `request`.
+    pub fn compile(request: &api::SearchRequest) -> Result<Self> {
+        validate_search(request)?;
+        let api::SearchRequest { vector, text, filter_json, .. } = request;
+        let mut terms = split_tokens(text);
+        terms.sort_unstable();
+        terms.dedup();
+        check_limit("the count of distinct words in text", terms.len() as u64, MAX_TERM_COUNT)?;
+        let statistics = request.shard.as_ref().and_then(|shard| shard.statistics.as_ref());
+        if statistics.is_some_and(|statistics| statistics.term_object_counts.len() != terms.len()) {
+            return Err(Error::invalid_argument("shard.statistics do not belong to this text"));
+        }
+        let (start_us, end_us) = (request.written_after_us, request.written_before_us);
+        let limit = if request.limit == 0 { DEFAULT_HIT_COUNT } else { request.limit };
+        Ok(Self {
+            vector: (!vector.is_empty())
+                .then(|| VectorQuery::new(vector, request.metric(), request.approximate)),
+            terms: (!text.is_empty()).then_some(terms),
+            filter: (!filter_json.is_empty()).then(|| Filter::parse(filter_json)).transpose()?,
+            name_prefix: request.name_prefix.clone(),
+            write_times_us: start_us
+                .or(end_us)
+                .map(|_| start_us.unwrap_or(0)..end_us.unwrap_or(u64::MAX)),
+            includes_unranked: request.include_unranked || vector.is_empty() && text.is_empty(),
+            hit_indexes: request.offset as usize..(request.offset + limit) as usize,
+        })
+    }
+
+    /// Whether the ranking needs the statistics of [`crate::count_terms`].
+    pub fn has_text(&self) -> bool {
+        self.terms.is_some()
+    }
+
+    /// The statistics of no documents.
+    pub fn create_statistics(&self) -> api::TextStatistics {
+        let term_object_counts = vec![0; self.terms.as_ref().map_or(0, Vec::len)];
+        api::TextStatistics { term_object_counts, ..Default::default() }
+    }
+
+    /// The number of documents that each ranking needs.
+    pub fn get_depth(&self) -> usize {
+        let is_hybrid = self.vector.is_some() && self.has_text();
+        self.hit_indexes.end.max(if is_hybrid { MIN_FUSION_DEPTH } else { 0 })
+    }
+
+    pub(crate) fn selects_row(&self, page: &Page<&[u8]>, row: usize) -> bool {
+        let Self { filter, name_prefix, write_times_us, .. } = self;
+        write_times_us.as_ref().is_none_or(|times| times.contains(&page.get_write_time_us(row)))
+            && (name_prefix.is_empty() || page.get_name(row).starts_with(name_prefix.as_bytes()))
+            && filter.as_ref().is_none_or(|filter| filter.matches(Some(page.get_attributes(row))))
+    }
+}

@@ -1,0 +1,252 @@
+//! Ranks the documents of pages.
+//!
+//! Pages give the final scores of text, but only bounds of the scores of vectors. The caller fetches
+//! the full vectors of the candidates, until no other candidate can reach the ranking.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tiermem_proto::api::TextStatistics;
+use tiermem_proto::{Error, GroupKey, Result};
+use tiermem_shard::{GroupRecord, Slot};
+
+use crate::document::decode_document;
+use crate::page::Page;
+use crate::query::Query;
+use crate::ranking::{DocumentKey, Ranked, TopList};
+use crate::text::Bm25;
+use crate::vector::{VectorBlock, VectorQuery};
+
+/// The most candidates that are fetched at a time.
+const MAX_BATCH_LENGTH: usize = 256;
+
+/// One snapshot of a searched group.
+pub struct GroupScope {
+    /// Its position among the groups of the search, which are in name order.
+    pub index: usize,
+    /// The group.
+    pub key: GroupKey,
+    /// Its row, if that has range deletions, whose documents remain in pages until they are collected.
+    pub record_with_deletions: Option<GroupRecord>,
+}
+
+/// A page in one snapshot.
+pub struct PageInput {
+    /// Its group.
+    pub group: Arc<GroupScope>,
+    /// The encoded page.
+    pub data: Bytes,
+    /// [`crate::PageSpan::removed`].
+    pub removed: Vec<Slot>,
+}
+
+struct OpenPage<'a> {
+    page: Page<&'a [u8]>,
+    group: &'a GroupScope,
+    /// The rows of deleted and replaced objects, in ascending order.
+    dead_rows: Vec<usize>,
+}
+
+impl<'a> OpenPage<'a> {
+    fn new(PageInput { group, data, removed }: &'a PageInput) -> Result<Self> {
+        let page = Page::open(data)?;
+        let mut dead_rows = Vec::from_iter(removed.iter().filter_map(|slot| page.find_row(*slot)));
+        if let Some(record) = &group.record_with_deletions {
+            dead_rows.extend((0..page.get_row_count()).filter(|row| {
+                record.is_document_hidden(&group.key, page.get_name(*row), page.get_slot(*row))
+            }));
+        }
+        dead_rows.sort_unstable();
+        dead_rows.dedup();
+        Ok(Self { page, group, dead_rows })
+    }
+
+    fn is_live(&self, row: usize) -> bool {
+        self.dead_rows.binary_search(&row).is_err()
+    }
+
+    fn is_selected(&self, query: &Query, row: usize) -> bool {
+        self.is_live(row) && query.selects_row(&self.page, row)
+    }
+
+    fn create_key(&self, row: usize) -> DocumentKey {
+        let name = String::from_utf8_lossy(self.page.get_name(row)).into_owned();
+        DocumentKey { group_index: self.group.index, name, slot: self.page.get_slot(row) }
+    }
+}
+
+/// Adds the live documents of `input` to `statistics`, whether or not `query` selects them.
+pub fn count_terms(
+    query: &Query,
+    input: &PageInput,
+    statistics: &mut TextStatistics,
+) -> Result<()> {
+    let open = OpenPage::new(input)?;
+    statistics.object_count += open.page.text_totals.0;
+    statistics.token_count += open.page.text_totals.1;
+    for token_count in open.dead_rows.iter().map(|row| open.page.get_token_count(*row)) {
+        statistics.object_count -= u64::from(token_count > 0);
+        statistics.token_count -= u64::from(token_count);
+    }
+    for (term, count) in query.terms.iter().flatten().zip(&mut statistics.term_object_counts) {
+        *count +=
+            open.page.list_postings(term).filter(|(row, _)| open.is_live(*row)).count() as u64;
+    }
+    Ok(())
+}
+
+/// The rankings of one search in one shard.
+pub struct Scan {
+    query: Arc<Query>,
+    weights: Bm25,
+    /// The best lower bounds of vector scores.
+    lower_bounds: TopList<()>,
+    /// The documents that may enter `by_vector`, with the upper bounds of their scores.
+    candidates: Vec<(f64, DocumentKey)>,
+    by_vector: TopList<DocumentKey>,
+    by_text: TopList<DocumentKey>,
+    /// If the other rankings are not full, this one has the first documents that they lack.
+    by_name: TopList<DocumentKey>,
+}
+
+impl Scan {
+    /// `statistics` must cover all pages of the search.
+    pub fn new(query: Arc<Query>, statistics: &TextStatistics) -> Self {
+        let depth = query.get_depth();
+        Self {
+            query,
+            weights: Bm25::new(statistics),
+            lower_bounds: TopList::new(depth),
+            candidates: Vec::new(),
+            by_vector: TopList::new(depth),
+            by_text: TopList::new(depth),
+            by_name: TopList::new(depth),
+        }
+    }
+
+    /// Fails with `InvalidArgument` if a selected document has another dimension count than the query.
+    pub fn add_page(&mut self, input: &PageInput) -> Result<()> {
+        let (open, query) = (OpenPage::new(input)?, self.query.clone());
+        if let Some(vector) = &query.vector {
+            for block in &open.page.vector_blocks {
+                self.add_vectors(&open, block, vector)?;
+            }
+        }
+        if let Some(terms) = &query.terms {
+            self.add_texts(&open, terms);
+        }
+        if query.includes_unranked {
+            self.add_names(&open);
+        }
+        Ok(())
+    }
+
+    fn add_names(&mut self, open: &OpenPage<'_>) {
+        for row in 0..open.page.get_row_count() {
+            let precedes = |(_, worst): &(_, DocumentKey)| {
+                (open.group.index, open.page.get_name(row))
+                    < (worst.group_index, worst.name.as_bytes())
+            };
+            if self.by_name.get_worst().is_none_or(precedes) && open.is_selected(&self.query, row) {
+                self.by_name.insert(0.0, open.create_key(row));
+            }
+        }
+    }
+
+    fn add_texts(&mut self, open: &OpenPage<'_>, terms: &[String]) {
+        let mut scores = vec![0.0; open.page.get_row_count()];
+        for (term_index, term) in terms.iter().enumerate() {
+            for (row, frequency) in open.page.list_postings(term) {
+                let token_count = open.page.get_token_count(row).into();
+                scores[row] += self.weights.score_term(term_index, frequency.into(), token_count);
+            }
+        }
+        for (row, score) in scores.into_iter().enumerate().filter(|(_, score)| *score > 0.0) {
+            if score >= self.by_text.get_min_score() && open.is_selected(&self.query, row) {
+                self.by_text.insert(score, open.create_key(row));
+            }
+        }
+    }
+
+    fn add_vectors(
+        &mut self,
+        open: &OpenPage<'_>,
+        block: &VectorBlock<&[u8]>,
+        vector: &VectorQuery,
+    ) -> Result<()> {
+        let (actual, expected) = (block.get_dimension_count(), vector.get_dimension_count());
+        if actual != expected {
+            let mut rows = block.list_vectors().map(|(entry, ..)| entry.get_row());
+            let Some(row) = rows.find(|row| open.is_selected(&self.query, *row)) else {
+                return Ok(());
+            };
+            let (name, [_, _, group]) = (open.create_key(row).name, open.group.key.decode_names());
+            return Err(Error::invalid_argument(format!(
+                "the embedding of {name:?} in group {group:?} has {actual} dimensions, but the \
+                 vector of the search has {expected}"
+            )));
+        }
+        let centered = vector.center_on(block);
+        let (mut min_score, mut candidate_row) = (self.lower_bounds.get_min_score(), None);
+        for (entry, codes, signs) in block.list_vectors() {
+            let row = entry.get_row();
+            let is_distant = |query| vector.estimate_max_score(query, &entry, signs) < min_score;
+            if centered.as_ref().is_some_and(is_distant) || !open.is_selected(&self.query, row) {
+                continue;
+            }
+            let Some([lower, upper]) = vector.compute_bounds(&entry, codes, min_score) else {
+                continue;
+            };
+            // A document has the score of its best vector, and only one entry in `lower_bounds`.
+            match self.candidates.last_mut().filter(|_| candidate_row == Some(row)) {
+                Some((max_score, _)) => *max_score = max_score.max(upper),
+                None => {
+                    self.candidates.push((upper, open.create_key(row)));
+                    self.lower_bounds.insert(lower, ());
+                    (min_score, candidate_row) = (self.lower_bounds.get_min_score(), Some(row));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// After the last page, returns the next documents for [`Self::rescore`]; none at the end.
+    pub fn take_candidates(&mut self) -> Vec<DocumentKey> {
+        let is_full = self.by_vector.get_worst().is_some();
+        let min_score = self.by_vector.get_min_score().max(self.lower_bounds.get_min_score());
+        self.candidates.retain(|(max_score, _)| *max_score >= min_score);
+        self.candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
+        // The exact scores of the first batch usually exclude most other candidates.
+        let length = if is_full { MAX_BATCH_LENGTH } else { 2 * self.query.get_depth() };
+        let start = self.candidates.len().saturating_sub(length.min(MAX_BATCH_LENGTH));
+        self.candidates.drain(start..).map(|(_, key)| key).collect()
+    }
+
+    /// Ranks the candidate `key` by its stored search `fields`.
+    pub fn rescore(&mut self, key: DocumentKey, fields: &[u8]) -> Result<()> {
+        let vector = self.query.vector.as_ref().expect("only a vector has candidates");
+        let embeddings = decode_document(fields)?.embeddings;
+        let scores = embeddings.iter().map(|embedding| vector.compute_score(&embedding.values));
+        self.by_vector.insert(scores.fold(f64::NEG_INFINITY, f64::max), key);
+        Ok(())
+    }
+
+    /// The documents of all rankings, as [`Query::select_hits`] takes them.
+    pub fn into_rankings(self) -> Vec<Ranked<DocumentKey>> {
+        let mut scores =
+            BTreeMap::from_iter(self.by_name.into_items().map(|(_, k)| (k, [None; 2])));
+        for (index, ranking) in [self.by_vector, self.by_text].into_iter().enumerate() {
+            for (score, key) in ranking.into_items() {
+                scores.entry(key).or_default()[index] = Some(score);
+            }
+        }
+        let create = |(item, [vector_score, text_score]): (_, [_; 2])| Ranked {
+            item,
+            vector_score,
+            text_score,
+            score: None,
+        };
+        scores.into_iter().map(create).collect()
+    }
+}

@@ -1,0 +1,179 @@
+//! Compares searches over pages with a brute-force ranking of the same documents.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tiermem_proto::GroupKey;
+use tiermem_proto::api::{Embedding, Metric, SearchFields, SearchRequest};
+use tiermem_shard::Slot;
+
+use crate::*;
+
+/// Pages of `page_length` rows, in which each document with an index in `removed` is dead.
+struct Fixture {
+    documents: Vec<(Slot, Bytes)>,
+    pages: Vec<PageInput>,
+}
+
+impl Fixture {
+    fn new(fields: &[SearchFields], page_length: usize, removed: &[usize]) -> Self {
+        let documents = Vec::from_iter(fields.iter().zip(0..).map(|(fields, ordinal)| {
+            let (data, _) = encode_document(&format!("{ordinal:05}"), fields, 1).unwrap();
+            (Slot { version: 1, ordinal }, data)
+        }));
+        let key = GroupKey::new("t", "n", "g");
+        let group = Arc::new(GroupScope { index: 0, key, record_with_deletions: None });
+        let pages = documents.chunks(page_length).map(|chunk| PageInput {
+            group: group.clone(),
+            data: PageBuilder::new(chunk).unwrap().build(),
+            removed: removed.iter().map(|index| documents[*index].0).collect(),
+        });
+        Self { pages: pages.collect(), documents }
+    }
+
+    /// Returns the index and the score of each hit, and the number of rescored documents.
+    fn search(&self, request: SearchRequest) -> (Vec<(usize, f64)>, usize) {
+        let request = SearchRequest { namespace: "n".into(), ..request };
+        let query = Arc::new(Query::compile(&request).unwrap());
+        let mut statistics = query.create_statistics();
+        self.pages.iter().for_each(|page| count_terms(&query, page, &mut statistics).unwrap());
+        let (mut scan, mut rescored_count) = (Scan::new(query.clone(), &statistics), 0);
+        self.pages.iter().for_each(|page| scan.add_page(page).unwrap());
+        while let Some(keys) = Some(scan.take_candidates()).filter(|keys| !keys.is_empty()) {
+            rescored_count += keys.len();
+            for key in keys {
+                let data = &self.documents[key.slot.ordinal as usize].1;
+                scan.rescore(key, data).unwrap();
+            }
+        }
+        let hits = query.select_hits(scan.into_rankings()).into_iter();
+        let hits = hits.map(|hit| (hit.item.slot.ordinal as usize, hit.score.unwrap_or_default()));
+        (hits.collect(), rescored_count)
+    }
+}
+
+fn create_fields(vectors: impl IntoIterator<Item = Vec<f32>>, text: &str) -> SearchFields {
+    let embeddings = vectors.into_iter().map(|values| Embedding { values }).collect();
+    SearchFields { embeddings, text: text.into(), ..Default::default() }
+}
+
+fn compute_reference_score(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
+    let sum = |combine: fn(f64, f64) -> f64| -> f64 {
+        left.iter().zip(right).map(|(a, b)| combine((*a).into(), (*b).into())).sum()
+    };
+    let norms = (sum(|a, _| a * a) * sum(|_, b| b * b)).sqrt();
+    match metric {
+        Metric::Cosine => sum(|a, b| a * b) / norms.max(f64::MIN_POSITIVE),
+        Metric::Dot => sum(|a, b| a * b),
+        Metric::L2 => -sum(|a, b| (a - b) * (a - b)).sqrt(),
+    }
+}
+
+#[test]
+fn exact_search_has_the_scores_of_a_brute_force_scan() {
+    let mut random = SmallRng::seed_from_u64(1);
+    for dimension_count in [1, 2, 3, 17, 96] {
+        for (scale, spread) in [(1.0, 1.0), (1.0, 1e-3), (1e37, 1.0), (1e-40, 1.0), (0.0, 1.0)] {
+            let mut draw_vector = |scale: f32| {
+                let values = (0..dimension_count).map(|_| random.random_range(-1.0..1.0));
+                Vec::from_iter(values.map(|value: f32| (0.3 + value * spread) * scale))
+            };
+            let fields = Vec::from_iter((0..300).map(|index| {
+                let scale = if index % 7 == 0 { 1.0 } else { scale };
+                create_fields((0..index % 4).map(|_| draw_vector(scale)), "")
+            }));
+            let removed = Vec::from_iter((0..300).step_by(5));
+            let fixture = Fixture::new(&fields, 70, &removed);
+            for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+                let vector = draw_vector(scale);
+                let score = |index: usize| {
+                    let embeddings = fields[index].embeddings.iter();
+                    let scores =
+                        embeddings.map(|e| compute_reference_score(metric, &vector, &e.values));
+                    scores.reduce(f64::max).filter(|_| !removed.contains(&index))
+                };
+                let mut expected = Vec::from_iter((0..300).filter_map(score));
+                expected.sort_by(|a, b| b.total_cmp(a));
+                let (vector, metric) = (vector.clone(), metric.into());
+                let (hits, _) =
+                    fixture.search(SearchRequest { vector, metric, ..Default::default() });
+                assert_eq!(hits.len(), 10);
+                for ((index, actual), expected) in hits.into_iter().zip(expected) {
+                    let is_close = |value: f64| (value - expected).abs() <= 1e-12 * expected.abs();
+                    assert!(
+                        is_close(actual) && score(index).is_some_and(is_close),
+                        "{actual} is not {expected} for {:?}",
+                        (dimension_count, scale, spread, metric)
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn approximate_search_finds_nearly_all_hits_and_both_rescore_few_vectors() {
+    let mut random = SmallRng::seed_from_u64(2);
+    let mut draw_near = |center: &[f32]| {
+        Vec::from_iter(center.iter().map(|value| value + random.random_range(-1.0..1.0)))
+    };
+    let centers = Vec::from_iter((0..40).map(|_| draw_near(&[0.5; 384])));
+    let fields = (0..2000).map(|index| create_fields([draw_near(&centers[index % 40])], ""));
+    let (fixture, mut found_count) = (Fixture::new(&Vec::from_iter(fields), 700, &[]), 0);
+    for center in &centers {
+        let request = SearchRequest { vector: draw_near(center), ..Default::default() };
+        let (expected, rescored_count) = fixture.search(request.clone());
+        assert!(rescored_count <= 50, "rescored_count={rescored_count}");
+        let (hits, _) = fixture.search(SearchRequest { approximate: true, ..request });
+        found_count += hits.iter().filter(|hit| expected.contains(hit)).count();
+    }
+    assert!(found_count >= 390, "found {found_count} of 400");
+}
+
+#[test]
+fn text_and_hybrid_scores_ignore_pages_and_removed_documents() {
+    let texts = ["Lisbon in May", "lisbon, LISBON", "Porto in June and July", "", "May Lisbon"];
+    let fields = texts.iter().zip(0u8..).map(|(t, y)| create_fields([vec![1.0, y.into()]], t));
+    let fields = Vec::from_iter(fields);
+    // Three texts have 10 tokens; two of them have "lisbon", and one has "may".
+    let weigh = |frequency: f64, length: f64| {
+        frequency * 2.2 / (frequency + 1.2 * (0.25 + 0.75 * length * 0.3))
+    };
+    let (lisbon, may) = ((1.0f64 + 1.5 / 2.5).ln(), (1.0f64 + 2.5 / 1.5).ln());
+    let fuse = |ranks: &[f64]| ranks.iter().map(|rank| 1.0 / (60.0 + rank)).sum::<f64>();
+    let cases = [
+        (vec![], vec![(0, (lisbon + may) * weigh(1.0, 3.0)), (1, lisbon * weigh(2.0, 2.0))]),
+        (
+            vec![0.0, 1.0],
+            vec![
+                (0, fuse(&[1.0, 4.0])),
+                (1, fuse(&[2.0, 3.0])),
+                (3, fuse(&[1.0])),
+                (2, fuse(&[2.0])),
+            ],
+        ),
+    ];
+    for (vector, expected) in cases {
+        for page_length in [1, 2, 5] {
+            let (vector, text) = (vector.clone(), "may lisbon?".into());
+            let request = SearchRequest { vector, text, ..Default::default() };
+            let (hits, _) = Fixture::new(&fields, page_length, &[4]).search(request);
+            let round = |hits: &[(usize, f64)]| {
+                Vec::from_iter(hits.iter().map(|(index, score)| (*index, *score as f32)))
+            };
+            assert_eq!(round(&hits), round(&expected), "page_length={page_length}");
+        }
+    }
+}
+
+#[test]
+fn page_prefix_fits_its_limit() {
+    let fields = vec![create_fields([vec![1.0; 100]], "text"); 50];
+    let builder = PageBuilder::new(&Fixture::new(&fields, 50, &[]).documents).unwrap();
+    for (max_bytes, expected) in [(100, 0..=0), (4000, 17..=20), (1 << 20, 50..=50)] {
+        let (data, row_count) = builder.build_prefix(max_bytes);
+        assert!(data.len() <= max_bytes && expected.contains(&row_count), "{row_count} rows");
+    }
+}

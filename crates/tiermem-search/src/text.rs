@@ -1,0 +1,63 @@
+//! Tokens and BM25 scores. A change of the tokens needs a new `page::FORMAT_VERSION`.
+
+use tiermem_proto::api::TextStatistics;
+use unicode_normalization::UnicodeNormalization;
+use unicode_segmentation::UnicodeSegmentation;
+
+/// The parameter k1 of BM25.
+const SATURATION: f64 = 1.2;
+/// The parameter b of BM25.
+const LENGTH_WEIGHT: f64 = 0.75;
+
+/// Splits `text` into lowercase words without accents. Punctuation always separates words.
+pub fn split_tokens(text: &str) -> Vec<String> {
+    let is_accent = |character: &char| ('\u{300}'..='\u{36F}').contains(character);
+    let characters = text.nfkd().filter(|character| !is_accent(character)).nfc();
+    let separate = |c: char| if c.is_ascii_punctuation() || c == '’' { ' ' } else { c };
+    let text: String = characters.map(separate).collect();
+    text.unicode_words().map(str::to_lowercase).collect()
+}
+
+/// The weights of one query.
+#[derive(Default)]
+pub struct Bm25 {
+    inverse_frequencies: Vec<f64>,
+    mean_token_count: f64,
+}
+
+impl Bm25 {
+    pub fn new(statistics: &TextStatistics) -> Self {
+        let object_count = statistics.object_count as f64;
+        let invert = |count: f64| ((object_count - count + 0.5) / (count + 0.5)).ln_1p();
+        let counts = statistics.term_object_counts.iter();
+        Self {
+            inverse_frequencies: counts.map(|count| invert(*count as f64)).collect(),
+            mean_token_count: statistics.token_count as f64 / object_count,
+        }
+    }
+
+    /// The score of a query term that occurs `frequency` times in a text of `token_count` tokens.
+    pub fn score_term(&self, term_index: usize, frequency: f64, token_count: f64) -> f64 {
+        let length_factor = 1.0 + LENGTH_WEIGHT * (token_count / self.mean_token_count - 1.0);
+        self.inverse_frequencies[term_index] * frequency * (SATURATION + 1.0)
+            / (frequency + SATURATION * length_factor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_ignore_case_accents_and_punctuation() {
+        let cases = [
+            ("Bela’s CAFÉ, in São_Paulo!", "bela s cafe in sao paulo"),
+            ("v1.2 ﬁle", "v1 2 file"),
+            ("里斯本 서울", "里 斯 本 서울"),
+            ("?! 🧠", ""),
+        ];
+        for (text, expected) in cases {
+            assert_eq!(split_tokens(text).join(" "), expected);
+        }
+    }
+}

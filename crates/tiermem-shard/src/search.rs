@@ -1,0 +1,386 @@
+//! The rows of search. A *document* is a value whose first payload begins with its search fields. A
+//! *stored page* is a payload that indexes all documents in a range of slots.
+//!
+//! Invariants:
+//! - The entry that removes a document also removes its page. A stored page therefore has no bytes
+//!   of a removed document, and erasure needs no step for pages.
+//! - A page changes no version and no result of a read.
+//! - Documents enter the version log only at its end, so a range of slots never gains one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::{self, is_default};
+use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, check_limit};
+use tiermem_proto::tags::TAG_PREFIX;
+use tiermem_proto::{AgingTime, Epoch, Error, GroupKey};
+use tiermem_storage::Result;
+use tiermem_storage::index::IndexRead;
+
+use crate::counter::Counter;
+use crate::keys::{self, Key, KeyReader, RowRange, Table};
+use crate::parts::PayloadExtension;
+use crate::query::{self, Slice};
+use crate::writer::Writer;
+use crate::{DurableTier, GroupRecord, NewPayload, PayloadRecord, Slot, rows, split};
+
+/// A search that has missed more removals scans the documents without a stored page.
+const RECENT_REMOVAL_COUNT: usize = 16;
+/// Bounds the size of a group row.
+const MAX_DISTINCT_DIMENSION_COUNTS: u64 = 8;
+
+static EMPTY_STATE: SearchState = SearchState {
+    document_count: 0,
+    paged_count: 0,
+    counts_by_dimension: BTreeMap::new(),
+    last_version: 0,
+    change_count: 0,
+    removal_count: 0,
+    recent_removals: Vec::new(),
+};
+
+/// Describes the search fields of a value. The default is a value without any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DocumentShape {
+    /// The size of the encoded fields.
+    #[serde(rename = "s")]
+    pub size: u32,
+    /// 0 without an embedding.
+    #[serde(rename = "d")]
+    pub dimension_count: u32,
+}
+
+/// The search fields of a put.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewDocument {
+    /// Their description.
+    pub shape: DocumentShape,
+    /// As `api::SearchFields::allow_mixed_dimensions`.
+    pub allows_mixed_dimensions: bool,
+}
+
+/// What a group row stores about its documents. Hidden ones count until they are collected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SearchState {
+    /// The number of documents.
+    #[serde(rename = "n")]
+    pub document_count: u64,
+    /// The number of documents in stored pages.
+    #[serde(rename = "p", skip_serializing_if = "is_default")]
+    pub paged_count: u64,
+    /// The number of documents whose embeddings have each dimension count; never 0.
+    #[serde(rename = "d", skip_serializing_if = "is_default")]
+    counts_by_dimension: BTreeMap<u32, u64>,
+    /// The latest commit that has added a document.
+    #[serde(rename = "v")]
+    last_version: u64,
+    /// Increases with each change of the documents or of the pages.
+    #[serde(rename = "c")]
+    change_count: u64,
+    /// The number of documents that have ever been removed.
+    #[serde(rename = "r", skip_serializing_if = "is_default")]
+    pub removal_count: u64,
+    /// The version and ordinal of the latest of them, the oldest first.
+    #[serde(rename = "l", skip_serializing_if = "is_default")]
+    recent_removals: Vec<(u64, u32)>,
+}
+
+impl SearchState {
+    /// The documents that were removed after the first `removal_count`; `None` if they are too many.
+    pub fn list_removals_since(&self, removal_count: u64) -> Option<Vec<Slot>> {
+        let count = self.removal_count.checked_sub(removal_count)?;
+        let start = self.recent_removals.len().checked_sub(count.try_into().ok()?)?;
+        let removals = self.recent_removals[start..].iter();
+        Some(removals.map(|&(version, ordinal)| Slot { version, ordinal }).collect())
+    }
+
+    pub(crate) fn add_document(&mut self, version: u64, shape: DocumentShape) {
+        self.document_count += 1;
+        self.change_count += 1;
+        self.last_version = self.last_version.max(version);
+        if shape.dimension_count > 0 {
+            *self.counts_by_dimension.entry(shape.dimension_count).or_default() += 1;
+        }
+    }
+
+    /// Refuses a commit that leaves embeddings of several dimension counts, unless `allows_mix`.
+    pub(crate) fn check_dimensions(&self, allows_mix: bool) -> Result<(), Error> {
+        let count = self.counts_by_dimension.len() as u64;
+        if count > 1 && !allows_mix {
+            return Err(Error::invalid_argument(format!(
+                "the group would have embeddings of {:?} dimensions; to change the embedding \
+                 model gradually, set allow_mixed_dimensions",
+                self.counts_by_dimension.keys()
+            )));
+        }
+        check_limit(
+            "the number of dimension counts in the group",
+            count,
+            MAX_DISTINCT_DIMENSION_COUNTS,
+        )
+    }
+
+    /// Returns `self` with the totals of `counted`, which has been computed from the rows.
+    pub(crate) fn with_totals(&self, counted: &Self) -> Self {
+        Self {
+            document_count: counted.document_count,
+            paged_count: counted.paged_count,
+            counts_by_dimension: counted.counts_by_dimension.clone(),
+            last_version: self.last_version.max(counted.last_version),
+            ..self.clone()
+        }
+    }
+}
+
+impl Slot {
+    /// The lowest slot above this one.
+    pub fn get_successor(self) -> Self {
+        Self { ordinal: self.ordinal.saturating_add(1), ..self }
+    }
+}
+
+impl GroupRecord {
+    /// The state of its documents.
+    pub fn get_search_state(&self) -> &SearchState {
+        self.extension.search.as_deref().unwrap_or(&EMPTY_STATE)
+    }
+
+    /// Orders the states of the documents and pages of all groups that have had this name.
+    pub fn get_search_position(&self) -> (u64, u64) {
+        (self.created_version, self.get_search_state().change_count)
+    }
+
+    /// The slots that may have a document.
+    pub fn get_document_slots(&self) -> Range<Slot> {
+        let end_version = self.created_version.max(self.get_search_state().last_version + 1);
+        Slot { version: self.created_version, ordinal: 0 }..Slot {
+            version: end_version,
+            ordinal: 0,
+        }
+    }
+
+    /// Whether a range deletion hides the document with `name` and `slot`.
+    pub fn is_document_hidden(&self, group: &GroupKey, name: &[u8], slot: Slot) -> bool {
+        let key = keys::encode_object(group, self.created_version, "").with_bytes(name);
+        self.is_version_hidden(&key, slot.version)
+    }
+}
+
+/// A row of `Table::SearchPages`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredPage {
+    /// From its first document to the successor of its last one.
+    pub slots: Range<Slot>,
+    /// The number of documents in `slots`.
+    pub document_count: u32,
+    /// The payload of the page, which is a sibling of its last document.
+    pub slot: Slot,
+    /// The size of that payload.
+    pub size: u32,
+}
+
+/// One page of a [`PageWrite`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewPage {
+    /// The slot of its first document.
+    pub first_slot: Slot,
+    /// The slot of its last document.
+    pub last_slot: Slot,
+    /// The number of documents from `first_slot` to `last_slot`.
+    pub document_count: u32,
+    /// Its bytes, in three segments.
+    pub payload: NewPayload,
+}
+
+/// The argument of [`crate::Command::StoreSearchPages`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageWrite {
+    /// The group.
+    pub group: GroupKey,
+    /// The `created_version` that the group must still have.
+    pub created_version: u64,
+    /// The `removal_count` that the group must still have. All documents of `pages` existed then.
+    pub removal_count: u64,
+    /// Each replaces the stored pages that it overlaps.
+    pub pages: Vec<NewPage>,
+    /// The due time of the group.
+    pub time: AgingTime,
+}
+
+/// Lazily reads the search fields of the documents in `slots`, as slices of their payloads.
+pub fn scan_documents<'a>(
+    index: &'a dyn IndexRead,
+    group: &GroupKey,
+    slots: Range<Slot>,
+) -> impl Iterator<Item = Result<Slice>> + use<'a> {
+    let [start, end] = [slots.start, slots.end].map(|slot| keys::encode_payload(group, slot));
+    let documents = RowRange { start, end }.scan(index).map(|row| {
+        let (key, value) = row?;
+        let mut reader = KeyReader::new(&key);
+        reader.skip_group()?;
+        Ok(select_fields(reader.read_slot()?, codec::decode(&value)?))
+    });
+    documents.filter_map(Result::transpose)
+}
+
+/// Selects the search fields in `payload`, if it has any.
+pub fn select_fields(slot: Slot, payload: PayloadRecord) -> Option<Slice> {
+    let size = payload.extension.search_field_size;
+    (size > 0).then_some(Slice { slot, payload, range: 0..size })
+}
+
+/// Reads the stored pages of a group in slot order.
+pub fn list_stored_pages(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+) -> Result<Vec<StoredPage>> {
+    list_overlapping_pages(index, group, record, record.get_document_slots())
+}
+
+/// Whether the group has an object that is neither a document nor a tag. Hidden objects count.
+pub fn has_other_objects(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+) -> Result<bool> {
+    let mut other_count =
+        record.object_count.saturating_sub(record.get_search_state().document_count);
+    let mut tags =
+        keys::select_objects(group, record.created_version, [TAG_PREFIX, "", ""]).scan(index);
+    while other_count > 0 {
+        let Some((_, value)) = tags.next().transpose()? else { return Ok(true) };
+        let is_document = matches!(codec::decode(&value)?, rows::ObjectRow::Value { document, .. } if document.size > 0);
+        other_count -= u64::from(!is_document);
+    }
+    Ok(false)
+}
+
+/// The cursor with which a search of the groups with the encoded `prefix` continues in the next
+/// shard; empty if there is none.
+pub fn find_next_shard_cursor(index: &dyn IndexRead, prefix: &[u8]) -> Result<String> {
+    Ok(split::find_next_shard_cursor(&query::get_shard(index)?.range, prefix))
+}
+
+fn encode_page(group: &GroupKey, end: Slot) -> Key {
+    let prefix = keys::encode_group(Table::SearchPages, group);
+    prefix.with_integer(end.version).with_integer(end.ordinal.into())
+}
+
+fn list_overlapping_pages(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &GroupRecord,
+    slots: Range<Slot>,
+) -> Result<Vec<StoredPage>> {
+    if record.get_search_state().paged_count == 0 {
+        return Ok(Vec::new());
+    }
+    let rows = keys::encode_group(Table::SearchPages, group).into_prefix_range();
+    let rows = rows.starting_after(Some(encode_page(group, slots.start))).scan(index);
+    let pages = rows.map(|row| Ok(codec::decode::<StoredPage>(&row?.1)?));
+    pages.take_while(|page| !matches!(page, Ok(page) if page.slots.start >= slots.end)).collect()
+}
+
+impl Writer<'_> {
+    /// Subtracts the document in `slot` from `record`, and removes its page.
+    pub(crate) fn remove_document(
+        &mut self,
+        group: &GroupKey,
+        record: &mut GroupRecord,
+        slot: Slot,
+        shape: DocumentShape,
+    ) -> Result<()> {
+        self.remove_pages(group, record, slot..slot.get_successor())?;
+        let state = record.extension.search.get_or_insert_default();
+        state.document_count.decrease(1)?;
+        if shape.dimension_count > 0 {
+            state.counts_by_dimension.entry(shape.dimension_count).or_default().decrease(1)?;
+            state.counts_by_dimension.retain(|_, count| *count > 0);
+        }
+        state.change_count += 1;
+        state.removal_count += 1;
+        if state.recent_removals.len() == RECENT_REMOVAL_COUNT {
+            state.recent_removals.remove(0);
+        }
+        state.recent_removals.push((slot.version, slot.ordinal));
+        Ok(())
+    }
+
+    fn remove_pages(
+        &mut self,
+        group: &GroupKey,
+        record: &mut GroupRecord,
+        slots: Range<Slot>,
+    ) -> Result<()> {
+        for page in list_overlapping_pages(&self.rows, group, record, slots)? {
+            let key = keys::encode_payload(group, page.slot);
+            let payload = rows::get_referenced_payload(&self.rows, &key)?;
+            self.remove_payload(&key, &payload)?;
+            record.usage.decrease(payload.usage())?;
+            let state = record.extension.search.get_or_insert_default();
+            state.paged_count.decrease(page.document_count.into())?;
+            self.delete(&encode_page(group, page.slots.end));
+        }
+        Ok(())
+    }
+
+    /// Has no effect after a removal, or in the archive. It skips a page whose segments take no new
+    /// reference.
+    pub(crate) fn store_search_pages(&mut self, write: PageWrite) -> Result<()> {
+        let PageWrite { group, created_version, removal_count, pages, time } = write;
+        let is_unchanged = |record: &GroupRecord| {
+            record.created_version == created_version
+                && record.get_search_state().removal_count == removal_count
+                && record.placement.tier == DurableTier::Nvme
+        };
+        let Some(mut record) = self.get_group(&group)?.filter(is_unchanged) else { return Ok(()) };
+        let (indexed, position) = (record.get_index_entries(), record.get_search_position());
+        pages.into_iter().try_for_each(|page| self.store_page(&group, &mut record, page))?;
+        if record.get_search_position() != position {
+            // A running migration has not seen the new payloads, so it is fenced and planned again.
+            record.placement.epoch = Epoch(self.advance_counter());
+            record.placement.due_time = record.placement.due_time.min(time);
+            self.put_group(&group, &record, indexed);
+        }
+        Ok(())
+    }
+
+    fn store_page(
+        &mut self,
+        group: &GroupKey,
+        record: &mut GroupRecord,
+        page: NewPage,
+    ) -> Result<()> {
+        let NewPage { first_slot, last_slot, document_count, payload } = page;
+        let NewPayload { id, size, checksum, locations, .. } = payload;
+        let is_valid = (record.get_document_slots().start..=last_slot).contains(&first_slot)
+            && (1..=MAX_PAYLOAD_BYTES).contains(&(size as usize))
+            && document_count > 0
+            && self.can_reference_copies(&locations)?;
+        let last = query::get_payload(&self.rows, group, last_slot)?;
+        let Some(last) = last.filter(|last| is_valid && last.extension.search_field_size > 0)
+        else {
+            return Ok(());
+        };
+        let slots = first_slot..last_slot.get_successor();
+        self.remove_pages(group, record, slots.clone())?;
+
+        // The page ages like its last document.
+        let PayloadExtension { access_time, ignored_load_time, .. } = *last.extension;
+        let extension =
+            PayloadExtension { access_time, ignored_load_time, ..Default::default() }.into();
+        let mut payload = PayloadRecord { id, size, checksum, locations, extension, ..last };
+        let slot = record.allocate_sibling_slot(last_slot);
+        record.track_restored_payload(slot, &mut payload);
+        self.add_payload(group, record, slot, &payload)?;
+        self.put(&encode_page(group, slots.end), &StoredPage { slots, document_count, slot, size });
+        let state = record.extension.search.get_or_insert_default();
+        state.paged_count += u64::from(document_count);
+        state.change_count += 1;
+        Ok(())
+    }
+}
