@@ -7,28 +7,27 @@ import pytest
 from cluster_time import replace_cluster_time
 from langgraph.store.base import PutOp
 
-from tiermem import _group
-from tiermem.langgraph import TiermemStore, _items, _search
+from tiermem.langgraph import TiermemStore, _search
 
 
 def call_after_reads(monkeypatch, function):
-    read = _group.read
+    read = _search.run_call
 
     def read_and_call(*args, **kwargs):
         snapshot = yield from read(*args, **kwargs)
         with monkeypatch.context() as patch:
-            patch.setattr(_group, "read", read)
+            patch.setattr(_search, "run_call", read)
             function()
         return snapshot
 
-    monkeypatch.setattr(_group, "read", read_and_call)
+    monkeypatch.setattr(_search, "run_call", read_and_call)
 
 
 @pytest.mark.parametrize("options", [{"query": "0"}, {"filter": {"text": "0"}}])
 @pytest.mark.parametrize("batch_count", [1, 2, 1000])
 def test_search_sees_whole_batches(client, namespace, monkeypatch, options, batch_count):
-    for module in (_items, _search):
-        monkeypatch.setattr(module, "PAGE_LENGTH", 12)
+    if batch_count < 1000:
+        monkeypatch.setattr(_search, "MAX_COUNT", 2)
     index = {"dims": 2, "embed": lambda texts: [[1, int(t)] for t in texts], "fields": ["text"]}
     store = TiermemStore(client, namespace=namespace, index=index)
     store.batch([PutOp(("user",), f"m{n}", {"text": str(n)}) for n in range(1, 20)])

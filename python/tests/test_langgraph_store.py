@@ -169,6 +169,12 @@ def test_batch_larger_than_a_commit_or_a_page(store: TiermemStore) -> None:
     assert store.search(("a",), limit=1)[0].key == "0001"
 
 
+def test_search_returns_more_items_than_one_response_holds(store: TiermemStore) -> None:
+    values = {f"{n:05}": {"body": "x" * (n < 70) * 10**6} for n in range(10_100)}
+    store.batch([PutOp(("a",), key, value, index=False) for key, value in values.items()])
+    assert [item.key for item in store.search(("a",), limit=10**9)] == list(values)
+
+
 def test_ordering_filter_skips_values_of_another_type(store: TiermemStore) -> None:
     for key, value in [("absent", {}), ("date", {"x": "2024-05-01"}), ("number", {"x": 3})]:
         store.put(("a",), key, value)

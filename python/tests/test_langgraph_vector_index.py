@@ -1,4 +1,4 @@
-"""The vector index of `TiermemStore` saves reads and changes no result."""
+"""`TiermemStore` searches in the cluster, also among the items of earlier formats."""
 
 import functools
 import random
@@ -12,18 +12,8 @@ import pytest
 from langgraph.store.base import PutOp
 from traffic import measure_traffic
 
-from tiermem import (
-    Client,
-    ConflictError,
-    Group,
-    InvalidArgumentError,
-    NameRange,
-    Put,
-    RangeRead,
-    _adapter,
-    _group,
-)
-from tiermem.langgraph import TiermemStore, _items, _vector_index
+from tiermem import Client, Group, InvalidArgumentError, Put, RangeRead, _adapter, _group
+from tiermem.langgraph import TiermemStore, _items, _layout
 
 LABELS = ("user",)
 DIMENSION_COUNT = 256
@@ -68,11 +58,21 @@ def check_search(store: TiermemStore, values: Any, query: str, max_rank: int = 1
 
 
 def check_rows(group: Group, values: Any) -> None:
-    """The index must have a row for each vector, and nothing of a deleted item."""
-    (page,) = group.read(ranges=[RangeRead("x/", limit=10_000)]).ranges
-    actual = [row.name for stored in page.objects for row in _vector_index._decode_rows(stored)]
+    """Each vector must be an embedding, and nothing of a deleted item or an old index remains."""
+    names = [hit.name for hit in group.search(limit=10_000).hits]
+    actual = [name for name in names for _ in group.get_search_fields(name).embeddings]
     expected = [f"i/{key}" for key, value in values.items() if value for _ in value["texts"]]
     assert sorted(actual) == sorted(expected)
+    assert not group.read(ranges=[RangeRead("x/")]).ranges[0].objects
+
+
+def encode_format_2(values: Any) -> dict[str, Put]:
+    puts = {"x/": _layout.encode_marker({})}
+    for key, value in values.items():
+        vectors = list(map(_items.encode_vector, embed_texts(value["texts"])))
+        data = _layout.encode_fields([_items.encode_value(value), vectors])
+        puts[f"i/{key}"] = Put(data, "vector", metadata={"created": "1.0", "updated": "2.0"})
+    return puts
 
 
 def generate_value(generator: random.Random) -> Any:
@@ -93,24 +93,20 @@ def test_random_changes_give_exact_results(store: TiermemStore, group: Group) ->
             check_rows(group, values)
 
 
-def test_search_reads_a_quarter_of_the_vectors(store: TiermemStore) -> None:
+def test_search_reads_no_vector(store: TiermemStore) -> None:
     values = {str(index): {"texts": [str(index)], "rank": 0} for index in range(2000)}
     put_values(store, values)
     with measure_traffic() as traffic:
         check_search(store, values, "query")
-    assert traffic.read_count == 2
-    assert traffic.read_object_count < 60
-    assert traffic.read_bytes < 0.3 * len(values) * 4 * DIMENSION_COUNT
+    assert traffic.read_count == 0
 
 
-def test_concurrent_writers_build_and_update_the_index(
+def test_concurrent_upgrades_overwrite_no_put(
     store: TiermemStore, group: Group, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(_items, "PAGE_LENGTH", 20)
     values: Any = {str(index): {"texts": [str(index)], "rank": 0} for index in range(200)}
-    put_values(store, values)
-    group.commit(delete_ranges=[NameRange("x/")])
-    check_search(store, values, "query")
+    group.commit(encode_format_2(values))
 
     def change_items(writer_index: int) -> None:
         generator = random.Random(writer_index)
@@ -119,13 +115,15 @@ def test_concurrent_writers_build_and_update_the_index(
             values[key] = generate_value(generator)
             put_values(store, {key: values[key]})
 
-    with ThreadPoolExecutor(4) as executor:
+    with ThreadPoolExecutor(6) as executor:
+        searches = [executor.submit(store.search, LABELS, query="query") for _ in range(2)]
         list(executor.map(change_items, range(4)))
+    assert [len(search.result()) for search in searches] == [10, 10]
     check_rows(group, values)
     check_search(store, values, "query")
 
 
-def test_batch_with_too_many_index_pages_ignores_other_writes(
+def test_full_batch_of_vectors_ignores_other_writes(
     store: TiermemStore, group: Group, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     values = {str(index): {"texts": [str(index)], "rank": 0} for index in range(4000)}
@@ -141,15 +139,12 @@ def test_batch_with_too_many_index_pages_ignores_other_writes(
 
     monkeypatch.setattr(_group, "commit", write_and_commit)
     monkeypatch.setattr(_adapter, "MAX_ATTEMPT_COUNT", 2)
-    monkeypatch.setattr(_vector_index, "_MIN_PAGE_LENGTH", 2)
-    monkeypatch.setattr(_vector_index, "_MAX_PAGE_LENGTH", 2)
     put_values(store, values)
     assert item_counts == [4000]
     check_rows(group, values | other)
     check_search(store, values | other, "query")
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="ADAPTER-124: the pages are shared")
 def test_batch_ignores_overwrites_of_other_items_in_its_index_pages(
     store: TiermemStore, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -171,14 +166,13 @@ def test_batch_ignores_overwrites_of_other_items_in_its_index_pages(
 
 def test_explicit_build_keeps_the_age(store: TiermemStore, group: Group) -> None:
     values = {str(index): {"texts": [str(index)], "rank": 0} for index in range(50)}
-    put_values(store, values)
-    objects = group.read(ranges=[RangeRead("i/")]).ranges[0].objects
-    group.delete()
-    puts = {stored.name: Put(stored.data, "vector", metadata=stored.metadata) for stored in objects}
-    group = Group(group._client, group.namespace, "old.")
+    puts = encode_format_2(values)
     group.commit(puts, idle_time=timedelta(days=30.5))
     store.build_indexes()
     assert group.stat().idle_time.days == 30
+    old, new = puts["i/0"], group.read(["i/0"]).objects["i/0"]
+    assert new.metadata == old.metadata
+    assert len({_items.compute_content_digest(i.data, i.metadata) for i in (old, new)}) == 1
     check_rows(group, values)
 
 
@@ -188,5 +182,24 @@ def test_other_dimension_count_is_an_error(
     put_values(store, {str(index): {"texts": [str(index)]} for index in range(50)})
     index: Any = {"dims": 2, "embed": lambda texts: [[1, 0]] * len(texts)}
     TiermemStore(client, namespace=namespace, index=index).put(LABELS, "other", {"a": 1})
-    with pytest.raises(InvalidArgumentError, match=r"'i/other' in 'user\.' has 2 dimensions"):
+    with pytest.raises(InvalidArgumentError, match=r'"i/other" in group "user\." has 2 dimensions'):
         store.search(LABELS, query="query", limit=1)
+
+
+def test_refresh_keeps_the_vectors(store: TiermemStore, group: Group) -> None:
+    values = {str(index): {"texts": [str(index), f"{index} b"], "rank": 0} for index in range(20)}
+    store.batch([PutOp(LABELS, key, value, ttl=60) for key, value in values.items()])
+    version = group.stat().version
+    for _ in range(2):
+        check_search(store, values, "query")
+    assert group.stat().version > version
+    check_rows(group, values)
+
+
+def test_filter_applies_to_values_that_are_too_large_for_attributes(store: TiermemStore) -> None:
+    values = {
+        str(rank): {"texts": [str(rank)], "rank": rank, "body": "x" * 20_000 * (rank % 4)}
+        for rank in range(100)
+    }
+    put_values(store, values)
+    check_search(store, values, "query", max_rank=12)

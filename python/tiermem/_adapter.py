@@ -55,10 +55,15 @@ class Namespace:
         if not isinstance(client, ClientBase):
             raise create_type_error("client", "tiermem.Client or tiermem.AsyncClient", client)
         self._client = client
-        self._name = check_string("namespace", name)
+        self.name = check_string("namespace", name)
 
     def get_group(self, name: str) -> GroupBase:
-        return GroupBase(self._client._native, self._name, name)
+        return GroupBase(self._client._native, self.name, name)
+
+    def search(
+        self, request: _native.SearchArguments
+    ) -> _native.Call[tuple[int, list[_native.SearchHit], list[str]]]:
+        return self._client._native.search(request)
 
     def estimate_time(self) -> Operation[float]:
         """Return the most likely Unix time of the cluster. No TTL may depend on it."""
@@ -68,7 +73,7 @@ class Namespace:
 
     def sample_time_bounds(self, group_name: str | None = None) -> Operation[TimeBounds]:
         """Have a node compare the clocks of a quorum: the leader of `group_name`, or any node."""
-        call = self._client._native.sample_time_bounds(self._name, group_name)
+        call = self._client._native.sample_time_bounds(self.name, group_name)
         return TimeBounds(*(yield from run_call(call)))
 
     def get_cached_time_bounds(self) -> TimeBounds | None:
@@ -83,7 +88,7 @@ class Namespace:
     def list_groups(
         self, prefix: str = "", *, tags: NameRange | None = None, unmarked: bool = False
     ) -> Operation[list[str]]:
-        listing = self._client._select_groups(self._name, prefix, tags, unmarked)
+        listing = self._client._select_groups(self.name, prefix, tags, unmarked)
         names: list[str] = []
         cursor = ""
         while True:

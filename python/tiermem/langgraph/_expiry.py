@@ -9,13 +9,14 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any
+from dataclasses import replace
 
 from .._adapter import Namespace, TimeBounds
 from .._errors import UnavailableError
 from .._operation import Operation
 from .._types import Object, Put
 from . import _tags as tags
+from ._items import EXPIRY_KEY
 
 _PROVISIONAL_KEY = "provisional"
 
@@ -82,24 +83,26 @@ def encode_expiry(ttl_seconds: float, now: TimeBounds) -> dict[str, str]:
     return metadata if now.is_precise else metadata | {_PROVISIONAL_KEY: "1"}
 
 
-def exceeds_ttl(stored: Object, now: TimeBounds) -> bool:
+def exceeds_ttl(metadata: Mapping[str, str], now: TimeBounds) -> bool:
     """Return whether the item expires later than if its TTL started at `now`."""
-    return float(stored.metadata.get("expires", 0)) > now.latest + float(stored.metadata["ttl"])
+    return float(metadata.get("expires", 0)) > now.latest + float(metadata["ttl"])
 
 
-def restart_ttls(objects: Iterable[Object], now: TimeBounds) -> dict[str, Put]:
-    """Return the puts that restart the TTLs. `now` must be sampled after the read of `objects`."""
+def restart_ttls(copies: Mapping[str, Put], now: TimeBounds) -> dict[str, Put]:
+    """Return the puts that restart the TTLs. `now` must be sampled after the read of `copies`."""
     puts: dict[str, Put] = {}
     earlier_tags: list[str] = []
-    for stored in objects:
-        metadata = dict(stored.metadata)
-        if now.can_lower_times or not exceeds_ttl(stored, now):
+    for name, put in copies.items():
+        metadata = dict(put.metadata or {})
+        old_tag = tags.format_expiry_tag(float(metadata.get("expires", math.inf)))
+        if now.can_lower_times or not exceeds_ttl(metadata, now):
             metadata.pop(_PROVISIONAL_KEY, None)
             metadata |= encode_expiry(float(metadata["ttl"]), now)
-        if (tag := format_sweep_tag(metadata)) < tags.format_expiry_tag(get_expiry_time(stored)):
+        if (tag := format_sweep_tag(metadata)) < old_tag:
             earlier_tags.append(tag)
-        kind: Any = stored.kind
-        puts[stored.name] = Put(stored.data, kind, metadata=metadata)
+        if (attributes := put.attributes) is not None:
+            attributes = {**attributes, EXPIRY_KEY: float(metadata["expires"])}
+        puts[name] = replace(put, metadata=metadata, attributes=attributes)
     return puts | tags.encode_tags(sorted(earlier_tags)[:1])
 
 

@@ -1,4 +1,7 @@
-"""Evaluates the filters of `search` and the conditions of `list_namespaces`."""
+"""Evaluates the filters of `search` and the conditions of `list_namespaces`.
+
+The cluster applies the same filters, except to large values and those with a NaN or a huge number.
+"""
 
 from __future__ import annotations
 

@@ -1,33 +1,50 @@
 """The stored form of the items of `TiermemStore`.
 
 A LangGraph namespace is one group, named by its labels with a period after each. No label contains
-a period, so a name prefix selects whole labels. An item is one object: its JSON value and unit
-vectors are the data, and its times are the metadata, which a read gets without the data.
+a period, so a name prefix selects whole labels. An item is one object: its JSON value is the data,
+and its times are the metadata, which a read gets without the data. Its unit vectors are its
+embeddings, and its attributes repeat the value and the expiry time for filters.
+
+The formats 1 to 3 have no search fields. Their data is the value and the vectors.
 """
 
 from __future__ import annotations
 
 import json
-import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, timezone
-from typing import Any, cast
+from typing import Any, TypeVar
 
 import numpy as np
 import ormsgpack
 from langgraph.store.base import Item, SearchItem
 
 from .. import _group
+from .._adapter import MAX_COUNT, strip_format_version
 from .._errors import InvalidArgumentError
 from .._group import GroupBase
 from .._operation import Operation
 from .._types import Object, Put, RangeRead
-from ._layout import decode_fields, encode_fields
+from ._layout import encode_fields
+from .migration._serde import compute_digest
 
 NAME_PREFIX = "i/"
 PAGE_LENGTH = 1000
-VECTOR_TYPE = np.dtype("<f4")
+VALUE_KEY, EXPIRY_KEY = "v", "e"
+"""The attributes of an item."""
+ITEMS_PER_COMMIT = MAX_COUNT * 2 // 5
+"""An item needs a put and a condition, and a commit also has operations for tags."""
+
+_Element = TypeVar("_Element")
+
+_FORMAT_VERSION = 4
+_VECTOR_TYPE = np.dtype("<f4")
+_MAX_BATCH_BYTES = 48 << 20
+"""The search fields of a commit must fit into one message."""
+_MAX_ATTRIBUTE_CHARACTERS = 16_000
+_MAX_ATTRIBUTE_DEPTH = 100
+_MAX_EXACT_NUMBER = 2**63 - 1
 
 
 def format_group_name(labels: Sequence[str]) -> str:
@@ -52,7 +69,11 @@ def encode_vector(vector: Sequence[float]) -> bytes:
         raise InvalidArgumentError(f"an embedding has the value {array[index]} at index {index}")
     # The squares of very large or very small values would overflow or underflow in the norm.
     array = array / (np.abs(array).max(initial=0) or 1)
-    return bytes((array / (np.linalg.norm(array) or 1)).astype(VECTOR_TYPE).tobytes())
+    return bytes((array / (np.linalg.norm(array) or 1)).astype(_VECTOR_TYPE).tobytes())
+
+
+def decode_vector(data: bytes) -> Any:
+    return np.frombuffer(data, _VECTOR_TYPE)
 
 
 def encode_value(value: Mapping[str, Any]) -> str:
@@ -68,14 +89,98 @@ def encode_times(
     return {key: repr(float(time)) for key, time in times.items() if time is not None}
 
 
-def encode_item(value_json: str, vectors: list[bytes], times: dict[str, str]) -> Put:
-    kind: Any = "vector" if vectors else "state"
-    return Put(encode_fields([value_json, vectors]), kind, metadata=times)
+def is_exact_json(value: object, max_depth: int, max_value_count: int) -> bool:
+    """Return whether `value` is small, and the cluster compares all its parts as Python does."""
+    pending, value_count, character_count = [(value, 0)], 0, 0
+    while pending:
+        part, depth = pending.pop()
+        if isinstance(part, (dict, list, tuple)):
+            parts = [*part, *part.values()] if isinstance(part, dict) else part
+            pending += ((child, depth + 1) for child in parts)
+            is_exact = not isinstance(part, dict) or all(isinstance(key, str) for key in part)
+        elif isinstance(part, str):
+            character_count += len(part)
+            is_exact = part.encode(errors="ignore").decode() == part
+        else:
+            is_number = isinstance(part, (int, float)) and abs(part) <= _MAX_EXACT_NUMBER
+            is_exact = is_number or part is None
+        value_count += 1
+        is_small = value_count <= max_value_count and character_count <= _MAX_ATTRIBUTE_CHARACTERS
+        if not (is_exact and is_small and depth <= max_depth):
+            return False
+    return True
 
 
-def get_vectors(item: Put) -> list[bytes]:
-    """Return the vectors in a result of `encode_item`."""
-    return ormsgpack.unpackb(cast(bytes, item.data)[1:])[1] if item.kind == "vector" else []
+def measure_search_fields(value_json: str, vectors: list[bytes]) -> int:
+    return min(len(value_json), _MAX_ATTRIBUTE_CHARACTERS) + sum(map(len, vectors))
+
+
+def split_batches(
+    elements: Iterable[_Element], measure_bytes: Callable[[_Element], int]
+) -> list[list[_Element]]:
+    """Divide items into commits. `measure_bytes` bounds the size of their search fields."""
+    batches: list[list[_Element]] = []
+    batch_bytes = 0
+    for element in elements:
+        if not batches or len(batches[-1]) == ITEMS_PER_COMMIT or batch_bytes >= _MAX_BATCH_BYTES:
+            batches.append([])
+            batch_bytes = 0
+        batches[-1].append(element)
+        batch_bytes += measure_bytes(element)
+    return batches
+
+
+def encode_item(
+    value_json: str, vectors: list[bytes], times: dict[str, str], digest: str | None = None
+) -> Put:
+    """`digest` replaces the result of `compute_content_digest` for this item."""
+    # Format 1 accepted embeddings with NaN, which have no score.
+    arrays = [array for array in map(decode_vector, vectors) if np.isfinite(array).all()]
+    return create_put(encode_fields([value_json, digest], _FORMAT_VERSION), arrays, times)
+
+
+def encode_copied_item(value_json: str, vectors: list[bytes], times: dict[str, str]) -> Put:
+    """As `encode_item`, with the digest that the migration ledgers of earlier releases have."""
+    digest = compute_content_digest(encode_fields([value_json, vectors]), times)
+    return encode_item(value_json, vectors, times, digest)
+
+
+def create_put(data: bytes, embeddings: list[Any], times: dict[str, str]) -> Put:
+    """Derive the search fields for the `data` of an item."""
+    attributes: dict[str, Any] = {EXPIRY_KEY: float(times["expires"])} if "expires" in times else {}
+    if len(value_json := _decode_data(data)[0]) <= _MAX_ATTRIBUTE_CHARACTERS:
+        value = json.loads(value_json)
+        if is_exact_json(value, _MAX_ATTRIBUTE_DEPTH, len(value_json)):
+            attributes[VALUE_KEY] = value
+    return Put(
+        data,
+        "vector" if embeddings else "state",
+        metadata=times,
+        embedding=embeddings or None,
+        attributes=attributes,
+        allow_mixed_dimensions=True,
+    )
+
+
+def _decode_data(data: bytes) -> Any:
+    return ormsgpack.unpackb(memoryview(data)[1:])
+
+
+def has_old_format(stored: Object) -> bool:
+    return stored.data[:1] < bytes([_FORMAT_VERSION])
+
+
+def upgrade_item(stored: Object) -> Put:
+    value_json, vectors = ormsgpack.unpackb(strip_format_version(stored, _FORMAT_VERSION))
+    digest = compute_content_digest(stored.data, stored.metadata)
+    return encode_item(value_json, vectors, stored.metadata, digest)
+
+
+def compute_content_digest(data: bytes, times: Mapping[str, str]) -> str:
+    """Digest all that a refresh of the TTL keeps. An upgrade of the format does not change it."""
+    stored_digest: str | None = _decode_data(data)[1] if data[0] == _FORMAT_VERSION else None
+    content = [data, times["updated"], times.get("ttl"), "expires" in times]
+    return stored_digest or compute_digest(content).hex()
 
 
 def list_descriptions(group: GroupBase) -> Operation[list[Object]]:
@@ -97,28 +202,12 @@ class StoredItem:
     group_name: str
     stored: Object
     value: dict[str, Any]
-    vectors: list[bytes]
-    score: float | None = None
+    score: float | None
 
     @classmethod
-    def decode(cls, group_name: str, stored: Object) -> StoredItem:
-        value_json, vectors = decode_fields(stored)
-        return cls(group_name, stored, json.loads(value_json), vectors)
-
-    def compute_score(self, query: bytes) -> float | None:
-        """Return the highest similarity of `query` with a vector of the item."""
-        if not self.vectors:
-            return None
-        if len(self.vectors[0]) != len(query):
-            sizes = [len(vector) // VECTOR_TYPE.itemsize for vector in (self.vectors[0], query)]
-            raise InvalidArgumentError(
-                f"{self.stored.name!r} in {self.group_name!r} has {sizes[0]} dimensions, but the "
-                f"query has {sizes[1]}; put the item again after changing the embedding model"
-            )
-        matrix = np.frombuffer(b"".join(self.vectors), VECTOR_TYPE).reshape(len(self.vectors), -1)
-        scores: list[float] = (matrix @ np.frombuffer(query, VECTOR_TYPE)).tolist()
-        # Format 1 accepted embeddings with NaN, which has no order.
-        return max(filter(math.isfinite, scores), default=None)
+    def decode(cls, group_name: str, stored: Object, score: float | None = None) -> StoredItem:
+        value_json, _ = ormsgpack.unpackb(strip_format_version(stored, _FORMAT_VERSION))
+        return cls(group_name, stored, json.loads(value_json), score)
 
     def create_item(self) -> Item:
         return Item(**self._collect_fields())

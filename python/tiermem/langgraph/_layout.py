@@ -42,7 +42,7 @@ EPOCH_KEY = "epoch"
 
 FORMAT_VERSION = 3
 _UNCHANGED_FORMAT_VERSION = 2
-"""The version of the objects that format 3 did not change, such as all of the store."""
+"""The version of the objects that format 3 did not change."""
 _FORMAT_KEY = "format"
 
 Serialized: TypeAlias = tuple[str, bytes]

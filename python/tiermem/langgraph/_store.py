@@ -55,10 +55,10 @@ from . import _expiry as expiry
 from . import _items as items
 from . import _store_writes as writes
 from . import _tags as tags
-from ._filters import compile_filter, matches_condition
+from ._filters import matches_condition
+from ._item_upgrade import upgrade_group
 from ._items import StoredItem
-from ._search import GroupSearch, keep_best
-from ._store_writes import ITEMS_PER_COMMIT
+from ._search import ItemSearch
 
 _CONCURRENT_GROUP_COUNT = 16
 
@@ -79,6 +79,9 @@ class _Put(NamedTuple):
     value_json: str | None
     vectors: list[bytes]
     ttl_minutes: float | None
+
+    def measure_bytes(self) -> int:
+        return items.measure_search_fields(self.value_json or "", self.vectors)
 
     def encode(self, old: Object | None, updated: float, now: TimeBounds | None) -> Put | None:
         """Encode the item with the creation time of the live item `old` that it replaces.
@@ -146,11 +149,11 @@ class TiermemStore(BaseStore):
     asweep_ttl = make_async(_sweep_ttl)
 
     def _build_indexes(self) -> Operation[None]:
-        """Index the vectors of format 1 now, instead of at the next put. It touches no group."""
+        """Upgrade the items of earlier releases now, instead of at their next search."""
         for group_name in (yield from self._namespace.list_groups()):
             group = self._namespace.get_group(group_name)
             idle_seconds = (yield from _group.stat(group)).idle_time.total_seconds()
-            yield from writes.build_vector_index(preserve_age(group, idle_time=idle_seconds))
+            yield from upgrade_group(preserve_age(group, idle_time=idle_seconds))
 
     build_indexes = make_blocking(_build_indexes)
     abuild_indexes = make_async(_build_indexes)
@@ -210,7 +213,7 @@ class TiermemStore(BaseStore):
             else:
                 raise create_type_error("an item of ops", "a LangGraph store operation", op)
         for group_name, puts in puts_by_group.items():
-            for batch in split_list(puts, ITEMS_PER_COMMIT):
+            for batch in items.split_batches(puts, _Put.measure_bytes):
                 yield from self._commit_puts(group_name, batch)
         return results
 
@@ -285,14 +288,14 @@ class TiermemStore(BaseStore):
     ) -> Operation[list[SearchItem]]:
         """Return matches by falling score, or without a query in name order."""
         end = check_integer("offset", op.offset) + check_integer("limit", op.limit)
-        matches_filter = compile_filter(op.filter) if op.filter else None
+        prefix = items.format_group_name(op.namespace_prefix)
+        search = ItemSearch(self._namespace, prefix, op.filter)
         query = None
         if embedder and op.query:
             query = self._encode_vector((yield MethodCall(embedder.embed_query, op.query)))
-        prefix = items.format_group_name(op.namespace_prefix)
         now = self._namespace.get_cached_time_bounds()
         for attempt_index in range(MAX_ATTEMPT_COUNT):
-            matches = yield from self._search_groups(prefix, query, matches_filter, end, now)
+            matches = yield from search.find_items(query, end, now)
             # An item may have expired during the reads, and another one then takes its rank.
             if expiry.can_any_expire(item.stored for item in matches):
                 now = yield from self._namespace.fetch_time_bounds(matches[0].group_name)
@@ -303,27 +306,6 @@ class TiermemStore(BaseStore):
             if is_final and (not op.refresh_ttl or (yield from self._refresh_items(results))):
                 break
         return [item.create_search_item() for item in results]
-
-    def _search_groups(
-        self,
-        prefix: str,
-        query: bytes | None,
-        matches_filter: Callable[[Any], bool] | None,
-        end: int,
-        now: TimeBounds | None,
-    ) -> Operation[list[StoredItem]]:
-        matches: list[StoredItem] = []
-        group_names = yield from self._namespace.list_groups(prefix)
-        for batch in split_list(group_names, _CONCURRENT_GROUP_COUNT):
-            if end and (query or len(matches) < end):
-                searches = [
-                    GroupSearch(self._namespace, name, query, matches_filter, end, now)
-                    for name in batch
-                ]
-                for found in (yield from run_concurrently([s.find_items() for s in searches])):
-                    matches += found
-                keep_best(matches, end)
-        return matches
 
     def _list_namespaces(self, op: ListNamespacesOp) -> Operation[list[tuple[str, ...]]]:
         end = check_integer("offset", op.offset) + check_integer("limit", op.limit)

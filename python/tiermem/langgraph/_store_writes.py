@@ -1,15 +1,14 @@
-"""Changes the items of one group of `TiermemStore`, together with their indexes."""
+"""Changes the items of one group of `TiermemStore`, together with its tags."""
 
 from __future__ import annotations
 
 import math
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from .. import _group
 from .._adapter import (
-    MAX_COUNT,
     Backoff,
     Namespace,
     has_overrides,
@@ -20,25 +19,19 @@ from .._adapter import (
 )
 from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
 from .._group import GroupBase
-from .._operation import Operation
-from .._types import NameRange, Object, ObjectRead, Put, RangeRead
+from .._operation import Operation, run_concurrently
+from .._types import Object, ObjectRead, Put, RangeRead
 from . import _expiry as expiry
 from . import _items as items
 from . import _tags as tags
-from . import _vector_index as vector_index
+from ._item_upgrade import OLD_INDEX_RANGE, OLD_INDEX_SELECTION
 from .migration._ledger import remove_expired_entries
-
-ITEMS_PER_COMMIT = MAX_COUNT * 2 // 5
-"""An item needs a put and a condition. A fifth of the operations is left for the index and tags."""
 
 _REFRESH_TOLERANCE_SECONDS = 1.0
 """A concurrent write replaces a refresh if it has started the TTL at most this much earlier."""
 
 Changes: TypeAlias = Mapping[str, Put | None]
 """The new value of each object, or `None` to delete it."""
-
-_STATE_SELECTION = ObjectRead(vector_index.STATE_NAME, metadata_only=True)
-_SLOTS_SELECTION = select_prefix(vector_index.SLOTS_PREFIX, metadata_only=True)
 
 
 def update_items(
@@ -48,34 +41,39 @@ def update_items(
 ) -> Operation[Changes]:
     """Commit and return what `plan_changes` derives from the descriptions of the items `names`."""
     selections = [ObjectRead(name, metadata_only=True) for name in names]
-    selections += [_STATE_SELECTION, tags.MARKER_SELECTION]
+    selections += [tags.MARKER_SELECTION]
     ranges = [
-        _SLOTS_SELECTION,
+        OLD_INDEX_SELECTION,
         RangeRead(items.NAME_PREFIX, limit=2, metadata_only=True),
         RangeRead(tags.EXPIRY_PREFIX, limit=1, metadata_only=True),
     ]
     backoff = Backoff(group)
     while True:
         snapshot = yield from _group.read(group, selections, ranges=ranges, touch=False)
-        slots, first_items, first_tags = (page.objects for page in snapshot.ranges)
+        old_index, first_items, first_tags = (page.objects for page in snapshot.ranges)
         old = snapshot.objects
-        state, marker = old.pop(vector_index.STATE_NAME, None), old.pop(tags.MARKER, None)
+        marker = old.pop(tags.MARKER, None)
         planned_changes = yield from plan_changes(old)
         changes = {name: put for name, put in planned_changes.items() if put or name in old}
         if not changes:
             return changes
         versions = {name: old[name].version if name in old else 0 for name in changes}
-        commit = _Commit(group, snapshot.version, state, changes, versions)
-        removed = [name for name in changes if name in old and old[name].kind == "vector"]
-        added = {n: items.get_vectors(put) for n, put in changes.items() if put}
-        if added and not state and not first_items:
-            commit.index_changes |= vector_index.encode_state(None)
-        if state or commit.index_changes:
-            yield from commit.update_index(slots, removed, added)
-        if added:
-            commit.update_tags(marker, first_tags, is_empty=not first_items)
+        added = {name: put for name, put in changes.items() if put}
+        new_tags = _select_expiry_tags(put.metadata or {} for put in added.values())
+        if new_tags and first_tags and first_tags[0].name <= new_tags[0]:
+            # The earliest existing tag covers the puts.
+            versions[first_tags[0].name], new_tags = first_tags[0].version, []
+        if added and not first_items and not marker:
+            new_tags.append(tags.MARKER)
         try:
-            has_kept_index = yield from commit.apply()
+            yield from _group.commit(
+                group,
+                added | tags.encode_tags(new_tags),
+                deletes=[name for name in changes if name not in added],
+                # The old index would keep the vectors of deleted items.
+                delete_ranges=[OLD_INDEX_RANGE] if old_index else [],
+                if_object_versions=versions,
+            )
         except ConflictError:
             yield from backoff.wait()
             continue
@@ -83,120 +81,22 @@ def update_items(
         with suppress(TiermemError):
             if added and first_items and not marker:
                 yield from _reset_tags(group)
-            is_complete = not first_items or vector_index.get_build_cursor(state) is None
-            if any(added.values()) and not (is_complete and has_kept_index):
-                yield from build_vector_index(group)
             if not added and all(stored.name in changes for stored in first_items):
                 yield from _delete_if_empty(group)
         return changes
 
 
-def build_vector_index(group: GroupBase) -> Operation[None]:
-    """Add the rows of items from before the index. Concurrent calls share the work."""
-    backoff = Backoff(group)
-    while True:
-        snapshot = yield from _group.read(
-            group, [_STATE_SELECTION], ranges=[_SLOTS_SELECTION], touch=False
-        )
-        state = snapshot.objects.get(vector_index.STATE_NAME)
-        if (cursor := vector_index.get_build_cursor(state)) is None or not snapshot.version:
-            return
-        if not state:
-            # From this commit on, every put adds its own rows, so the scan cannot miss an item.
-            puts = vector_index.encode_state("")
-            with suppress(ConflictError):
-                yield from _group.commit(group, puts, if_object_versions=dict.fromkeys(puts, 0))
-            yield from backoff.wait()
-            continue
-        selection = RangeRead(items.NAME_PREFIX, start=cursor, limit=items.PAGE_LENGTH)
-        (page,) = (yield from _group.read(group, ranges=[selection], touch=False)).ranges
-        objects = [stored for stored in page.objects if stored.kind == "vector"]
-        commit = _Commit(group, snapshot.version, state, {}, {s.name: s.version for s in objects})
-        commit.index_changes |= vector_index.encode_state(
-            page.next_cursor and page.objects[-1].name
-        )
-        added = {s.name: items.StoredItem.decode(group.name, s).vectors for s in objects}
-        # An item that was put since the start of the build has its rows already.
-        yield from commit.update_index(snapshot.ranges[0].objects, list(added), added)
-        try:
-            yield from commit.apply()
-        except ConflictError:
-            yield from backoff.wait()
-
-
-class _Commit:
-    """One attempt to change items that had `versions` at `group_version`."""
-
-    def __init__(
-        self,
-        group: GroupBase,
-        group_version: int,
-        index_state: Object | None,
-        changes: Changes,
-        versions: dict[str, int],
-    ) -> None:
-        self._group, self._group_version = group, group_version
-        self.changes = dict(changes)
-        self.index_changes: dict[str, Put | None] = {}
-        self._index_versions: dict[str, int] = {}
-        self.versions = versions
-        self.versions[vector_index.STATE_NAME] = index_state.version if index_state else 0
-
-    def update_index(
-        self, slots: list[Object], removed_names: list[str], added: Mapping[str, Iterable[bytes]]
-    ) -> Operation[None]:
-        descriptions = slots
-        if removed_names:
-            # A merge moves rows from slots to pages, so both must be from one version.
-            ranges = [select_prefix(vector_index.PREFIX, metadata_only=True)]
-            _, (descriptions,) = yield from read_ranges(self._group, ranges, touch=False)
-        update = vector_index.IndexUpdate(descriptions, removed_names, added)
-        sources: Mapping[str, Object] = {}
-        if update.source_names:
-            sources = (yield from _group.read(self._group, update.source_names)).objects
-        changes = update.plan_changes(sources.values())
-        self.index_changes |= changes
-        self._index_versions |= update.list_conditions([*update.source_names, *changes])
-
-    def update_tags(self, marker: Object | None, first_tags: list[Object], is_empty: bool) -> None:
-        """Add an expiry tag, unless the earliest existing one in `first_tags` covers the puts."""
-        new_tags = _select_expiry_tags(put.metadata or {} for put in self.changes.values() if put)
-        if new_tags and first_tags and first_tags[0].name <= new_tags[0]:
-            self.versions[first_tags[0].name], new_tags = first_tags[0].version, []
-        if is_empty and not marker:
-            new_tags.append(tags.MARKER)
-        self.changes |= tags.encode_tags(new_tags)
-
-    def apply(self) -> Operation[bool]:
-        """Commit, and return `False` if that has deleted the index instead of updating it.
-
-        The index is deleted if its operations do not fit beside those of the items, or if a quota
-        admits only a commit that puts nothing. A put of a vector then builds a new index.
-        """
-        changes, versions = self.changes | self.index_changes, self.versions | self._index_versions
-        if not self.changes or len(changes) + len(versions) <= MAX_COUNT:
-            try:
-                yield from self._send(changes, versions, [])
-                return True
-            except (QuotaExceededError, TierFullError):
-                if not self.changes or any(self.changes.values()):
-                    raise
-        yield from self._send(self.changes, self.versions, [NameRange(vector_index.PREFIX)])
-        return False
-
-    def _send(
-        self, changes: Changes, versions: dict[str, int], delete_ranges: list[NameRange]
-    ) -> Operation[None]:
-        # Only a step of `build_vector_index` can have too many conditions.
-        has_space = len(changes) + len(delete_ranges) + len(versions) <= MAX_COUNT
-        yield from _group.commit(
-            self._group,
-            {name: put for name, put in changes.items() if put},
-            deletes=[name for name, put in changes.items() if not put],
-            delete_ranges=delete_ranges,
-            if_object_versions=versions if has_space else None,
-            if_version=None if has_space else self._group_version,
-        )
+def _copy_item(group: GroupBase, stored: Object) -> Operation[tuple[Put, int]]:
+    """Return a put that changes nothing if the item is still `stored`, and its size in bytes."""
+    if items.has_old_format(stored):
+        kind: Any = stored.kind
+        return Put(stored.data, kind, metadata=stored.metadata), stored.size
+    fields = None
+    if stored.kind == "vector":
+        fields = yield from _group.get_search_fields(group, stored.name)
+    embeddings = fields.embeddings if fields else []
+    size = stored.size + 4 * sum(map(len, embeddings))
+    return items.create_put(stored.data, embeddings, stored.metadata), size
 
 
 def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) -> Operation[bool]:
@@ -207,7 +107,13 @@ def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) 
     """
     group, start_time, are_live = namespace.get_group(group_name), math.inf, True
     while objects:
-        batches, changed_names = split_list(objects, ITEMS_PER_COMMIT), []
+        copies: dict[str, tuple[Put, int]] = {}
+        for part in split_list(objects, tags.CONCURRENT_CALL_COUNT):
+            results = yield from run_concurrently([_copy_item(group, stored) for stored in part])
+            copies |= zip((stored.name for stored in part), results, strict=True)
+        sized = items.split_batches(((s, copies[s.name][1]) for s in objects), lambda pair: pair[1])
+        batches: list[Sequence[Object]] = [[stored for stored, _ in batch] for batch in sized]
+        changed_names = []
         while batches:
             now = yield from namespace.sample_time_bounds(group_name)
             start_time = min(start_time, now.latest)
@@ -216,7 +122,8 @@ def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) 
             are_live &= len(batch) == len(candidates)
             if not batch:
                 continue
-            puts, versions = expiry.restart_ttls(batch, now), {s.name: s.version for s in batch}
+            puts = expiry.restart_ttls({s.name: copies[s.name][0] for s in batch}, now)
+            versions = {stored.name: stored.version for stored in batch}
             try:
                 yield from _group.commit(group, puts, if_object_versions=versions)
             except ConflictError:
@@ -270,14 +177,15 @@ def _correct_provisional_items(
     if not (now.is_precise and now.can_lower_times):
         return set()
     for description in descriptions:
-        if expiry.exceeds_ttl(description, now):
+        if expiry.exceeds_ttl(description.metadata, now):
             versions = {description.name: description.version}
             stored = (yield from _group.read(group, versions)).objects.get(description.name)
             if stored and stored.version == description.version:
-                puts = expiry.restart_ttls([stored], now)
+                put, _ = yield from _copy_item(group, stored)
+                puts = expiry.restart_ttls({stored.name: put}, now)
                 with suppress(ConflictError, QuotaExceededError, TierFullError):
                     yield from _group.commit(group, puts, if_object_versions=versions)
-    return {(s.name, s.version) for s in descriptions if not expiry.exceeds_ttl(s, now)}
+    return {(s.name, s.version) for s in descriptions if not expiry.exceeds_ttl(s.metadata, now)}
 
 
 def _select_expiry_tags(item_times: Iterable[Mapping[str, str]]) -> list[str]:
@@ -303,7 +211,9 @@ def _reset_tags(
             for s in objects
         ]
         puts = tags.encode_tags([tags.MARKER, *_select_expiry_tags(item_times)])
-        deletes = [stored.name for stored in old_tags[:ITEMS_PER_COMMIT] if stored.name not in puts]
+        deletes = [
+            stored.name for stored in old_tags[: items.ITEMS_PER_COMMIT] if stored.name not in puts
+        ]
         if version:
             yield from _group.commit(group, puts, deletes=deletes, if_version=version)
 

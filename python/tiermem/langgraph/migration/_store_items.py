@@ -8,7 +8,7 @@ import json
 import math
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from ... import _group
 from ..._adapter import Namespace, TimeBounds, preserve_age, split_list
@@ -27,7 +27,6 @@ from ._ledger import (
     describe_restore_conflict,
     format_entry_name,
 )
-from ._serde import compute_digest
 from ._source import Source, decode_embedding, decode_time
 
 
@@ -41,10 +40,8 @@ class _Version(NamedTuple):
     @classmethod
     def compute(cls, item: Object | Put) -> _Version:
         times = item.metadata or {}
-        content = compute_digest(
-            [item.data, times["updated"], times.get("ttl"), "expires" in times]
-        )
-        return cls(float(times["updated"]), float(times.get("expires", math.inf)), content.hex())
+        content = items.compute_content_digest(cast(bytes, item.data), times)
+        return cls(float(times["updated"]), float(times.get("expires", math.inf)), content)
 
     def replaces(self, stored: _Version) -> bool:
         """SQLite has whole seconds, so at equal update times other content is the later one."""
@@ -122,7 +119,7 @@ def _encode_row(row: dict[str, Any], vectors: list[bytes]) -> Put:
     expires = decode_time(row["expires_at"]) if row.get("expires_at") else None
     # PostgreSQL rounds a TTL to whole minutes, and a refresh by 0 would expire the item at once.
     times = items.encode_times(created, updated, row.get("ttl_minutes") or None, expires)
-    return items.encode_item(items.encode_value(value), vectors, times)
+    return items.encode_copied_item(items.encode_value(value), vectors, times)
 
 
 def _sample_time_bounds(ledger: Ledger) -> TimeBounds:
