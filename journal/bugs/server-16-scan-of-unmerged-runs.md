@@ -16,3 +16,4 @@ The tests are `scan_yields_an_item_for_each_unflushed_key_without_a_visible_row`
 
 The script `access/overlapping_range_reads_block_node` ran in the development profile at a load average of 60 to 110. It failed in 1 of 3 runs before any fix, and still
 in 1 of 6 with only the last two. A profile of such a run had `RowTable::export_row` and the merge, but no consumer of their items, which led to the first cause.
+With all three fixes, it passed 5 runs; a sixth lost its leader during the set-up.

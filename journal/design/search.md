@@ -60,3 +60,32 @@ A graph index would need its own deletion, filter and page logic, and a scan of 
 
 Scores of different groups are comparable only with the same BM25 statistics, and rank fusion needs global ranks. A shard therefore ranks all its groups of a namespace together.
 If a namespace spans shards, the node collects the statistics of all of them first, and then merges their rankings.
+
+## Measurements
+
+One run of `tiermem-bench search --peers --duration 3s --seed 1`, with 20,000 synthetic vectors of 1,536 dimensions, on 8 server CPUs of a loaded machine.
+tiermem ran in the **development profile** and pgvector 0.8.1 as released, so these figures decide no target.
+
+| Search | p50 ms | p99 ms | Queries/s | Recall at 10 |
+|---|---|---|---|---|
+| Exact | 9.6 | 17.3 | 964 | 1 |
+| pgvector, sequential scan | 45.2 | 66.9 | 164 | 1 |
+| Approximate | 6.2 | 9.9 | 1,889 | 0.999 |
+| pgvector, HNSW | 2.4 | 4.7 | 3,772 | 0.990 |
+| Filter | 4.7 | 9.7 | 2,915 | |
+| Keywords | 7.6 | 13.7 | 2,102 | |
+| First search from NVMe | 49 | 66 | | |
+| Reads of other groups: quiet; beside searches | 1.8; 3.1 | 7.5; 26 | | |
+
+With 20,000 real sentence embeddings of 384 dimensions, an exact search had a p50 of 2.7 ms and 3,746 queries/s, against pgvector's 19.0 ms and 452. An approximate one had
+4,586 queries/s at a recall of 0.999, against 5,435 at 0.971. The p99 of other reads rose from 2.6 to 10.9 ms.
+
+From Python, `read_many` of 1,000 groups took 59 ms, and a loop 1,574 ms. A store of 20,000 items with 1,536 dimensions answered a query in 15.5 ms, and a filter in 6.9 ms.
+
+## Remaining work
+
+- Measure a release build, and put its figures into the manual. If approximate search still trails HNSW, partition the pages of large groups by centroid.
+- Searches raise the p99 of other reads three to four times; the target is 1.5. Profile what a search still does on the request workers.
+- The schedule of page writes is only in memory. After a change of the leader, the next commit or search of a group schedules it again.
+- `serde_json` lacks the feature `float_roundtrip`, so a float in an attribute or a filter can be parsed one ULP off.
+- The HTTP API has no search.

@@ -26,6 +26,7 @@ mod restore;
 mod run_arguments;
 mod scale;
 mod schedule;
+mod search;
 mod tasks;
 mod tcp_reference;
 mod turn;
@@ -55,6 +56,8 @@ pub enum Command {
     Churn(wave::churn::ChurnArguments),
     /// Measure first reads by tier and size, and the archive requests of cold groups
     Recall(recall::RecallArguments),
+    /// Measure vector, keyword and filtered searches, and compare them with pgvector
+    Search(search::SearchArguments),
     /// Measure the storage cost of agents that are active every day for a year
     Lifetime(lifetime::LifetimeArguments),
     /// Count the moves of groups whose access periods straddle the placement thresholds
@@ -89,6 +92,7 @@ impl Command {
             Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
             Self::Churn(arguments) => wave::churn::run_benchmark(&arguments, output),
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
+            Self::Search(arguments) => search::run_benchmark(&arguments, output),
             Self::Lifetime(arguments) => lifetime::run_benchmark(&arguments, output),
             Self::Oscillation(arguments) => oscillation::run_benchmark(&arguments, output),
             Self::Exec(arguments) => turn::run_program(&arguments),

@@ -353,3 +353,12 @@ async fn operations_verifies_every_call_through_rust_and_the_cli() {
     assert_eq!(listing["dataset"], "Group of 3000 objects");
     assert!(listing["median_ms"]["cli"].is_f64(), "{listing}");
 }
+
+#[tokio::test]
+async fn search_matches_a_brute_force_scan() {
+    let options = ["search", "--items", "600", "--users", "3", "--dimensions", "64"];
+    let (report, error) = run_command(&[&options, &["--duration", "200ms"], &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["measurements"][0]["recall"], 1.0);
+    assert!(report["measurements"][1]["recall"].as_f64().unwrap() >= 0.95, "{report}");
+}

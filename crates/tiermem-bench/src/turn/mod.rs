@@ -2,7 +2,7 @@
 
 mod content;
 mod generator;
-mod peers;
+pub mod peers;
 mod report;
 mod store;
 #[cfg(test)]

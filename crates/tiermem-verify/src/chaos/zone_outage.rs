@@ -88,7 +88,7 @@ pub async fn run_zone_outages(binary: &Path, options: &ZoneOutageOptions) -> Res
     let status = testbed.cluster.wait_until_healthy().await?;
     println!("fullest node before the outage: {}%", find_max_utilization_percent(&status));
     let store = Arc::new(Monitor::new(testbed.cluster.create_client()));
-    let mut traffic = Traffic::start(&store, "zones", options.seed);
+    let mut traffic = Traffic::start(&store, "zones", options.seed, false);
 
     kill_zone(&mut testbed, 0);
     let duration = 3 * options.failure_timeout;

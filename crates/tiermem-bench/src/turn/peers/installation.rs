@@ -17,7 +17,8 @@ pub struct Installation {
 }
 
 impl Installation {
-    /// Finds `program` on `PATH` unless `ignores_path` is set, and otherwise installs `package`.
+    /// Finds `program` on `PATH` unless `ignores_path` is set, and otherwise installs `package`,
+    /// in which `+` separates the names of several packages.
     pub fn find_or_install(package: &str, program: &str, ignores_path: bool) -> Result<Self> {
         let search_path = env::var_os("PATH").unwrap_or_default();
         let server = match find_program(program, &search_path).filter(|_| !ignores_path) {
@@ -82,7 +83,8 @@ fn install_package(package: &str, cache_directory: &Path, search_path: &OsStr) -
     eprintln!("installing {package} into {}", prefix.display());
     let status = Command::new(micromamba)
         .args(["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge"])
-        .args([package, "--prefix"])
+        .args(package.split('+'))
+        .arg("--prefix")
         .arg(&prefix)
         .stdout(io::stderr())
         .status()?;

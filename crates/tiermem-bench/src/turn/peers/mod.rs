@@ -5,9 +5,9 @@
 
 mod comparison;
 pub mod exec;
-mod installation;
-mod postgresql;
-mod processes;
+pub mod installation;
+pub mod postgresql;
+pub mod processes;
 mod timeout_store;
 mod valkey;
 

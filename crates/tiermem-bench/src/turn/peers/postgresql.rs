@@ -209,7 +209,8 @@ fn format_settings(
     )
 }
 
-async fn open_client(config: &Config) -> Result<Client> {
+/// Connects to one server.
+pub async fn open_client(config: &Config) -> Result<Client> {
     let (client, connection) = config.connect(NoTls).await?;
     // The task ends with the client, whose calls report a failure of the connection.
     tokio::spawn(connection);
