@@ -46,3 +46,18 @@ One run each, on a machine whose other cores were busy:
 | Groups with a majority in one zone | 61 of 61 | 0 |
 | Healthy after the return | Not within 55 s | 2.2 s |
 | Recall p99 before; from the failure until the recovery or the end | 6.8; 67.6 ms | 4.4; 17.4 ms |
+
+With 45 nodes, 1,024 shards, 500 turns/s and a `failure_timeout` of 20 s, the 684 moves took about 22 s, no turn failed, and the longest gap was 2.5 s, at the restart of the zone.
+Recall p99 went from 86 to 655 ms, so both targets are missed. That run had the stalled reversal above, and was not repeated after its fix.
+
+### Month-old reads
+
+Nine nodes had 1.2 GB of warm files and an archive of 100 MB/s. Ten users a second each read four files, one second apart. One run each:
+
+| Reads over 50 ms | f5579644 | Recent groups and active namespaces first | The same with two warm copies |
+|---|---|---|---|
+| The first of a session, of 180 | 46 | 32 | 1 |
+| The later ones, of 540 | 103 | 64 | 0 |
+
+**The rebuild of active namespaces showed no gain of its own in the first 6 s:** 57 later reads were slow, against 58. Its GETs probably wait behind those of the scan,
+which has the same priority and, with shards this small, has already claimed all groups. All files had one age, so the order by recency is not measured.
