@@ -20,3 +20,4 @@ Only gRPC served data, so an agent outside Python and Rust needed generated code
   It now discards the body for up to 10 s.
 - Every `LimitExceeded` was first a 413. Schemathesis reported that for long names and page limits in 17 cases, its only finding in 2,595. Now only the size of a body is a 413.
 - Its check that valid data is accepted needs 400 and 410 as accepted statuses: no schema states that a request ID is recent, or that names are distinct.
+- By default, serde_json parses some floats of 17 digits one unit in the last place off, which changed stored attributes. The workspace now enables `float_roundtrip`.

@@ -20,3 +20,8 @@ Shard boundaries inside a namespace hold a prefix of a group name. A limited tok
 The gRPC layer logs every call outside the data services, so a new operator call is covered without further code. The event is written when the record
 is dropped, because a client that disconnects may still have changed the cluster. `erase` polls twice a second, so equal consecutive polls are logged once.
 Denials are limited to 100 a second, separately for callers with and without a valid token.
+
+## Cost
+
+One run of `http_latency.py` on a busy machine gave medians of 1.35 ms for a commit of 1 KiB and 0.62 ms for a read with both limits, against 1.20 and 0.53 ms without
+any token. That includes the check of a plain token, and the noise of the run: at 32 MiB, the limited client was the faster one.

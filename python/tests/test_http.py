@@ -1,6 +1,7 @@
 """The HTTP API stores and returns the same data as the Python client."""
 
 import os
+import random
 import re
 import socket
 import subprocess
@@ -123,6 +124,38 @@ def test_commit_and_read_cover_every_field(urls, group):
     read = {"ranges": [{"reverse": True, "cursor": page["next_cursor"]}]}
     [page] = send_request("POST", f"{urls[3]}/read", read).decode_json()["ranges"]
     assert ([item["name"] for item in page["objects"]], page["next_cursor"]) == (["c", "a"], None)
+
+
+def test_search_of_a_group_and_a_namespace(urls):
+    puts = [
+        {"name": "a", "embedding": [1, 0], "text": "Lisbon", "attributes": {"year": 1}},
+        {"name": "b", "embedding": [3, 3], "text": "Porto", "attributes": {"year": 2}},
+    ]
+    commit = {"puts": [put | {"data": "YQ=="} for put in puts]}
+    version = send_request("POST", f"{urls[0]}/commit", commit).decode_json()["version"]
+    cases = [
+        ({"vector": [1, 0]}, ["a", "b"]),
+        ({"vector": [1, 0], "metric": "dot", "limit": 1}, ["b"]),
+        ({"filter": {"year": {"$gt": 1}}}, ["b"]),
+        ({"text": "lisbon"}, ["a"]),
+    ]
+    for url in (*urls, urls[0].removesuffix("/groups/group")):
+        for body, expected in cases:
+            hits = send_request("POST", f"{url}/search", body).decode_json()["hits"]
+            assert [hit["name"] for hit in hits] == expected
+        expected = {"group": "group", "version": version, "data": "YQ==", "attributes": {"year": 1}}
+        assert expected.items() <= hits[0].items()
+        for vector in ([], [1], [1e300, 0]):
+            send_request("POST", f"{url}/search", {"vector": vector}).decode_json(400)
+        send_request("POST", f"{url}/search", {"filter": {"year": {"$x": 1}}}).decode_json(400)
+
+
+def test_attributes_keep_every_bit_of_a_float(urls):
+    attributes = {"values": [random.Random(seed).random() for seed in range(200)]}
+    commit = {"puts": [{"name": "a", "data": "", "attributes": attributes}]}
+    send_request("POST", f"{urls[0]}/commit", commit).decode_json()
+    [hit] = send_request("POST", f"{urls[0]}/search", {}).decode_json()["hits"]
+    assert hit["attributes"] == attributes
 
 
 def test_listings_and_deletions(cluster, client, namespace):

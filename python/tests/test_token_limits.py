@@ -17,7 +17,9 @@ CLIENT_CALLS = {
     "upload": lambda _, group, __: group.commit(puts={"b": io.BytesIO(LARGE_VALUE)}),
     "read": lambda _, group, __: group.get("a"),
     "download": lambda _, group, __: group.download("a", io.BytesIO()),
-    "search": lambda client, _, name: client.search(name),
+    "search": lambda _, group, __: group.search(text="a"),
+    "search_namespace": lambda client, _, name: client.search(name, text="a"),
+    "read_many": lambda client, _, name: client.read_many([(name, "g")], ["a"]),
     "stat": lambda _, group, __: group.stat(),
     "explain": lambda _, group, __: group.explain(),
     "move": lambda _, group, __: group.move("nvme"),
@@ -51,7 +53,7 @@ def test_every_http_route_of_another_namespace_is_refused(secure):
     token = secure.run_command("token", "create", "--namespace", "own", "--expires-in", "1h")
     paths = secure.send_request(None, "GET", "/v1/openapi.json").decode_json()["paths"]
     routes = [(method, path) for path in paths if "{namespace}" in path for method in paths[path]]
-    assert len(routes) >= 16
+    assert len(routes) >= 18
     for method, path in routes:
         body = {"tier": "nvme"} if path.endswith("/move") else {}
         for namespace, expected in (("own", {200, 404}), ("other", {403})):

@@ -17,4 +17,5 @@ mod preconditions;
 mod read;
 mod request_body;
 mod routes;
+mod search;
 mod types;

@@ -10,7 +10,10 @@ use tiermem_proto::api::{self, condition::Expected, trim::Bound};
 use super::call::{Call, Parameters};
 use super::error::HttpResult;
 use super::json::Json;
-use super::types::{Base64, Fields, GroupPath, Name, NameRange, ValueKind, convert_items};
+use super::types::{
+    Attributes, Base64, Fields, GroupPath, Name, NameRange, ValueKind, Vector, convert_items,
+    encode_attributes,
+};
 
 /// The conditions are checked first. Then come `delete_group`, `delete_ranges`, `deletes`, `puts`,
 /// `appends` and `trims`. A name appears at most once in `deletes`, `puts` and `appends` together.
@@ -53,6 +56,12 @@ struct Put {
     /// Skips this put, without a conflict, if the object exists.
     #[serde(default)]
     if_absent: bool,
+    /// The `vector` of a search ranks the object by it.
+    embedding: Option<Vector>,
+    /// The `text` of a search ranks the object by its words.
+    text: Option<String>,
+    /// The `filter` of a search matches them.
+    attributes: Option<Attributes>,
 }
 
 /// Adds records to a trace.
@@ -119,8 +128,16 @@ impl From<Condition> for api::Condition {
 }
 
 impl From<Put> for api::Put {
-    fn from(Put { name, data, kind, metadata, if_absent }: Put) -> Self {
-        Self { name: name.0, kind: kind as i32, data: data.0, metadata, if_absent, search: None }
+    fn from(put: Put) -> Self {
+        let Put { name, data, kind, metadata, if_absent, embedding, text, attributes } = put;
+        let is_searchable = embedding.is_some() || text.is_some() || attributes.is_some();
+        let search = is_searchable.then(|| api::SearchFields {
+            embeddings: Vec::from_iter(embedding.map(|Vector(values)| api::Embedding { values })),
+            text: text.unwrap_or_default(),
+            attributes_json: encode_attributes(attributes),
+            ..Default::default()
+        });
+        Self { name: name.0, kind: kind as i32, data: data.0, metadata, if_absent, search }
     }
 }
 

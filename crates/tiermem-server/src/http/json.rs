@@ -22,6 +22,8 @@ pub(super) const JSON_TYPE: &str = "application/json";
 const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An empty string or object has 2 bytes in JSON, and about 100 once decoded.
 const MAX_ELEMENT_COUNT: u64 = 1_000_000;
+/// A number has at least 2 bytes in JSON, and 32 in decoded attributes.
+const MAX_VALUE_COUNT: u64 = 4_000_000;
 
 /// A response that is small, or that reports a write. It is never refused for its size.
 pub(super) struct Json<T>(pub T);
@@ -52,10 +54,12 @@ impl Call {
         let content = RequestBody::new(request, account.clone())?.read_to_end().await;
         let content = content.map_err(HttpError::from_body_error)?;
         let conversion = run_conversion(content.len(), move || {
-            let element_count = count_elements(&content);
+            let (element_count, value_count) = count_elements(&content);
             let quantity = "the number of strings, arrays and objects in the JSON body";
             check_limit(quantity, element_count, MAX_ELEMENT_COUNT)?;
-            account.admit_metadata(element_count / 2)?;
+            check_limit("the number of values in the JSON body", value_count, MAX_VALUE_COUNT)?;
+            // A metadata key takes as much memory as two strings or five numbers.
+            account.admit_metadata(element_count / 2 + value_count / 5)?;
             parse_json(&content)
         });
         conversion.await?.map_err(HttpError::from_body_error)
@@ -102,11 +106,14 @@ fn parse_json<T: DeserializeOwned>(content: &[u8]) -> Result<T> {
     })
 }
 
-/// Counts the strings, arrays and objects in `content`, without decoding it.
-fn count_elements(mut content: &[u8]) -> u64 {
-    let mut element_count = 0;
+/// Counts the strings, arrays and objects in `content`, and the commas outside of strings, without
+/// decoding it. The commas bound the number of all other values.
+fn count_elements(mut content: &[u8]) -> (u64, u64) {
+    let count_commas = |text: &[u8]| memchr::memchr_iter(b',', text).count() as u64;
+    let (mut element_count, mut comma_count) = (0, 0);
     while let Some(index) = memchr::memchr3(b'"', b'[', b'{', content) {
         element_count += 1;
+        comma_count += count_commas(&content[..index]);
         let mut is_in_string = content[index] == b'"';
         content = &content[index + 1..];
         while is_in_string && let Some(index) = memchr::memchr2(b'"', b'\\', content) {
@@ -114,7 +121,7 @@ fn count_elements(mut content: &[u8]) -> u64 {
             content = content.get(index + 1 + usize::from(is_in_string)..).unwrap_or_default();
         }
     }
-    element_count
+    (element_count, comma_count + count_commas(content))
 }
 
 #[cfg(test)]
@@ -124,11 +131,11 @@ mod tests {
     #[test]
     fn elements_are_counted_outside_of_strings() {
         let cases = [
-            ("", 0),
-            ("[1, 2.5, null]", 1),
-            (r#"{"a": ["", {}]}"#, 5),
-            (r#"["{[\"{", "\\", {}]"#, 4),
-            (r#""unterminated\"#, 1),
+            ("", (0, 0)),
+            ("[1, 2.5, null]", (1, 2)),
+            (r#"{"a": ["", {}]}"#, (5, 1)),
+            (r#"["{[,\"{", "\\", {}]"#, (4, 2)),
+            (r#""unterminated\"#, (1, 0)),
         ];
         for (content, expected) in cases {
             assert_eq!(count_elements(content.as_bytes()), expected, "content: {content}");

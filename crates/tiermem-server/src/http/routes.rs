@@ -20,7 +20,7 @@ use super::openapi::{
 };
 use super::preconditions::check_no_precondition;
 use super::types::Empty;
-use super::{commit, groups, objects, placement, read};
+use super::{commit, groups, objects, placement, read, search};
 use crate::gateway::Gateway;
 
 const DOCUMENT: &str = "/v1/openapi.json";
@@ -147,6 +147,18 @@ impl Routes {
 
     /// Adds the routes that exist both for a namespace and for a group, below `base_path`.
     fn add_scope_routes(&mut self, base_path: &str, scope: &str) {
+        let (path, id) = (format!("{base_path}/search"), format!("search_{scope}"));
+        self.add_route(
+            search::search_objects,
+            Operation::new(
+                Method::POST,
+                path,
+                id,
+                "Finds objects by vector, keyword and attribute",
+            )
+            .with_body::<search::SearchRequest>()
+            .with_response::<search::SearchResponse>(),
+        );
         let (path, id) = (format!("{base_path}/prefetch"), format!("prefetch_{scope}"));
         self.add_route(
             placement::prefetch_groups,

@@ -85,6 +85,35 @@ impl Tier {
     }
 }
 
+/// 1 to 16,384 finite numbers.
+#[derive(JsonSchema)]
+pub(super) struct Vector(#[schemars(length(min = 1, max = 16_384))] pub Vec<f32>);
+
+impl<'de> Deserialize<'de> for Vector {
+    /// Refuses an empty array, which gRPC would take for an absent vector.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let values = Some(Vec::deserialize(deserializer)?).filter(|values| !values.is_empty());
+        values.map(Self).ok_or_else(|| de::Error::invalid_length(0, &"at least one number"))
+    }
+}
+
+/// A JSON object, which may be nested.
+#[derive(Default, Serialize, Deserialize, JsonSchema)]
+pub(super) struct Attributes(serde_json::Map<String, serde_json::Value>);
+
+impl Attributes {
+    /// Decodes the `json` that a commit has validated. It is empty for an object without attributes.
+    pub fn from_stored_json(json: String) -> Self {
+        serde_json::from_str(&json).unwrap_or_default()
+    }
+}
+
+/// The gRPC form of optional attributes or of a filter.
+pub(super) fn encode_attributes(attributes: Option<Attributes>) -> String {
+    attributes
+        .map_or_else(String::new, |Attributes(map)| serde_json::Value::Object(map).to_string())
+}
+
 /// Bytes in standard Base64, with padding.
 #[derive(Default, JsonSchema)]
 #[schemars(extend("contentEncoding" = "base64", "pattern" = BASE64_PATTERN))]
