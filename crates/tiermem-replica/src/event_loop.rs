@@ -36,7 +36,17 @@ pub(crate) async fn run_event_loop(
         let hedge_timer = OptionFuture::from(set.get_hedge_time().map(sleep_until));
         drop(set);
         // Lets the woken tasks run, so that the next round finds a larger batch.
-        tokio::task::yield_now().await;
+        if has_output
+            || !receiver.is_empty()
+            || ({
+                static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                    std::env::var("SW_YIELD").map_or(0, |v| v.parse().unwrap())
+                });
+                *V
+            }) == 1
+        {
+            tokio::task::yield_now().await;
+        }
         tokio::select! {
             biased;
             count = activity.wait_for_ticks(&mut ticker, is_idle) => tick_count = count,

@@ -57,6 +57,10 @@ impl<T> Waiters<T> {
         self.hedged_position = 0;
     }
 
+    pub fn get_hedge_delay(&self) -> std::time::Duration {
+        self.hedge_delay.get_delay()
+    }
+
     /// When the oldest waiter that no hedge has covered is late.
     pub fn get_hedge_time(&self) -> Option<Instant> {
         let index = self.queue.partition_point(|waiter| waiter.position <= self.hedged_position);

@@ -198,7 +198,13 @@ impl Host {
             max_initial_version: tiermem_proto::codec::version::get_supported_versions().max,
             has_earlier_files: self.directory.has_member_files(),
             quarantine_path: Some(self.directory.get_quarantine_path()),
-            event_loop_count: std::num::NonZero::<usize>::MIN,
+            event_loop_count: std::num::NonZero::new({
+                static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                    std::env::var("SW_LOOPS").map_or(1, |v| v.parse().unwrap())
+                });
+                *V
+            })
+            .unwrap(),
             tasks: tasks.clone(),
         };
         let service = NodeService::start(options, environment).await?;

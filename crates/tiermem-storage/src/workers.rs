@@ -52,7 +52,18 @@ impl Load {
     fn record_poll(&self, start_ns: u64, end_ns: u64) {
         let is_stalled = end_ns - start_ns >= STALL_DURATION.as_nanos() as u64
             && STALL_LIMIT.record_poll(&self.stall_bucket, start_ns, end_ns);
-        if BUSY_LIMIT.record_poll(&self.busy_bucket, start_ns, end_ns) || is_stalled {
+        if (TimeLimit {
+            percent: ({
+                static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                    std::env::var("SW_BUSY").map_or(50, |v| v.parse().unwrap())
+                });
+                *V
+            }) as u64,
+            ..BUSY_LIMIT
+        })
+        .record_poll(&self.busy_bucket, start_ns, end_ns)
+            || is_stalled
+        {
             let end_time_ns = end_ns + POOL_DURATION.as_nanos() as u64;
             self.pool_end_time_ns.store(end_time_ns, Ordering::Relaxed);
         }

@@ -7,7 +7,7 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
-use libmimalloc_sys::{mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_malloc, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
 
 const MAX_SMALL_BYTES: usize = 32 << 10;
@@ -23,13 +23,21 @@ fn is_small(size: usize) -> bool {
     size <= MAX_SMALL_BYTES
 }
 
+/// Every block of mimalloc has this alignment. `MiMalloc` always requests an alignment, which is
+/// slower.
+fn has_natural_alignment(layout: Layout) -> bool {
+    layout.align() <= align_of::<usize>()
+}
+
 // SAFETY: the size of a block selects its allocator, and a caller passes the current size of the
 // block to every call.
 unsafe impl GlobalAlloc for SplitAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe {
-            if is_small(layout.size()) { MiMalloc.alloc(layout) } else { System.alloc(layout) }
+        match is_small(layout.size()) {
+            true if has_natural_alignment(layout) => unsafe { mi_malloc(layout.size()).cast() },
+            true => unsafe { MiMalloc.alloc(layout) },
+            false => unsafe { System.alloc(layout) },
         }
     }
 

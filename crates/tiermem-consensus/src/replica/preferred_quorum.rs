@@ -13,7 +13,7 @@ use tiermem_proto::{NodeId, VOTER_COUNT};
 use super::Replica;
 use crate::RecoveryState;
 
-const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
+pub(super) const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
 /// An append that has grown to this size is sent without waiting for the tick.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
 
@@ -33,7 +33,7 @@ impl Replica {
 
     /// The other voters that are active and get each entry, the most preferred first. Any two of
     /// them form a quorum with this leader, so the list is empty while that does not hold.
-    fn list_ready_voters(&self) -> Vec<NodeId> {
+    pub(super) fn list_ready_voters(&self) -> Vec<NodeId> {
         let is_steady = self.is_leader()
             && self.recovery_state() == RecoveryState::Active
             && self.applied.membership.outgoing_voters.is_empty()

@@ -6,6 +6,7 @@
 //! | `propose NODE` | Proposes a command |
 //! | `read NODE` | Begins a linearizable read |
 //! | `prefer NODE` | Makes the node prefer the voters with the lowest IDs |
+//! | `narrow NODE` | Makes the node confirm reads with its preferred voters |
 //! | `hedge NODE` | Reports that its proposals and reads are late |
 //! | `tick NODE... [count=N]` | Advances the clock of these nodes, or of all |
 //! | `cut NODE...` | Separates these nodes from the others |
@@ -47,6 +48,7 @@ impl Runner for Group {
                     "prefer" => self
                         .get_replica(node)
                         .set_ranked_peers(NODES.into_iter().filter(|peer| *peer != node).collect()),
+                    "narrow" => self.get_replica(node).set_narrow_read_rounds(true),
                     "hedge" => {
                         self.get_replica(node).hedge_proposals();
                         self.get_replica(node).hedge_reads();

@@ -1,6 +1,8 @@
 //! Serves the gRPC port. It uses hyper directly, because tonic's server cannot run its tasks on
 //! [`Workers`].
 
+mod write_coalescing;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,8 +94,9 @@ pub(crate) async fn serve_clients(
             let Ok(Ok(stream)) = handshake.await else { return };
             let stream =
                 ClientSocket::new(stream, connection, move || gateway.lacks_response_memory());
-            let connection = builder.serve_connection(TokioIo::new(stream), service);
-            if let Err(error) = watcher.watch(connection).await {
+            let socket = write_coalescing::CoalescingSocket::new(stream);
+            let connection = builder.serve_connection(TokioIo::new(socket.clone()), service);
+            if let Err(error) = socket.run_connection(watcher.watch(connection)).await {
                 tracing::debug!(%error, "a client connection ended");
             }
         }));

@@ -2,21 +2,24 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{SinkExt, StreamExt};
-use parking_lot::Mutex;
+use futures::StreamExt;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec;
 use tiermem_proto::codec::version::VersionRange;
 use tiermem_security::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, mpsc};
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use tokio::sync::mpsc;
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use tokio_util::io::InspectReader;
 
+use super::frame_writer::{BUFFER_BYTES, FrameWriter, WriterSlot};
 use super::liveness::{Liveness, Role, sleep_until_tick};
 
 /// Exceeds the largest Raft entry, which holds the names and metadata of one commit.
@@ -26,7 +29,6 @@ pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAGIC: [u8; 8] = *b"tiermem\n";
 /// A peer with an older version sends no lower bound.
 const FIRST_VERSION_WITH_RANGE: u32 = 4;
-const BUFFER_BYTES: usize = 256 << 10;
 
 /// Sends the magic, the newest of `versions`, `local_name` and the oldest of `versions`. Returns the
 /// name of the peer if both have a version in common. This layout never changes.
@@ -116,20 +118,40 @@ pub(crate) fn encode_frame(frame: &impl Serialize, size: usize) -> Bytes {
     buffer.into()
 }
 
+/// Empties the slot when the connection ends, which closes the socket.
+struct SlotGuard<'a>(&'a WriterSlot);
+
+impl SlotGuard<'_> {
+    fn lock_writer(&self) -> MappedMutexGuard<'_, FrameWriter> {
+        MutexGuard::map(self.0.lock(), |slot| {
+            slot.as_mut().expect("only the guard empties the slot")
+        })
+    }
+}
+
+impl Drop for SlotGuard<'_> {
+    fn drop(&mut self) {
+        self.0.lock().take();
+    }
+}
+
 /// Runs a connection until it fails. It writes the frames that `prepare_frame` makes of
 /// `first_item` and the items of `queue`, and passes each received frame and its size to
-/// `handle_frame`.
+/// `handle_frame`. Meanwhile, `writer_slot` has the write half.
 pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     stream: Stream,
     role: Role<'_>,
-    first_item: Option<Item>,
+    writer_slot: &WriterSlot,
+    mut first_item: Option<Item>,
     queue: &mut mpsc::UnboundedReceiver<Item>,
     mut prepare_frame: impl FnMut(Item) -> Option<Bytes>,
     mut handle_frame: impl FnMut(Frame, usize),
 ) -> io::Error {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let (reader, writer) = tokio::io::split(stream);
-    let (liveness, ping_due) = (Mutex::new(Liveness::default()), Notify::new());
+    let (liveness, is_ping_due) = (Mutex::new(Liveness::default()), AtomicBool::new(false));
+    *writer_slot.lock() = Some(FrameWriter::new(writer));
+    let slot = SlotGuard(writer_slot);
 
     let reader = InspectReader::new(reader, |_| liveness.lock().record_receipt(role));
     let mut reader = FramedRead::with_capacity(reader, codec.clone(), BUFFER_BYTES);
@@ -145,53 +167,73 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
                     bytes.len(),
                 );
             } else if matches!(role, Role::Callee) {
-                ping_due.notify_one();
+                is_ping_due.store(true, Relaxed);
             }
             tokio::task::coop::consume_budget().await;
         }
     };
 
-    let mut writer = FramedWrite::new(writer, codec);
-    writer.set_backpressure_boundary(BUFFER_BYTES);
-    let write_frames = async {
-        let mut next_item = first_item;
-        loop {
-            // The other ready tasks run first, so that their frames share this write.
-            tokio::task::yield_now().await;
-            while let Some(item) = next_item {
-                if let Some(frame) = prepare_frame(item) {
-                    liveness.lock().record_send(role);
-                    writer.feed(frame).await?;
-                }
-                next_item = queue.try_recv().ok();
-            }
-            SinkExt::<Bytes>::flush(&mut writer).await?;
-            next_item = tokio::select! {
-                Some(item) = queue.recv() => Some(item),
-                () = ping_due.notified() => {
-                    writer.feed(Bytes::new()).await?;
-                    None
-                }
-            };
+    let mut has_yielded = false;
+    // An item leaves `queue` only under the lock, so no direct write overtakes it.
+    let write_frames = std::future::poll_fn(|context| {
+        let mut writer = slot.lock_writer();
+        writer.waker.clone_from(context.waker());
+        if ({
+            static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                std::env::var("SW_WRITE").map_or(2, |v| v.parse().unwrap())
+            });
+            *V
+        }) == 0
+            && !queue.is_empty()
+            && !std::mem::replace(&mut has_yielded, true)
+        {
+            let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+            return Poll::Pending;
         }
-    };
+        has_yielded = false;
+        if !writer.is_full() && is_ping_due.swap(false, Relaxed) {
+            writer.append_ping();
+        }
+        while !writer.is_full()
+            && let Poll::Ready(Some(item)) =
+                first_item.take().map_or_else(|| queue.poll_recv(context), |item| Some(item).into())
+        {
+            if let Some(frame) = prepare_frame(item) {
+                writer.append_frame(&frame);
+            }
+        }
+        if writer.is_empty() {
+            return Poll::Pending;
+        }
+        let was_full = writer.is_full();
+        ready!(writer.poll_flush(context))?;
+        if was_full {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    });
 
     let detect_inactivity = async {
         let mut tick_count = 1;
         loop {
             sleep_until_tick(tick_count).await;
+            let frame_count = std::mem::take(&mut slot.lock_writer().frame_count);
+            liveness.lock().record_sends(frame_count, role);
             let must_ping;
             (must_ping, tick_count) = liveness.lock().advance_ticks(tick_count, role)?;
             if must_ping {
-                ping_due.notify_one();
+                is_ping_due.store(true, Relaxed);
             }
         }
     };
 
+    // `write_frames` is last, so that it finds the pings that the others request. It has no budget,
+    // because a busy `read_frames` would leave it none; one poll writes one buffer.
     let Err(error): io::Result<Infallible> = tokio::select! {
+        biased;
         result = detect_inactivity => result,
-        result = write_frames => result,
         result = read_frames => result,
+        result = tokio::task::unconstrained(write_frames) => result,
     };
     error
 }

@@ -162,8 +162,17 @@ async fn serve_connection<P: Protocol>(
         }
         Some(response.frame)
     };
-    let error =
-        run_connection(stream, Role::Callee, None, &mut queue, prepare_frame, handle_frame).await;
+    let writer_slot = Default::default();
+    let error = run_connection(
+        stream,
+        Role::Callee,
+        &writer_slot,
+        None,
+        &mut queue,
+        prepare_frame,
+        handle_frame,
+    )
+    .await;
     io::Error::new(error.kind(), format!("node {peer_name}: {error}"))
 }
 

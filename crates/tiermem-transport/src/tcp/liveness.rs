@@ -58,10 +58,10 @@ impl Liveness {
         self.traffic[0] |= matches!(role, Role::Callee);
     }
 
-    /// A frame other than a ping is being sent.
-    pub fn record_send(&mut self, role: Role<'_>) {
-        self.transfer_count += 1;
-        self.traffic[0] |= matches!(role, Role::Caller(_));
+    /// `frame_count` frames other than pings have been sent.
+    pub fn record_sends(&mut self, frame_count: u32, role: Role<'_>) {
+        self.transfer_count += frame_count;
+        self.traffic[0] |= frame_count > 0 && matches!(role, Role::Caller(_));
     }
 
     /// Ends a sleep of `tick_count` ticks. Returns whether to ping and the ticks of the next sleep, or
@@ -114,7 +114,7 @@ mod tests {
         let (mut liveness, mut first_ping) = (Liveness::default(), None);
         for tick in 1.. {
             if tick % ticks_per_send == 0 {
-                liveness.record_send(role);
+                liveness.record_sends(1, role);
             }
             let Ok(must_ping) = liveness.advance_tick(role) else { return (first_ping, tick) };
             first_ping = first_ping.or(must_ping.then_some(tick));
@@ -134,7 +134,7 @@ mod tests {
         ];
         for (case_name, role, tick_count, send_count, expected) in cases {
             let mut liveness = Liveness::default();
-            (0..send_count).for_each(|_| liveness.record_send(role));
+            liveness.record_sends(send_count, role);
             let actual = liveness.advance_ticks(tick_count, role).unwrap();
             assert_eq!(actual, (false, expected), "case: {case_name}");
         }

@@ -8,6 +8,7 @@
 
 mod budget;
 mod connection;
+mod frame_writer;
 #[cfg(test)]
 mod fuzzing;
 mod inbound;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
 use tiermem_proto::codec;
 use tiermem_security::{Connector, Stream};
 use tiermem_storage::Tasks;
@@ -19,6 +20,7 @@ use super::connection::{
     CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, exchange_handshake,
     measure_frame, run_connection,
 };
+use super::frame_writer::{BUFFER_BYTES, WriterSlot};
 use super::liveness::Role;
 use super::{Protocol, TransportError, TransportFailure};
 use crate::messages::Lane;
@@ -39,18 +41,33 @@ pub struct Transport<P: Protocol> {
     tasks: Tasks,
     next_call_id: AtomicU64,
     /// For each lane, by peer address.
-    links: [RwLock<HashMap<String, Link<P>>>; Lane::Probe as usize + 1],
+    links: [RwLock<HashMap<String, Arc<Link<P>>>>; Lane::Probe as usize + 1],
 }
 
 /// The queue of one connection.
 struct Link<P: Protocol> {
     queue: mpsc::UnboundedSender<Outgoing<P>>,
     budget: ByteBudget,
+    writer_slot: Arc<WriterSlot>,
+    /// Each frame in `queue` holds one reference.
+    queued_frames: Arc<()>,
 }
 
-impl<P: Protocol> Clone for Link<P> {
-    fn clone(&self) -> Self {
-        Self { queue: self.queue.clone(), budget: self.budget.clone() }
+impl<P: Protocol> Link<P> {
+    fn queue_frame(&self, frame: Bytes, call: Option<(u64, Reply<P>)>, reservation: Reservation) {
+        let _registration = self.queued_frames.clone();
+        let _ = self.queue.send(Outgoing::Frame { frame, call, reservation, _registration });
+    }
+
+    /// Writes `frame` on the calling thread, unless it is large or an earlier frame is unwritten.
+    fn try_write_frame(&self, frame: &impl Serialize, frame_bytes: usize) -> bool {
+        let mut slot = self.writer_slot.lock();
+        let writer = slot.as_mut().filter(|writer| {
+            frame_bytes <= BUFFER_BYTES
+                && writer.is_empty()
+                && Arc::strong_count(&self.queued_frames) == 1
+        });
+        writer.map(|writer| writer.write_frame(frame, frame_bytes)).is_some()
     }
 }
 
@@ -59,6 +76,7 @@ enum Outgoing<P: Protocol> {
         frame: Bytes,
         call: Option<(u64, Reply<P>)>,
         reservation: Reservation,
+        _registration: Arc<()>,
     },
     /// The caller of the call with this ID has left.
     Cancel(u64),
@@ -99,7 +117,7 @@ impl<P: Protocol> Transport<P> {
         }
     }
 
-    /// Queues `message`. It is lost if the queue is full or the connection fails.
+    /// Writes or queues `message`. It is lost if the queue is full or the connection fails.
     pub fn send(&self, address: &str, lane: Lane, message: &P::Message) {
         let frame = CallerFrame::<_, ()>::Message(message);
         let size = match measure_frame(&frame) {
@@ -107,9 +125,16 @@ impl<P: Protocol> Transport<P> {
             Err(reason) => return tracing::error!(address, reason, "dropped a peer message"),
         };
         let link = self.get_link(address, lane);
-        if let Some(reservation) = link.budget.try_reserve(size) {
-            let frame = encode_frame(&frame, size);
-            let _ = link.queue.send(Outgoing::Frame { frame, call: None, reservation });
+        if !(({
+            static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                std::env::var("SW_WRITE").map_or(2, |v| v.parse().unwrap())
+            });
+            *V
+        }) == 2
+            && link.try_write_frame(&frame, size))
+            && let Some(reservation) = link.budget.try_reserve(size)
+        {
+            link.queue_frame(encode_frame(&frame, size), None, reservation);
         }
     }
 
@@ -124,32 +149,35 @@ impl<P: Protocol> Transport<P> {
         let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
         let request = CallerFrame::<(), _>::Request { call_id, request };
         let size = measure_frame(&request).map_err(TransportFailure::Other).map_err(make_error)?;
-        let Link { queue, budget } = self.get_link(address, lane);
-        let reservation = budget.reserve(size).await;
+        let link = self.get_link(address, lane);
+        let reservation = link.budget.reserve(size).await;
         let (frame, (reply, response)) = (encode_frame(&request, size), oneshot::channel());
         drop(request);
-        let _ = queue.send(Outgoing::Frame { frame, call: Some((call_id, reply)), reservation });
-        let mut call = PendingCall { call_id, queue, response };
+        link.queue_frame(frame, Some((call_id, reply)), reservation);
+        let mut call = PendingCall { call_id, queue: link.queue.clone(), response };
         let response = (&mut call.response).await;
         response
             .unwrap_or_else(|_| Err(TransportFailure::Other("this node is stopping".into())))
             .map_err(make_error)
     }
 
-    fn get_link(&self, address: &str, lane: Lane) -> Link<P> {
+    fn get_link(&self, address: &str, lane: Lane) -> Arc<Link<P>> {
         let links = &self.links[lane as usize];
         if let Some(link) = links.read().get(address) {
             return link.clone();
         }
         let start_link = || {
             let (queue, receiver) = mpsc::unbounded_channel();
+            let writer_slot = Arc::<WriterSlot>::default();
             self.tasks.spawn(run_link(
                 address.to_owned(),
                 self.local_name.clone(),
                 self.connector.clone(),
+                writer_slot.clone(),
                 receiver,
             ));
-            Link { queue, budget: ByteBudget::new(QUEUE_BYTES) }
+            let budget = ByteBudget::new(QUEUE_BYTES);
+            Arc::new(Link { queue, budget, writer_slot, queued_frames: Arc::default() })
         };
         links.write().entry(address.to_owned()).or_insert_with(start_link).clone()
     }
@@ -159,6 +187,7 @@ async fn run_link<P: Protocol>(
     address: String,
     local_name: Arc<str>,
     connector: Connector,
+    writer_slot: Arc<WriterSlot>,
     mut queue: mpsc::UnboundedReceiver<Outgoing<P>>,
 ) {
     let mut has_reported_mismatch = false;
@@ -176,7 +205,7 @@ async fn run_link<P: Protocol>(
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
         {
             Ok(stream) => {
-                let error = run_calls(stream, first, &mut queue).await;
+                let error = run_calls(stream, &writer_slot, first, &mut queue).await;
                 tracing::debug!(address, %error, "a peer connection ended");
             }
             Err(error) => {
@@ -203,6 +232,7 @@ async fn run_link<P: Protocol>(
 /// Runs one connection, and fails the calls that it has not answered.
 async fn run_calls<P: Protocol>(
     stream: Stream,
+    writer_slot: &WriterSlot,
     first: Outgoing<P>,
     queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
 ) -> io::Error {
@@ -212,7 +242,7 @@ async fn run_calls<P: Protocol>(
         was_used.store(true, Ordering::Relaxed);
         match outgoing {
             Outgoing::Frame { call: Some((_, reply)), .. } if reply.is_closed() => None,
-            Outgoing::Frame { frame, call, reservation } => {
+            Outgoing::Frame { frame, call, reservation, .. } => {
                 if let Some((call_id, reply)) = call {
                     pending.lock().insert(call_id, (reply, reservation));
                 }
@@ -243,7 +273,7 @@ async fn run_calls<P: Protocol>(
     let error = tokio::select! {
         biased;
         error = wait_until_idle => error,
-        error = run_connection(stream, role, Some(first), queue, prepare_frame, handle_frame) => error,
+        error = run_connection(stream, role, writer_slot, Some(first), queue, prepare_frame, handle_frame) => error,
     };
     for (reply, _) in pending.into_inner().into_values() {
         let _ = reply.send(Err(TransportFailure::Other(error.to_string())));

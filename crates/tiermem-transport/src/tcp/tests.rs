@@ -76,6 +76,55 @@ async fn calls_are_multiplexed_and_messages_stay_in_order() {
     }
 }
 
+struct Messages;
+
+impl Protocol for Messages {
+    /// The sender, its sequence number, and data.
+    type Message = (usize, usize, Bytes);
+    type Request = ();
+    type Response = ();
+}
+
+impl Handler<Messages> for mpsc::UnboundedSender<(usize, usize, Bytes)> {
+    fn handle_message(&self, message: (usize, usize, Bytes)) {
+        let _ = self.send(message);
+    }
+
+    async fn handle_request(&self, (): ()) {}
+}
+
+#[tokio::test]
+async fn direct_partial_and_queued_writes_keep_the_order_of_each_sender() {
+    const MESSAGE_COUNT: usize = 120;
+    let create_data = |index: usize| {
+        let sizes = if index < 100 { [9, 200_000] } else { [9, 300_000] };
+        Bytes::from(vec![index as u8; sizes[index % 2]])
+    };
+    let (listener, address) = bind_listener().await;
+    let (tasks, (sender, mut messages)) =
+        (Tasks::default(), mpsc::unbounded_channel::<(_, _, _)>());
+    serve_peers::<Messages>(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    let transport = Transport::<Messages>::new("caller", Default::default(), &tasks);
+    transport.call(&address, Lane::Raft, ()).await.unwrap();
+    let send_messages = |sender| {
+        for index in 0..MESSAGE_COUNT {
+            transport.send(&address, Lane::Raft, &(sender, index, create_data(index)));
+        }
+    };
+    // The server cannot read meanwhile, so the socket fills within a frame.
+    send_messages(0);
+    let mut next_indexes = [0; 2];
+    while next_indexes != [MESSAGE_COUNT; 2] {
+        let (sender, index, data) = messages.recv().await.unwrap();
+        assert_eq!(index, next_indexes[sender]);
+        assert!(data == create_data(index), "index={index}");
+        next_indexes[sender] += 1;
+        if (sender, index) == (0, MESSAGE_COUNT / 2) {
+            send_messages(1);
+        }
+    }
+}
+
 #[tokio::test]
 async fn call_outlasts_the_inactivity_limit() {
     let (listener, address) = bind_listener().await;

@@ -2,6 +2,8 @@
 //!
 //! Invariant: the result is used only if the confirmed snapshot has the same state of the group.
 
+use std::task::Poll;
+
 use bytes::Bytes;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Result, api};
@@ -19,6 +21,20 @@ pub(super) struct EarlyFetch {
     /// The result of [`Reader::fetch`].
     pub parts: Result<Option<Vec<Bytes>>>,
     applied_index: u64,
+}
+
+/// Lets the event loop send the heartbeats of a read before its planning. Unlike `yield_now`, it does not
+/// poll the sockets, which would cost a system call.
+async fn yield_to_woken_tasks() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }
 
 impl Reader {
@@ -51,6 +67,15 @@ impl Reader {
         permits: &mut ReadPermits<'_>,
     ) -> Result<Option<EarlyFetch>> {
         let Self { node, group, .. } = self;
+        if ({
+            static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+                std::env::var("SW_EARLY").map_or(1, |v| v.parse().unwrap())
+            });
+            *V
+        }) == 1
+        {
+            yield_to_woken_tasks().await;
+        }
         let (inline_source, plan, applied_index) = {
             let snapshot = self.shard.take_snapshot();
             let first_step =
