@@ -171,30 +171,6 @@ impl Workers {
 
     /// Runs `future` to completion.
     pub fn spawn(&self, future: impl Future<Output: Send> + Send + 'static) {
-        // Experiment: fixed threads for the clients and for the event loops, instead of the pool.
-        static THREADS: std::sync::LazyLock<Vec<Handle>> = std::sync::LazyLock::new(|| {
-            let count: usize = std::env::var("SW_FIXED").map_or(0, |v| v.parse().unwrap());
-            let start_thread = |_| {
-                let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-                let handle = runtime.handle().clone();
-                std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
-                handle
-            };
-            (1..count).map(start_thread).collect()
-        });
-        static LOOP_COUNT: AtomicU64 = AtomicU64::new(0);
-        if !THREADS.is_empty() {
-            let name = std::any::type_name_of_val(&future);
-            let handle = if name.contains("pipeline_service") || name.contains("::grpc::") {
-                &THREADS[0]
-            } else if name.contains("run_event_loop") && THREADS.len() > 1 {
-                let index = LOOP_COUNT.fetch_add(1, Ordering::Relaxed) as usize;
-                &THREADS[1 + index % (THREADS.len() - 1)]
-            } else {
-                &self.primary
-            };
-            return drop(handle.spawn(future));
-        }
         match &self.pool {
             Some(pool) => pool.clone().spawn(Box::pin(futures::FutureExt::map(future, drop))),
             None => drop(self.primary.spawn(future)),
