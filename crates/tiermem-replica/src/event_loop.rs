@@ -35,16 +35,8 @@ pub(crate) async fn run_event_loop(
         let (is_idle, has_output) = (set.is_idle(), !set.changed.is_empty());
         let hedge_timer = OptionFuture::from(set.get_hedge_time().map(sleep_until));
         drop(set);
-        // Lets the woken tasks run, so that the next round finds a larger batch.
-        if has_output
-            || !receiver.is_empty()
-            || ({
-                static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                    std::env::var("SW_YIELD").map_or(0, |v| v.parse().unwrap())
-                });
-                *V
-            }) == 1
-        {
+        // A loop that does not wait must let the woken tasks run, which also enlarges its next batch.
+        if has_output || !receiver.is_empty() {
             tokio::task::yield_now().await;
         }
         tokio::select! {

@@ -1,5 +1,6 @@
 //! One boot of a node on real devices.
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -24,6 +25,9 @@ use crate::security::Security;
 const PEER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a node with unreadable metadata waits for peers that can replace it.
 const PEER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The event loops take about a third of the CPU time of a saturated node. More loops than that needs
+/// would divide the messages to each peer among more socket writes.
+const THREADS_PER_EVENT_LOOP: NonZero<usize> = NonZero::new(3).unwrap();
 
 /// What all boots of a process share.
 pub(crate) struct Host {
@@ -198,13 +202,7 @@ impl Host {
             max_initial_version: tiermem_proto::codec::version::get_supported_versions().max,
             has_earlier_files: self.directory.has_member_files(),
             quarantine_path: Some(self.directory.get_quarantine_path()),
-            event_loop_count: std::num::NonZero::new({
-                static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                    std::env::var("SW_LOOPS").map_or(1, |v| v.parse().unwrap())
-                });
-                *V
-            })
-            .unwrap(),
+            event_loop_count: self.workers.get_thread_count().div_ceil(THREADS_PER_EVENT_LOOP),
             tasks: tasks.clone(),
         };
         let service = NodeService::start(options, environment).await?;

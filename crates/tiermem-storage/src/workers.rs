@@ -52,18 +52,7 @@ impl Load {
     fn record_poll(&self, start_ns: u64, end_ns: u64) {
         let is_stalled = end_ns - start_ns >= STALL_DURATION.as_nanos() as u64
             && STALL_LIMIT.record_poll(&self.stall_bucket, start_ns, end_ns);
-        if (TimeLimit {
-            percent: ({
-                static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                    std::env::var("SW_BUSY").map_or(50, |v| v.parse().unwrap())
-                });
-                *V
-            }) as u64,
-            ..BUSY_LIMIT
-        })
-        .record_poll(&self.busy_bucket, start_ns, end_ns)
-            || is_stalled
-        {
+        if BUSY_LIMIT.record_poll(&self.busy_bucket, start_ns, end_ns) || is_stalled {
             let end_time_ns = end_ns + POOL_DURATION.as_nanos() as u64;
             self.pool_end_time_ns.store(end_time_ns, Ordering::Relaxed);
         }
@@ -167,6 +156,12 @@ impl Workers {
             std::future::pending::<()>().await;
         });
         Ok(Self { primary, pool: Some(pool) })
+    }
+
+    /// The number of threads that run tasks under load.
+    pub fn get_thread_count(&self) -> NonZero<usize> {
+        let count = self.pool.as_ref().map(|pool| pool.handle.metrics().num_workers());
+        count.and_then(NonZero::new).unwrap_or(NonZero::<usize>::MIN)
     }
 
     /// Runs `future` to completion.

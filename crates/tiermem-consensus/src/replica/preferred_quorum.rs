@@ -13,7 +13,7 @@ use tiermem_proto::{NodeId, VOTER_COUNT};
 use super::Replica;
 use crate::RecoveryState;
 
-pub(super) const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
+const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
 /// An append that has grown to this size is sent without waiting for the tick.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
 

@@ -9,13 +9,14 @@
 use std::collections::VecDeque;
 
 use raft::eraftpb::Message;
-use tiermem_proto::NodeId;
+use tiermem_proto::{NodeId, VOTER_COUNT};
 
 use super::Replica;
-use super::preferred_quorum::PREFERRED_COUNT;
 
 /// Further reads wait for one of these rounds, and then share the next.
 const MAX_ROUNDS_IN_FLIGHT: u64 = 2;
+/// The recipients of a narrow round: one more than a quorum needs, so that one late voter delays no read.
+const NARROW_PEER_COUNT: usize = VOTER_COUNT / 2 + 1;
 /// A read that no quorum confirms is forgotten after this many ticks.
 pub const MAX_WAIT_TICKS: u64 = 200;
 
@@ -77,8 +78,8 @@ impl Replica {
         raft.commit_to_current_term().then_some(raft.raft_log.committed)
     }
 
-    /// Selects whether a round goes only to the preferred voters until it is hedged. That halves its
-    /// messages, but on a network with jitter, the second of four answers comes much sooner.
+    /// Selects whether a round omits the least preferred voter until it is hedged. That saves a quarter
+    /// of its messages, but on a network with jitter, the second of four answers comes sooner.
     pub fn set_narrow_read_rounds(&mut self, is_narrow: bool) {
         self.reads.has_narrow_rounds = is_narrow;
     }
@@ -97,19 +98,10 @@ impl Replica {
     fn send_read_heartbeats(&mut self, is_narrow: bool) {
         let first_index = self.raw.raft.msgs.len();
         self.raw.ping();
-        if is_narrow
-            && let Some(preferred) = self.list_ready_voters().get(
-                ..PREFERRED_COUNT
-                    + ({
-                        static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                            std::env::var("SW_EXTRA").map_or(0, |v| v.parse().unwrap())
-                        });
-                        *V
-                    }),
-            )
-        {
-            let is_lazy = |message: &mut Message| !preferred.contains(&NodeId(message.to as u32));
-            self.raw.raft.msgs.extract_if(first_index.., is_lazy).for_each(drop);
+        if is_narrow && let Some(preferred) = self.list_ready_voters().get(..NARROW_PEER_COUNT) {
+            let is_omitted =
+                |message: &mut Message| !preferred.contains(&NodeId(message.to as u32));
+            self.raw.raft.msgs.extract_if(first_index.., is_omitted).for_each(drop);
         }
     }
 

@@ -6,7 +6,7 @@
 //! | `propose NODE` | Proposes a command |
 //! | `read NODE` | Begins a linearizable read |
 //! | `prefer NODE` | Makes the node prefer the voters with the lowest IDs |
-//! | `narrow NODE` | Makes the node confirm reads with its preferred voters |
+//! | `narrow NODE` | Makes the node confirm reads with three peers |
 //! | `hedge NODE` | Reports that its proposals and reads are late |
 //! | `tick NODE... [count=N]` | Advances the clock of these nodes, or of all |
 //! | `cut NODE...` | Separates these nodes from the others |

@@ -14,8 +14,8 @@ use crate::host::ReplicaHost;
 use crate::layout::ShardSnapshot;
 use crate::waiters::Reply;
 
-/// Reads are confirmed by the preferred voters alone while 95% of the confirmations take less than this.
-/// It bounds the latency that a late voter adds. See `journal/design/request-path.md`.
+/// Read rounds are narrow while 95% of the confirmations take less than this, which bounds the latency
+/// that the omitted voter could save. See `journal/design/request-path.md`.
 const MAX_NARROW_ROUND_LATENCY: Duration = Duration::from_millis(3);
 
 impl HostedReplica {
@@ -40,16 +40,8 @@ impl HostedReplica {
 
     pub fn request_read(&mut self, host: &ReplicaHost, reply: Reply<ShardSnapshot>) {
         self.observe_term(host);
-        self.replica.set_narrow_read_rounds(
-            self.reads.get_hedge_delay()
-                < MAX_NARROW_ROUND_LATENCY
-                    * ({
-                        static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                            std::env::var("SW_NARROW").map_or(1, |v| v.parse().unwrap())
-                        });
-                        *V
-                    }) as u32,
-        );
+        self.replica
+            .set_narrow_read_rounds(self.reads.get_hedge_delay() < MAX_NARROW_ROUND_LATENCY);
         match self.replica.request_read() {
             Some(id) => self.reads.add_waiter(id, self.tick_count, reply),
             None => drop(reply.send(Err(Error::not_leader(self.replica.leader())))),

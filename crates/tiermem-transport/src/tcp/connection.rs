@@ -173,24 +173,10 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
         }
     };
 
-    let mut has_yielded = false;
     // An item leaves `queue` only under the lock, so no direct write overtakes it.
     let write_frames = std::future::poll_fn(|context| {
         let mut writer = slot.lock_writer();
         writer.waker.clone_from(context.waker());
-        if ({
-            static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                std::env::var("SW_WRITE").map_or(2, |v| v.parse().unwrap())
-            });
-            *V
-        }) == 0
-            && !queue.is_empty()
-            && !std::mem::replace(&mut has_yielded, true)
-        {
-            let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
-            return Poll::Pending;
-        }
-        has_yielded = false;
         if !writer.is_full() && is_ping_due.swap(false, Relaxed) {
             writer.append_ping();
         }

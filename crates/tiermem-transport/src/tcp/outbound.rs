@@ -125,13 +125,7 @@ impl<P: Protocol> Transport<P> {
             Err(reason) => return tracing::error!(address, reason, "dropped a peer message"),
         };
         let link = self.get_link(address, lane);
-        if !(({
-            static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                std::env::var("SW_WRITE").map_or(2, |v| v.parse().unwrap())
-            });
-            *V
-        }) == 2
-            && link.try_write_frame(&frame, size))
+        if !link.try_write_frame(&frame, size)
             && let Some(reservation) = link.budget.try_reserve(size)
         {
             link.queue_frame(encode_frame(&frame, size), None, reservation);

@@ -67,15 +67,7 @@ impl Reader {
         permits: &mut ReadPermits<'_>,
     ) -> Result<Option<EarlyFetch>> {
         let Self { node, group, .. } = self;
-        if ({
-            static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                std::env::var("SW_EARLY").map_or(1, |v| v.parse().unwrap())
-            });
-            *V
-        }) == 1
-        {
-            yield_to_woken_tasks().await;
-        }
+        yield_to_woken_tasks().await;
         let (inline_source, plan, applied_index) = {
             let snapshot = self.shard.take_snapshot();
             let first_step =

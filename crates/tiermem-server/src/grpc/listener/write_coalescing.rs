@@ -104,29 +104,13 @@ impl<Socket: AsyncWrite + Unpin> AsyncWrite for CoalescingSocket<Socket> {
     ) -> Poll<io::Result<usize>> {
         let mut inner = self.0.lock();
         let total_bytes = parts.iter().map(|part| part.len()).sum();
-        while inner.buffer.len() + total_bytes
-            > BUFFER_BYTES
-                * ({
-                    static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                        std::env::var("SW_MERGE").map_or(1, |v| v.parse().unwrap())
-                    });
-                    *V
-                })
-        {
+        while inner.buffer.len() + total_bytes > BUFFER_BYTES {
             if let written_bytes @ 1.. = ready!(inner.poll_write_through(context, parts))? {
                 return Poll::Ready(Ok(written_bytes));
             }
         }
         if inner.buffer.capacity() == 0 {
-            inner.buffer.reserve_exact(
-                BUFFER_BYTES
-                    * ({
-                        static V: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-                            std::env::var("SW_MERGE").map_or(1, |v| v.parse().unwrap())
-                        });
-                        *V
-                    }),
-            );
+            inner.buffer.reserve_exact(BUFFER_BYTES);
         }
         parts.iter().for_each(|part| inner.buffer.extend_from_slice(part));
         Poll::Ready(Ok(total_bytes))
