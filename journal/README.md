@@ -126,3 +126,5 @@ The journal records how each decision was reached, with the options that failed.
 - [The requests of an upload](design/upload-requests.md)
 - [One thread, and a pool only under load](design/worker-threads.md)
 - [Zone outages and the limits of a repair](design/zone-outages.md)
+- [Several event loops on a node](design/event-loops.md)
+- [Hand-offs, socket writes and read rounds](design/request-path.md)
