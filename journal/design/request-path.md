@@ -69,3 +69,11 @@ saved 35% in simultaneous runs, doubled the median commit, and raised recall p99
 - **Payloads by reference.** All copies of the peer transport took 3.1% at saturation. A received slice would keep its whole read buffer of 256 KiB alive
   for as long as the log keeps the entry, which breaks the memory bound. A Raft message is now copied once when it is sent, instead of twice.
 - **Downloads and listings on threads of a lower priority.**
+
+## Checks
+
+300 new seeds and two rounds of `chaos` passed. A cluster with four loops a node also ran `record` beside `turn --concurrency 512` for 100 s on overloaded CPUs, with five
+pauses, five splits and one killed node. Its history was valid, and no turn failed.
+
+Of the [scenarios that depend on their seed](test-changes.md#scenarios-that-depend-on-their-seed), that of packet loss passed again, and
+`node_with_a_slow_link_is_evicted_and_returns` failed with "a leader has changed after the eviction". It fails at 2 of 12 other offsets, and at 1 of 12 without these steps.
