@@ -25,3 +25,6 @@ The two expected failures now pass, and `test_flush_of_a_finished_compaction_is_
 
 Not covered: code outside any session class, such as a free function or another process, that calls `clear_session` for a compaction. That is the plain call
 with which an application deletes a session, and f5579644 could not tell it apart across processes either.
+
+A model tester broke the first version, which accepted either method for either call: a `pop_item` that flushes first replayed the clear. A clear now needs the class's own
+`clear_session`. A class that records its clear as single pops, and replays them within its own `pop_item`, is still not recognized; that follows from the code and was not run.

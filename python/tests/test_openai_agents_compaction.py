@@ -352,6 +352,20 @@ def test_flush_of_a_finished_compaction_is_refused(
     assert scenario.read_items()[:4] == [*HISTORY, ITEM]
 
 
+def test_pop_does_not_flush_the_clear_of_a_compaction(client, namespace):
+    class FlushingPopSession(WriteBackSession):
+        async def pop_item(self):
+            await self.flush_writes()
+            return await self.stored_session.pop_item()
+
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    session = FlushingPopSession(scenario.open_session())
+    asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
+    with pytest.raises(CompactionRefusedError, match="outside its own clear_session"):
+        asyncio.run(session.pop_item())
+    assert scenario.read_items() == [*HISTORY, ITEM]
+
+
 @pytest.mark.parametrize("dispatcher", DISPATCHERS)
 def test_delegating_class_deletes_within_its_own_methods(client, namespace, dispatcher):
     scenario = Scenario(client, namespace, "plain", is_automatic=False)

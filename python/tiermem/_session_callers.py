@@ -31,8 +31,7 @@ _READ_METHODS = ("get_items", "_ensure_compaction_candidates")
 _READ_ROLLBACK_METHOD = "_read_rollback_items"
 _REPLACE_METHOD = "_replace_underlying_session_items"
 
-_DELETION_METHODS = ("pop_item", "clear_session")
-_SESSION_METHODS = ("get_items", "add_items", *_DELETION_METHODS)
+_SESSION_METHODS = {"get_items", "add_items", "pop_item", "clear_session"}
 
 _Calls: TypeAlias = dict[str, dict[str, Any]]
 """The local variables of the functions of one module in a call stack, by function name."""
@@ -113,13 +112,13 @@ def check_deletion(group: GroupBase) -> None:
         raise _create_wrapper_refusal(group, wrappers[0])
 
 
-def check_deletion_call(group: GroupBase) -> None:
-    """Also refuse a clear or pop that a session class makes outside its own clear or pop.
+def check_deletion_call(group: GroupBase, method_name: str) -> None:
+    """Also refuse a call that a session class makes outside its own `method_name` or clear.
 
     The class may be replaying the clear of a compaction that has ended, so the caller is unknown.
     """
     check_deletion(group)
-    frames = list(_iterate_frames())
+    frames, names = list(_iterate_frames()), {method_name, "clear_session"}
     running_code_ids = {id(frame.f_code) for frame in frames}
     for frame in frames:
         if "self" not in frame.f_code.co_varnames + frame.f_code.co_freevars:
@@ -127,12 +126,12 @@ def check_deletion_call(group: GroupBase) -> None:
         session = frame.f_locals.get("self")
         if not _is_delegating_session(session):
             continue
-        methods = [inspect.unwrap(getattr(session, name, object)) for name in _DELETION_METHODS]
+        methods = [inspect.unwrap(getattr(session, name, object)) for name in names]
         if not any(id(getattr(method, "__code__", None)) in running_code_ids for method in methods):
             raise CompactionRefusedError(
                 f"{type(session).__name__} deletes items of session {group.name!r} in "
-                f"{frame.f_code.co_name}, outside its own clear_session and pop_item, which may be "
-                "part of a compaction that is not atomic. Delete within those methods, or call "
+                f"{frame.f_code.co_name}, outside its own {method_name}, which may be "
+                "part of a compaction that is not atomic. Delete within that method, or call "
                 "TiermemSession.replace_items with if_version"
             )
 

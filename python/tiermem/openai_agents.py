@@ -106,12 +106,12 @@ class TiermemSession(SessionABC):
         if values := _encode_items(self._item_codec, items):
             await self._run_mutation(session_items.append_values(self._group, values))
 
-    @check_on_call(lambda self: callers.check_deletion_call(self._group))
+    @check_on_call(lambda self: callers.check_deletion_call(self._group, "pop_item"))
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
         return await self._pop_item_with_validation(callers.find_pop_validator())
 
-    @check_on_call(lambda self: callers.check_deletion_call(self._group))
+    @check_on_call(lambda self: callers.check_deletion_call(self._group, "clear_session"))
     async def clear_session(self) -> None:
         """Delete all items. The group is deleted too, unless it has a TTL or a target."""
         callers.check_deletion(self._group)
