@@ -8,5 +8,7 @@
 - **Fix:** A directory is a copy only if it has been a member elsewhere, which two existing records show. The file `peers` is now first written when the map has the address
   of the node. The stored fingerprint reveals a copy whose `peers` was deleted (`copied_directory_without_peer_addresses_is_refused`). No format changes.
 - **Cost:** A directory that lacks both records counts as empty, even with an index. That is a copy without `peers` whose index is corrupt or of format 3, or a snapshot from the
-  first second of a new directory.
+  first second of a directory that has joined.
+- **Founders:** That second made `copied_directory_replaces_a_stopped_node_only_with_moved_from` fail in 3 of 6 runs. A founder stores the genesis before it is a member, so that
+  row now counts as a third record.
 - **Not covered:** If the first start ran f5579644 and fetched a map, it has written `peers`, and the node needs `--moved-from`.

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::node_rows::{
-    FINGERPRINT_KEY, PEER_STARTS_KEY, SERVED_GENERATIONS_KEY, encode_row, load_row,
+    FINGERPRINT_KEY, GENESIS_KEY, PEER_STARTS_KEY, SERVED_GENERATIONS_KEY, encode_row, load_row,
 };
 use crate::view::{ClusterRecord, ClusterView};
 use crate::warnings::{Warning, Warnings};
@@ -75,6 +75,7 @@ impl DirectoryHistory {
                 peer_address: &node.info.peer_address,
             }),
             fingerprint: load_row(index, FINGERPRINT_KEY)?,
+            is_founder: index.get(GENESIS_KEY)?.is_some(),
             generations_row: load_row(index, SERVED_GENERATIONS_KEY)?.unwrap_or_default(),
         };
         Ok(Self {

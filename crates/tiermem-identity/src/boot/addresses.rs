@@ -22,18 +22,18 @@ pub(super) enum AddressChange {
 
 impl AddressChange {
     /// `previous` is the stored registration, if it has another peer address. `moved_from` confirms one
-    /// move only, so a copied command line has no effect. `has_other_fingerprint` reveals a copy whose
-    /// peer addresses were deleted.
+    /// move only, so a copied command line has no effect. `was_member` reveals a copy whose
+    /// peer addresses were deleted, or not yet stored.
     pub fn classify_move(
         directory: &DirectoryIdentity,
         previous: Option<Registration>,
-        has_other_fingerprint: bool,
+        was_member: bool,
     ) -> Self {
         match previous {
             Some(previous) if directory.moved_from.as_deref() == Some(previous.endpoint) => {
                 Self::Confirmed
             }
-            Some(_) if !directory.is_unregistered || has_other_fingerprint => Self::Unconfirmed,
+            Some(_) if !directory.is_unregistered || was_member => Self::Unconfirmed,
             _ => Self::None,
         }
     }

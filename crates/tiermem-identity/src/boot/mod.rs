@@ -41,6 +41,8 @@ pub struct StoredIdentity<'a> {
     /// The fingerprint with which the node was last a member. A new directory has none, and neither
     /// has one of format 3.
     pub fingerprint: Option<u64>,
+    /// `init` has named this directory, which stored that before it became a member.
+    pub is_founder: bool,
     /// The last value of [`FlushPlan::generations_row`].
     pub generations_row: BTreeMap<u64, u32>,
 }
@@ -120,7 +122,7 @@ impl BootIdentity {
             address_change: AddressChange::classify_move(
                 directory,
                 previous,
-                has_fingerprint == Some(false),
+                has_fingerprint.map_or(stored.is_founder, |is_equal| !is_equal),
             ),
             initial_generation: generation,
             initial_start: stored.ownership.starts.get_position(),

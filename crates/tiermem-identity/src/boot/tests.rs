@@ -24,8 +24,13 @@ fn create_boot(change: Change, ownership: &ArchiveOwnership) -> BootIdentity {
         EmptyAtNewAddress => directory.is_unregistered = true,
     }
     let registration = Some(Registration { endpoint: "old", peer_address: "old" });
-    let stored =
-        StoredIdentity { ownership, registration, fingerprint, generations_row: BTreeMap::new() };
+    let stored = StoredIdentity {
+        ownership,
+        registration,
+        fingerprint,
+        is_founder: false,
+        generations_row: BTreeMap::new(),
+    };
     let address = if matches!(change, Restart | CopiedFiles) { "old" } else { "new" };
     BootIdentity::new(&directory, address, &stored)
 }
