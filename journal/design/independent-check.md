@@ -289,7 +289,7 @@ deletions continue and passes start faster than all shards finish, no call retur
 `docs/operations/erasure.md` now states it. A fix would keep the count of each shard for each token.
 
 **A call can take over a second when nodes fail.** The probes time a whole commit on busy machines, not an election. The two slowest began 5 s
-into a one-way cut and a pause; their cause was not examined. `docs/operations/cluster.md` no longer promises a second.
+into a one-way cut and a pause; their cause was not examined. `docs/operations` no longer promises a second.
 
 **`token list` omitted a new token** three times. It reads the map of the node that answers. `docs/reference/cli.md` now says so.
 

@@ -49,13 +49,13 @@ enum Task {
     Fuzz(fuzz::Options),
     /// Run rustfmt, clippy, ruff and mypy without changing any source file.
     Lint,
-    /// Compare the LangGraph checkpointer with the PostgreSQL saver; see docs/guide/frameworks.md.
+    /// Compare the LangGraph checkpointer with the PostgreSQL saver.
     BenchLanggraph {
         /// Passed to python/benchmarks/langgraph_savers.py.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         script_arguments: Vec<String>,
     },
-    /// Measure the recall, size and maintenance of LangGraph data; see docs/guide/frameworks.md.
+    /// Measure the recall, size and maintenance of LangGraph data.
     BenchAdapters {
         /// Passed to python/benchmarks/adapter_costs.py.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]

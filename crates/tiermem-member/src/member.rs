@@ -26,7 +26,7 @@ use crate::warnings::{Warning, Warnings};
 
 /// What an operator does about a violated invariant.
 pub const VIOLATION_REMEDY: &str = "no file was discarded; report this error, and see \"Violated \
-    invariants\" in docs/operations/cluster.md for a fixed build, `tiermem shard repair` \
+    invariants\" in docs/operations/runbooks.md for a fixed build, `tiermem shard repair` \
     or the rebuild of one node";
 
 /// One boot of a node that belongs to a cluster.

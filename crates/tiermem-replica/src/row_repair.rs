@@ -186,7 +186,7 @@ impl ReplicaHost {
                 return Err(Error::invalid_argument(format!(
                     "{halted_count} of the {} replicas of shard {shard} have halted at one log entry; a \
                      repair needs a majority of halted, lost or empty voters, and no replica that has \
-                     applied that entry; see \"Violated invariants\" in docs/operations/cluster.md",
+                     applied that entry; see \"Violated invariants\" in docs/operations/runbooks.md",
                     halves[0].len()
                 )));
             }

@@ -1,6 +1,6 @@
 """Starts a cluster whose shard 1 has a wrong derived row, the state for which `shard repair` exists.
 
-It stands for "an earlier entry stored a wrong row" in docs/operations/cluster.md, and needs no patched build: one increment of
+It stands for "an earlier entry stored a wrong row" in docs/operations, and needs no patched build: one increment of
 a backup gets the rows of its predecessor, with valid checksums. The restored namespace then counts one of its two groups.
 """
 

@@ -3,7 +3,7 @@ and `restore --at` works within that time.
 
 Trigger: in a cluster of ten nodes, one member of a shard is down while groups are written, archived
 and backed up. The other four members are lost. The operator starts the first one, and follows
-docs/operations/cluster.md with `declare-lost --accept-data-loss`. Half a minute later, a clone with `--at` is
+docs/operations with `declare-lost --accept-data-loss`. Half a minute later, a clone with `--at` is
 to recover the dropped groups from the confirmed backup.
 
 Expected: the clone has every group.

@@ -1,4 +1,4 @@
-"""Promises O6 and M2. docs/operations/cluster.md: a copy becomes healthy if the archive has all its packs.
+"""Promises O6 and M2. docs/operations: a copy becomes healthy if the archive has all its packs.
 
 Trigger: a cluster with 160 MiB of fresh payloads is backed up and restored. The directories of the
 restored cluster are later copied and started, as in a drill or a move.

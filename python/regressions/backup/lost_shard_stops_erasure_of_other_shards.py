@@ -1,4 +1,4 @@
-"""Promise E1: deleted data leaves the archive within `erasure.deadline`. docs/operations/cluster.md: an
+"""Promise E1: deleted data leaves the archive within `erasure.deadline`. docs/operations: an
 accepted loss holds deletions for `backup.retention`, and resumes the other shards if all five members
 of one are gone.
 

@@ -2,7 +2,7 @@
 
 Promise: X3. `--at` works within the retention, "for example before a wrong deletion".
 Trigger (plain use): after a wrong `tenant delete --recursive`, the first restore omits `--at`. The operator runs
-`archive take-ownership`, as docs/operations/cluster.md advises after a restore, which ends the restart hold, and `backup`.
+`archive take-ownership`, as docs/operations advises after a restore, which ends the restart hold, and `backup`.
 The operator then restores again with `--at`, seconds after TIME. The source had only two map backups, unlike in BACKUP-3.
 Expected: the tenant with its 20 namespaces.
 Control: no first restore.

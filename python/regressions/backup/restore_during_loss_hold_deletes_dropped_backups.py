@@ -1,5 +1,5 @@
 """Promises X2 and X3: `restore --at` works within `backup.retention`, and refuses if packs are missing.
-docs/operations/cluster.md: only `erase` and a full archive end the hold after an accepted loss early.
+docs/operations: only `erase` and a full archive end the hold after an accepted loss early.
 
 Trigger: while two nodes are down, a shard splits, and groups are written and backed up. The other
 three nodes are lost, and the loss is accepted. Within the retention, the cluster is replaced by a

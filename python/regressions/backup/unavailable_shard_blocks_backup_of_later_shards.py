@@ -2,7 +2,7 @@
 that is intact.
 
 Trigger: in a cluster of ten nodes, all five members of one shard are lost. `status` and
-docs/operations/cluster.md name `tiermem restore`, whose first step stops the other nodes for good. The operator
+docs/operations name `tiermem restore`, whose first step stops the other nodes for good. The operator
 first runs `tiermem backup` three times, to save the writes of the shards that still serve.
 
 Expected: the restored cluster has each value that was readable before `tiermem backup`.

@@ -1,7 +1,7 @@
 """`declare-lost` gives up three of the five members of a shard without --accept-data-loss.
 
 Promise: O5. The command needs --accept-data-loss above two lost members, and only that option drops
-acknowledged writes (L7). docs/operations/cluster.md: if three members are gone, "Restore one of the disks".
+acknowledged writes (L7). docs/operations: if three members are gone, "Restore one of the disks".
 
 Trigger: in a cluster of ten nodes with default settings, three members of one shard stop. The
 operator runs the command that `tiermem status` suggests for each of them. After each declaration

@@ -1,4 +1,4 @@
-"""Runs `tiermem node run` and `tiermem archive run` processes on loopback, as docs/operations/cluster.md
+"""Runs `tiermem node run` and `tiermem archive run` processes on loopback, as docs/operations
 describes.
 """
 

@@ -1,4 +1,4 @@
-"""Destroys three of five nodes after a backup, and recovers as docs/operations/cluster.md describes."""
+"""Destroys three of five nodes after a backup, and recovers as docs/operations describes."""
 
 import os
 import shutil

@@ -1,7 +1,7 @@
 """`status` reports payloads without any copy as "copies await verification or repair", for good and
 without a remedy.
 
-Promise: M2 (each condition has its cause and its remedy) and docs/operations/cluster.md ("the command to
+Promise: M2 (each condition has its cause and its remedy) and docs/operations ("the command to
 run if it needs you").
 
 Trigger: three of five nodes are destroyed, declared lost with --accept-data-loss, and replaced. The

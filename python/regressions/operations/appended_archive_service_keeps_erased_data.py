@@ -1,7 +1,7 @@
 """After an archive service has been appended, `tiermem erase` prints `erased` while packs keep the
 values.
 
-Promises: E2 (`erased` only when no node or pack has the data) and E1; docs/operations/cluster.md says of
+Promises: E2 (`erased` only when no node or pack has the data) and E1; docs/operations says of
 `--archive`: "You may append a service later".
 
 Trigger, without any fault: a rolling restart with SIGTERM appends a second service to `--archive`,

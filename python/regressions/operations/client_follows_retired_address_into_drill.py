@@ -2,7 +2,7 @@
 
 Promises: B1 (no acknowledged write is lost), O7 (a cluster and its copy stay apart).
 
-Trigger, with default settings and no fault: node-6 is retired as docs/operations/cluster.md describes
+Trigger, with default settings and no fault: node-6 is retired as docs/operations describes
 (drain, stop, erase, declare-lost). Later, the operator runs the documented drill, and one node of
 the copy runs on that free machine. The production client lists only node-1 to node-3, and keeps
 retrying while the original is stopped for the copy.

@@ -2,7 +2,7 @@
 refuses.
 
 Promises: G2 and G3 (the cluster serves after the crash and restart of one node); the deployment
-procedure of docs/operations/cluster.md.
+procedure of docs/operations.
 
 Trigger, with default settings: the first node that has stored the new cluster is killed before it
 answers, and its supervisor restarts it. The window is short, so the script makes up to

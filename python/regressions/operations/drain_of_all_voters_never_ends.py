@@ -1,6 +1,6 @@
 """A drain never ends once all five voters of a Raft group are draining.
 
-Promise (O2; docs/operations/cluster.md): `node drain` needs five other nodes, and returns when the node
+Promise (O2; docs/operations): `node drain` needs five other nodes, and returns when the node
 holds nothing.
 
 Trigger: a replacement of all machines, without any fault. Five new nodes join a cluster of five,

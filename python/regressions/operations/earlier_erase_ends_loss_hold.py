@@ -1,6 +1,6 @@
 """A `tiermem erase` that has returned before an accepted loss ends the hold of that loss.
 
-Promise in docs/operations/cluster.md: after an accepted loss, the cluster deletes nothing in the archive for
+Promise in docs/operations: after an accepted loss, the cluster deletes nothing in the archive for
 `backup.retention`, so that the dropped writes can be recovered.
 
 Trigger: right after `tiermem erase` has returned, three of five nodes fail and are declared lost.

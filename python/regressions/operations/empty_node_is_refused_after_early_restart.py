@@ -1,6 +1,6 @@
 """A node with an empty directory and a new address is refused if it restarts before it has rejoined.
 
-Promise (docs/operations/cluster.md): a node with an empty directory needs no `--moved-from`.
+Promise (docs/operations): a node with an empty directory needs no `--moved-from`.
 
 Trigger: all nodes stop. node-1 starts with an empty directory at another address, and stops again.
 Then all nodes start.

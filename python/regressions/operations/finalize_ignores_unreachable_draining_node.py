@@ -1,6 +1,6 @@
 """`upgrade finalize` succeeds while a node that is still draining does not answer.
 
-Promise (U2; docs/operations/cluster.md): "`finalize` is refused while a node supports less or does not
+Promise (U2; docs/operations): "`finalize` is refused while a node supports less or does not
 answer, unless that node is lost or drained."
 
 Trigger: node-6 crashes with all its replicas and payloads, and the operator starts to drain it.

@@ -1,6 +1,6 @@
 """`upgrade finalize` is refused because of a drained node that still runs the old build.
 
-Promise: U2. docs/operations/cluster.md: "refused while a node supports less or does not answer, unless that node is lost or drained".
+Promise: U2. docs/operations: "refused while a node supports less or does not answer, unless that node is lost or drained".
 Trigger (plain use): node-6 is drained and left running, and the other five are upgraded.
 Expected: `finalize` activates the next version. TIERMEM_BINARY needs debug assertions, so that it can act as that version.
 Control: the drained node is stopped.

@@ -1,6 +1,6 @@
 """After `take-ownership` of a full archive, a returning original is still an owner, and deletes live packs.
 
-Promises: B1, R3, and docs/operations/cluster.md: "Each running cluster therefore keeps a claim in the archive. While the
+Promises: B1, R3, and docs/operations: "Each running cluster therefore keeps a claim in the archive. While the
 archive has several claims [...], no pack is deleted".
 
 Trigger: the archive is full. The cluster is moved to new directories and addresses, and `take-ownership` succeeds.

@@ -1,6 +1,6 @@
 """If three or four of five nodes change their addresses, the whole cluster can stay unavailable.
 
-Promise (O6; docs/operations/cluster.md): any number of nodes may change their addresses at once. "If some
+Promise (O6; docs/operations): any number of nodes may change their addresses at once. "If some
 nodes keep their addresses, list one of them in --join", and "finish the move with `tiermem archive
 take-ownership`".
 

@@ -1,6 +1,6 @@
 """Cold reads fail while an added archive service is paused, although another service returns their packs.
 
-Promise (docs/operations/cluster.md): "You may append a service later". No document covers a paused service explicitly.
+Promise (docs/operations): "You may append a service later". No document covers a paused service explicitly.
 
 Trigger: 20 groups move to the only service. A second one is added, and then gets SIGSTOP.
 

@@ -1,6 +1,6 @@
 """A node never rejoins through `--join` if all nodes that it knew were replaced while it was down.
 
-Promises: docs/operations/cluster.md says of a node that stays away that "the balancer refills it when it
+Promises: docs/operations says of a node that stays away that "the balancer refills it when it
 returns"; M2 (`status` shows each condition with its cause and remedy).
 
 Trigger: node-6 is down while node-1 to node-5 are replaced one by one with the documented drain

@@ -1,6 +1,6 @@
 """The sequence markers of a moved cluster accumulate until their listing times out, which blocks the archive.
 
-Promises: "Reads, commits and moves work as usual" in a copy (docs/operations/cluster.md), and "The archive may be
+Promises: "Reads, commits and moves work as usual" in a copy (docs/operations), and "The archive may be
 slow" (docs/reference/guarantees.md).
 
 Trigger: a cluster with two archive services is moved, and runs without `take-ownership`. It deletes no markers,

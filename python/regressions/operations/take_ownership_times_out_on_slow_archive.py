@@ -1,7 +1,7 @@
 """`archive take-ownership` always fails with "no reachable leader" on a slow archive, even if it was applied.
 
 Promises: "The archive may be slow" in docs/reference/guarantees.md, where commits and local reads continue, and
-"Change addresses" in docs/operations/cluster.md.
+"Change addresses" in docs/operations.
 
 Trigger: each request to the archive takes LATENCY_MS (default 1000) to 100 ms more. The operator stops the
 cluster, moves its directories, starts it at the same addresses, and runs `take-ownership` up to three

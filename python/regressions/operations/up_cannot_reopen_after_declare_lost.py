@@ -2,7 +2,7 @@
 
 Promises: O2, O5 and O11; `up` reopens a directory (docs/reference/cli.md).
 
-Trigger: the drain procedure of docs/operations/cluster.md on a cluster of `up --nodes 6`: drain node-6,
+Trigger: the drain procedure of docs/operations on a cluster of `up --nodes 6`: drain node-6,
 stop it, erase its directory, and declare it lost. Then stop `up` and start it again.
 
 Expected: `up`, with or without `--nodes 5`, reopens the cluster, and the data is readable. With

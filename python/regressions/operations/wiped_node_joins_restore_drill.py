@@ -5,7 +5,7 @@ Promises: O7 (a cluster and its copy accept no messages of each other), O3 (a wi
 under its name), B1 and B2 (no acknowledged write is lost, and no read is stale).
 
 Trigger, with default settings: the disk of node-6 fails, and the other five nodes replace its
-replicas. The operator runs the drill of docs/operations/cluster.md: stop, copy the directories, start the
+replicas. The operator runs the drill of docs/operations: stop, copy the directories, start the
 copy at new addresses, start the original. Node-6 starts with its new, empty disk some seconds
 before the other nodes of the original. Its `--join` lists only nodes of the original, and all
 clients list only endpoints of the original.

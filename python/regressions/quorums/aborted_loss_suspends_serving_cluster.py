@@ -1,6 +1,6 @@
 """A node that has missed the abort of an accepted loss later suspends a serving cluster.
 
-Promise: G2 (a shard serves with two members down), and docs/operations/cluster.md (a command that a node has not prepared
+Promise: G2 (a shard serves with two members down), and docs/operations (a command that a node has not prepared
 "has no effect").
 
 Trigger, with five nodes and default settings:

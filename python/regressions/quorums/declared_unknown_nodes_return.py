@@ -1,6 +1,6 @@
 """Nodes that were declared lost return, stop the survivors, and serve old values.
 
-Promise: O5 (`declare-lost` bars that name), B1 and B2. docs/operations/cluster.md: "A node that was declared lost cannot
+Promise: O5 (`declare-lost` bars that name), B1 and B2. docs/operations: "A node that was declared lost cannot
 return under its name".
 
 Trigger, with default settings and without a partition:

@@ -1,6 +1,6 @@
 """`node drain` never returns for a node that is cut off together with another node.
 
-Promise: M2 and O2; docs/operations/cluster.md (the command fails for a disconnected node).
+Promise: M2 and O2; docs/operations (the command fails for a disconnected node).
 
 Trigger: a partition separates the peer ports of two of seven nodes from the others, and their API ports
 answer. Other nodes take their replicas. The operator drains one of the two.

@@ -1,6 +1,6 @@
 """A node with a dropped split returns right after an accepted loss, and the cluster does not recover.
 
-Promise: G2; docs/operations/cluster.md (the cluster resumes after `declare-lost --accept-data-loss`).
+Promise: G2; docs/operations (the cluster resumes after `declare-lost --accept-data-loss`).
 
 Trigger: steps 1 and 2 of late_replica_revives_dropped_child.py. Then node-6 starts, and three replacements join.
 

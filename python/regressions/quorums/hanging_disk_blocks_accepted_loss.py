@@ -1,6 +1,6 @@
 """A hanging disk on a node without replicas blocks an accepted loss, and the command does not name the node.
 
-Promise: O5, and docs/operations/cluster.md: "each answering node must be able to write to its disk; otherwise the command
+Promise: O5, and docs/operations: "each answering node must be able to write to its disk; otherwise the command
 names that node, and has no effect".
 
 Trigger, with default settings: three of five voters are destroyed. The file system of a drained node is frozen

@@ -1,6 +1,6 @@
 """A snapshot that was stopped during its claim challenge later reverses `archive take-ownership`.
 
-Promise: O7 and B1. docs/operations/cluster.md: a snapshot counts as a copy "if the original has run since".
+Promise: O7 and B1. docs/operations: a snapshot counts as a copy "if the original has run since".
 
 Trigger: that of QUORUM-45, but the snapshot stops before it has classified the claims.
 1. The disks of two nodes are copied. The original runs again, and stops.

@@ -4,7 +4,7 @@ Promise: G3, B2, and docs/reference/cli.md: to resume a shard, the control group
 that nodes which have joined later are not overlooked.
 
 Trigger: as in rolled_back_survivors_repeat_accepted_loss.py. Behind the partition, the operator then
-repeats the command, as `status` and docs/operations/cluster.md advise. The archive is reachable, and lists
+repeats the command, as `status` and docs/operations advise. The archive is reachable, and lists
 the three nodes that have joined.
 
 Expected: the command is refused, and no read through the two nodes returns an overwritten value.

@@ -1,6 +1,6 @@
 """After an accepted loss, the restart of only one of two survivors stops the cluster.
 
-Promise: O5, and docs/operations/cluster.md: the command must be repeated only "if all survivors restart".
+Promise: O5, and docs/operations: the command must be repeated only "if all survivors restart".
 
 Trigger: three of five nodes are declared lost with `--accept-data-loss`. While the survivors cannot
 reach each other for half a second, a replacement asks the control leader to join. That leader then

@@ -1,6 +1,6 @@
 """After two power losses, a shard stays down although all five of its voters run with intact disks.
 
-Promise (docs/operations/cluster.md): after a power loss, a shard resumes once its members and those of the
+Promise (docs/operations): after a power loss, a shard resumes once its members and those of the
 control group run, and until then `status` names the nodes and the command that it waits for.
 
 Trigger, with default settings, on ten nodes:

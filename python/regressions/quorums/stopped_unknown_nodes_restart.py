@@ -1,6 +1,6 @@
 """Lost nodes that only the archive listed forget the declaration when they restart.
 
-Promise: O5 (`declare-lost` bars that name), B1 and B2. docs/operations/cluster.md: "A node that was declared lost cannot
+Promise: O5 (`declare-lost` bars that name), B1 and B2. docs/operations: "A node that was declared lost cannot
 return under its name", and nodes run "under a supervisor that restarts it".
 
 Trigger, with default settings:

@@ -7,7 +7,7 @@ healthy after each of the steps 1 to 3. A to E are the first voters of a shard.
 (`cluster.failure_timeout` is 3 s to shorten the test, and the balancer is off to keep the placement
 fixed.)
 1. A stops, the shard splits, and B stops. Both are replaced.
-2. C and D are retired as docs/operations/cluster.md describes: drain, stop, erase, `declare-lost`.
+2. C and D are retired as docs/operations describes: drain, stop, erase, `declare-lost`.
 3. The disk of E fails, and E is replaced. A and the empty E start during a partition of 2 s from
 the other nodes,
 so E joins with the old cluster map of A.

@@ -43,7 +43,7 @@ impl Problem {
             Self::HaltedQuorum => (
                 "no_quorum",
                 "no quorum without its halted replicas, so reads and commits fail".into(),
-                "see \"Violated invariants\" in docs/operations/cluster.md".into(),
+                "see \"Violated invariants\" in docs/operations/runbooks.md".into(),
             ),
             Self::NoLeader => ("no_leader", "no leader".into(), String::new()),
             Self::NoReplica => (
