@@ -226,7 +226,8 @@ impl SlownessDetector {
         self.exceeded_window_count = if is_exceeded { self.exceeded_window_count + 1 } else { 0 };
         let required_count = match excess.is_some_and(|slowness| slowness.signal.is_indirect()) {
             true => INDIRECT_CONFIRMATION_WINDOW_COUNT,
-            false => CONFIRMATION_WINDOW_COUNT,
+            // While this node probes all peers in each tick, their scores arrive a window sooner.
+            false => CONFIRMATION_WINDOW_COUNT - u32::from(self.needs_more_samples()),
         };
         if self.exceeded_window_count >= required_count {
             let next_delay = self.recovery_delay * BACKOFF_FACTOR;
