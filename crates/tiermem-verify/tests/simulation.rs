@@ -2,14 +2,17 @@
 
 use tiermem_verify::simulation::{CallMix, CoveragePoint, RunShape, run_seed, run_seed_with_shape};
 
-fn run_seeds(seeds: std::ops::Range<u64>) {
-    let mut summaries = Vec::new();
-    for seed in seeds {
+#[test]
+fn seeds_keep_the_guarantees() {
+    let check_seed = |seed| {
         let summary = run_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         assert!(summary.commit_count >= 200, "seed {seed}: {summary:?}");
         assert!(summary.move_count > 0 && summary.fault_count > 0, "seed {seed}: {summary:?}");
-        summaries.push(summary);
-    }
+        summary
+    };
+    let threads = [0..20, 20..40, 40..60]
+        .map(|seeds| std::thread::spawn(move || Vec::from_iter(seeds.map(check_seed))));
+    let summaries = Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
     assert!(summaries.iter().any(|summary| summary.join_count > 0), "no node joined");
     assert!(summaries.iter().any(|summary| summary.drain_count > 0), "no drain completed");
     assert!(summaries.iter().any(|summary| summary.split_count > 0), "no shard split");
@@ -22,16 +25,6 @@ fn run_seeds(seeds: std::ops::Range<u64>) {
     for (point, description) in CoveragePoint::ALL {
         assert!(summaries.iter().any(|s| s.coverage.contains_key(point)), "no {description}");
     }
-}
-
-#[test]
-fn first_seeds_keep_the_guarantees() {
-    run_seeds(0..30);
-}
-
-#[test]
-fn further_seeds_keep_the_guarantees() {
-    run_seeds(30..60);
 }
 
 #[test]

@@ -33,7 +33,8 @@ async fn status_after_a_partial_address_change_advises_only_the_stopped_node() {
         let advice: Vec<_> =
             status.problems.iter().filter(|p| p.contains("declare-lost")).collect();
         count_reachable_nodes(status) == 4
-            && matches!(advice[..], [text] if text.contains("node-5"))
+            && !advice.is_empty()
+            && advice.iter().all(|text| text.ends_with("declare-lost node-5`"))
     })
     .await;
 }
