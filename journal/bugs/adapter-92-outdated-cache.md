@@ -27,4 +27,4 @@ Not covered: code outside any session class, such as a free function or another 
 with which an application deletes a session, and f5579644 could not tell it apart across processes either.
 
 A model tester broke the first version, which accepted either method for either call: a `pop_item` that flushes first replayed the clear. A clear now needs the class's own
-`clear_session`. A class that records its clear as single pops, and replays them within its own `pop_item`, is still not recognized; that follows from the code and was not run.
+`clear_session`. A class that records its clear as single pops, and replays them within its own `pop_item`, is still not recognized; it is an expected failure, so the bug stays listed.

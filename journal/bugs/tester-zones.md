@@ -5,7 +5,7 @@ That build lacks `node can-stop` and `node restart`, so three runs used a develo
 
 ## Bugs
 
-The scripts are in `python/regressions`. The three new ones exit with 1, and with 0 under `--control`. They have no entry in `bugs.toml` yet.
+The scripts are in `python/regressions`. The three new ones exit with 1, and with 0 under `--control`. In order, the rows became ADAPTER-126 (fixed), QUORUM-78, QUORUM-77 and ADAPTER-127.
 
 | Class | Bug | Script |
 |---|---|---|

@@ -352,12 +352,28 @@ def test_flush_of_a_finished_compaction_is_refused(
     assert scenario.read_items()[:4] == [*HISTORY, ITEM]
 
 
-def test_pop_does_not_flush_the_clear_of_a_compaction(client, namespace):
-    class FlushingPopSession(WriteBackSession):
-        async def pop_item(self):
-            await self.flush_writes()
-            return await self.stored_session.pop_item()
+class FlushingPopSession(WriteBackSession):
+    async def pop_item(self):
+        await self.flush_writes()
+        return await self.stored_session.pop_item()
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-92: replayed pops")
+def test_pop_does_not_flush_the_pops_of_a_compaction(client, namespace):
+    class RecordedPopsSession(FlushingPopSession):
+        async def clear_session(self):
+            self.writes += [("pop_item",)] * len(self.items)
+            self.items = []
+
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    session = RecordedPopsSession(scenario.open_session())
+    asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
+    with suppress(CompactionRefusedError):
+        asyncio.run(session.pop_item())
+    assert ITEM in scenario.read_items()
+
+
+def test_pop_does_not_flush_the_clear_of_a_compaction(client, namespace):
     scenario = Scenario(client, namespace, "plain", is_automatic=False)
     session = FlushingPopSession(scenario.open_session())
     asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
