@@ -331,3 +331,6 @@ impl Drop for InFlightGuard<'_> {
         state.notify_first_waiter();
     }
 }
+
+pub(crate) static SWITCHED_CHUNK_BYTES: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| std::env::var("WAVE_CHUNK").map_or(CHUNK_BYTES, |text| text.parse().unwrap()));

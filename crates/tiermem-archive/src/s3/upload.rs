@@ -192,7 +192,7 @@ impl Backend {
         let mut is_complete = false;
         while !is_complete {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-            while batch_bytes < WRITE_BATCH_BYTES {
+            while batch_bytes < WRITE_BATCH_BYTES.min(*crate::store::direct_writer::SWITCHED_BYTES) {
                 let Some(frame) = self.receive_frame(&mut frames, destination).await? else {
                     is_complete = true;
                     break;

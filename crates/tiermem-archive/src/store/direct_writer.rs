@@ -9,6 +9,9 @@ use std::io::{self, Write};
 const BLOCK_BYTES: usize = 4096;
 const BUFFER_BYTES: usize = 256 << 10;
 
+pub(crate) static SWITCHED_BYTES: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("WAVE_CHUNK").map_or(BUFFER_BYTES, |text| text.parse().unwrap()));
+
 pub(crate) struct DirectWriter {
     file: File,
     /// The unwritten bytes, from the block-aligned index `start`. It is never reallocated.
@@ -30,7 +33,7 @@ impl DirectWriter {
 
     pub fn append_data(&mut self, mut data: &[u8]) -> io::Result<()> {
         while !data.is_empty() {
-            let free_length = self.start + BUFFER_BYTES - self.buffer.len();
+            let free_length = self.start + *SWITCHED_BYTES - self.buffer.len();
             let (piece, remainder) = data.split_at(free_length.min(data.len()));
             self.buffer.extend_from_slice(piece);
             if piece.len() == free_length {

@@ -16,7 +16,7 @@ use object_store::client::{
     HttpResponse, HttpService,
 };
 
-use crate::scheduler::{Budget, CHUNK_BYTES, Scheduler};
+use crate::scheduler::{Budget, Scheduler};
 
 /// The request extension that selects pacing.
 #[derive(Clone)]
@@ -81,14 +81,14 @@ fn pace_body(
     let (mut unadmitted_bytes, mut admitted_bytes) = (body.content_length() as u64, 0);
     let split_frame = |mut frame: Bytes| {
         stream::iter(std::iter::from_fn(move || {
-            (!frame.is_empty()).then(|| frame.split_to(frame.len().min(CHUNK_BYTES as usize)))
+            (!frame.is_empty()).then(|| frame.split_to(frame.len().min(*crate::scheduler::SWITCHED_CHUNK_BYTES as usize)))
         }))
         .map(Ok)
     };
     body.into_data_stream().map_ok(split_frame).try_flatten().and_then(move |frame| {
         let frame_bytes = frame.len() as u64;
         let required_bytes =
-            if frame_bytes > admitted_bytes { unadmitted_bytes.min(CHUNK_BYTES) } else { 0 };
+            if frame_bytes > admitted_bytes { unadmitted_bytes.min(*crate::scheduler::SWITCHED_CHUNK_BYTES) } else { 0 };
         unadmitted_bytes -= required_bytes;
         admitted_bytes = admitted_bytes + required_bytes - frame_bytes;
         let scheduler = scheduler.clone();

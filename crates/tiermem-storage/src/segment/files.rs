@@ -128,10 +128,10 @@ impl SegmentFiles {
             return self.measure_latency(LatencyClass::Read, length, read).await;
         }
         let end = offset + length;
-        let chunk_starts = (offset - offset % BLOCK_BYTES..end).step_by(CHUNK_BYTES as usize);
+        let chunk_starts = (offset - offset % BLOCK_BYTES..end).step_by(*crate::scheduler::SWITCHED_CHUNK_BYTES as usize);
         let reads = chunk_starts.map(|aligned_start| {
             let start = aligned_start.max(offset);
-            let chunk_bytes = end.min(aligned_start + CHUNK_BYTES) - start;
+            let chunk_bytes = end.min(aligned_start + *crate::scheduler::SWITCHED_CHUNK_BYTES) - start;
             let read = self.disk.read(name, start, chunk_bytes as usize);
             self.scheduler.run_chunk(priority, chunk_bytes, read)
         });
