@@ -2,9 +2,16 @@
 
 | Test | Cause | Change |
 |---|---|---|
-| `node_with_packet_loss_...` and `node_with_a_slow_link_...` | A leadership changed after the limit of 5 s. | None to the tests. A node that probes all its peers confirms its slowness in two windows instead of three. |
+| `node_with_packet_loss_...` and `node_with_a_slow_link_...` | A leadership changed after the limit of 5 s. | None to the tests. A node that probes all its peers confirms slow round trips in two windows instead of three. A first version did so for disks too, and `cluster_that_is_slow_everywhere_...` then failed at 4 of 12 other seeds, against none before. |
 | `status_after_a_partial_address_change_...` | It required exactly one line with `declare-lost`, and the condition `no_leader` now has that advice too. | Each such line must end with the command for exactly the stopped node. |
 | `further_seeds_keep_the_guarantees` | All its seeds passed, but none of 30 to 59 replaced an awaited replica in a zone outage. | The same 60 seeds are one test. They must reach every coverage point together, and no longer in each half, which is weaker. |
-| `accepted_loss_of_an_archive_service_restores_earlier_backups` | Its seed now puts a manifest on the surviving service and its payload pack on the lost one. That is the open BACKUP-54. | It is the expected failure of that bug. It still requires the restore to complete, but no longer reaches its comparison of the groups. |
+| `accepted_loss_of_an_archive_service_restores_earlier_backups` | Its seed now puts a manifest on the surviving service and its payload pack on the lost one. That is the open BACKUP-54. | It is the expected failure of that bug. It still requires the restore to complete, but no longer reaches its comparison of the groups. A second test does, with the next seed. |
 
 BACKUP-54 was not fixed by skipping each backup that lacks a payload pack: one old missing pack would then drop all later writes of the shard.
+
+A model reviewer confirmed those two as weaker, and also these replacements of other changes:
+
+- `test_search_sees_whole_batches[1000]` uses one page, which hides ADAPTER-128.
+- `test_search_reads_no_vector` counts only reads, which a search bypasses.
+- No test tears the files of raft-engine, which a node writes until `upgrade finalize`.
+- `read_error_at_start_...` may hit a file without values, and the fsync shims exercise only the thread fallback.

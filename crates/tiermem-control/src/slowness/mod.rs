@@ -224,10 +224,14 @@ impl SlownessDetector {
         let excess = self.find_excess(ratio, context.margin);
         let is_exceeded = excess.is_some() && !self.is_overloaded(context);
         self.exceeded_window_count = if is_exceeded { self.exceeded_window_count + 1 } else { 0 };
+        // While this node probes all peers in each tick, they get its round trips as samples too, so a
+        // slowdown of the whole network raises their scores at most one window after its own.
+        let has_shared_samples = self.needs_more_samples()
+            && excess.is_some_and(|slowness| slowness.signal == LatencySignal::RoundTrip);
         let required_count = match excess.is_some_and(|slowness| slowness.signal.is_indirect()) {
             true => INDIRECT_CONFIRMATION_WINDOW_COUNT,
-            // While this node probes all peers in each tick, their scores arrive a window sooner.
-            false => CONFIRMATION_WINDOW_COUNT - u32::from(self.needs_more_samples()),
+            false if has_shared_samples => CONFIRMATION_WINDOW_COUNT - 1,
+            false => CONFIRMATION_WINDOW_COUNT,
         };
         if self.exceeded_window_count >= required_count {
             let next_delay = self.recovery_delay * BACKOFF_FACTOR;

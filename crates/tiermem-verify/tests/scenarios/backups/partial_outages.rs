@@ -218,11 +218,16 @@ fn restore_refuses_an_archive_without_one_of_its_unregistered_services() -> Resu
 #[test]
 #[should_panic(expected = "of its packs are damaged or missing")] // BACKUP-54
 fn accepted_loss_of_an_archive_service_restores_earlier_backups() {
-    restore_without_appended_service().unwrap();
+    restore_without_appended_service(0).unwrap();
 }
 
-fn restore_without_appended_service() -> Result<()> {
-    let options = ClusterOptions { shard_count: 12, ..ClusterOptions::new(0) };
+#[test]
+fn accepted_loss_of_an_archive_service_skips_backups_without_their_rows() -> Result<()> {
+    restore_without_appended_service(1)
+}
+
+fn restore_without_appended_service(seed: u64) -> Result<()> {
+    let options = ClusterOptions { shard_count: 12, ..ClusterOptions::new(seed) };
     run_script_once(options, async |scenario| {
         let source = &scenario.cluster;
         scenario.write_turns().await?;
