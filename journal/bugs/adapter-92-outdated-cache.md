@@ -28,3 +28,14 @@ with which an application deletes a session, and f5579644 could not tell it apar
 
 A model tester broke the first version, which accepted either method for either call: a `pop_item` that flushes first replayed the clear. A clear now needs the class's own
 `clear_session`. A class that records its clear as single pops, and replays them within its own `pop_item`, is still not recognized; it is an expected failure, so the bug stays listed.
+
+## Replayed pops, and what remains
+
+The rule is now that a class deletes no more than its own caller requested: anything while its `clear_session` runs, and one item for each call of its `pop_item`. That closes the replayed pops.
+It also refuses a class that pops a whole turn in one call, after the first item. The method may run in any task, which closes ADAPTER-127.
+
+`test_pop_does_not_flush_the_pops_of_a_compaction` required the newest item to survive a pop, which no session satisfies. It now appends one more item first, and compares the whole history.
+
+The last case has no fix, not even a refusal. The most likely form is a service with a `TiermemSession`, and a client whose session class calls that service and is compacted by the SDK.
+No code of tiermem runs in the client. If `clear_session` were refused, the service would implement its endpoint with whichever call can delete a session, and lose the same items.
+The case stays listed, with `test_replay_outside_the_class_keeps_a_concurrent_item` as its expected failure.

@@ -352,13 +352,23 @@ def test_flush_of_a_finished_compaction_is_refused(
     assert scenario.read_items()[:4] == [*HISTORY, ITEM]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-92: it equals a plain clear")
+def test_replay_outside_the_class_keeps_a_concurrent_item(client, namespace):
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    session = WriteBackSession(scenario.open_session())
+    asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
+    with suppress(CompactionRefusedError):
+        for name, *arguments in session.writes:
+            asyncio.run(getattr(session.stored_session, name)(*arguments))
+    assert ITEM in scenario.read_items()
+
+
 class FlushingPopSession(WriteBackSession):
     async def pop_item(self):
         await self.flush_writes()
         return await self.stored_session.pop_item()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-92: replayed pops")
 def test_pop_does_not_flush_the_pops_of_a_compaction(client, namespace):
     class RecordedPopsSession(FlushingPopSession):
         async def clear_session(self):
@@ -368,9 +378,44 @@ def test_pop_does_not_flush_the_pops_of_a_compaction(client, namespace):
     scenario = Scenario(client, namespace, "plain", is_automatic=False)
     session = RecordedPopsSession(scenario.open_session())
     asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
-    with suppress(CompactionRefusedError):
+    # Any pop removes the newest item.
+    asyncio.run(scenario.other_writer.add_items([{"role": "user", "content": "newest"}]))
+    with pytest.raises(CompactionRefusedError, match="has popped one"):
         asyncio.run(session.pop_item())
-    assert ITEM in scenario.read_items()
+    assert scenario.read_items() == [*HISTORY, ITEM]
+
+
+def test_class_retries_a_failed_pop(client, namespace, monkeypatch):
+    class RetryingSession(WriteBackSession):
+        async def pop_item(self):
+            try:
+                return await self.stored_session.pop_item()
+            except QuotaExceededError:
+                monkeypatch.undo()
+                return await self.stored_session.pop_item()
+
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    session = RetryingSession(scenario.open_session())
+    monkeypatch.setattr(_group, "commit", commit := mock.Mock(side_effect=QuotaExceededError("")))
+    assert [asyncio.run(session.pop_item()) for _ in range(2)] == HISTORY[:0:-1]
+    assert (scenario.read_items(), commit.call_count) == (HISTORY[:1], 1)
+
+
+@pytest.mark.parametrize("is_deferred", [False, True])
+def test_nested_function_deletes_only_while_its_method_runs(client, namespace, is_deferred):
+    class ShieldedSession(WriteBackSession):
+        async def clear_session(self):
+            async def clear_items():
+                await self.stored_session.clear_session()
+
+            return clear_items() if is_deferred else await asyncio.shield(clear_items())
+
+    scenario = Scenario(client, namespace, "plain", is_automatic=False)
+    deferred_call = asyncio.run(ShieldedSession(scenario.open_session()).clear_session())
+    if is_deferred:
+        with pytest.raises(CompactionRefusedError, match="outside its own clear_session"):
+            asyncio.run(deferred_call)
+    assert scenario.read_items() == (HISTORY if is_deferred else [])
 
 
 def test_pop_does_not_flush_the_clear_of_a_compaction(client, namespace):

@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import gc
 import inspect
+import itertools
 import sys
 from collections.abc import Callable, Iterator
 from types import FrameType
@@ -113,27 +114,35 @@ def check_deletion(group: GroupBase) -> None:
 
 
 def check_deletion_call(group: GroupBase, method_name: str) -> None:
-    """Also refuse a call that a session class makes outside its own `method_name` or clear.
+    """Also refuse a call with which a session class deletes more than its own caller requested.
 
-    The class may be replaying the clear of a compaction that has ended, so the caller is unknown.
+    The class may be replaying the clear of a compaction that has ended. So it may delete while its
+    `clear_session` runs, and pop one item for each call of its `pop_item`.
     """
     check_deletion(group)
-    frames, names = list(_iterate_frames()), {method_name, "clear_session"}
-    running_code_ids = {id(frame.f_code) for frame in frames}
-    for frame in frames:
-        if "self" not in frame.f_code.co_varnames + frame.f_code.co_freevars:
+    for session, function_name in _list_calling_sessions():
+        if _find_method_frame(session, "clear_session"):
             continue
-        session = frame.f_locals.get("self")
-        if not _is_delegating_session(session):
+        pop_frame = _find_method_frame(session, method_name) if method_name == "pop_item" else None
+        if pop_frame is None:
+            position = f"outside its own {method_name}"
+        elif pop_frame.f_locals.get(_get_pop_marker(group)):
+            position = "after that call of its pop_item has popped one"
+        else:
+            pop_frame.f_locals[_get_pop_marker(group)] = True
             continue
-        methods = [inspect.unwrap(getattr(session, name, object)) for name in names]
-        if not any(id(getattr(method, "__code__", None)) in running_code_ids for method in methods):
-            raise CompactionRefusedError(
-                f"{type(session).__name__} deletes items of session {group.name!r} in "
-                f"{frame.f_code.co_name}, outside its own {method_name}, which may be "
-                "part of a compaction that is not atomic. Delete within that method, or call "
-                "TiermemSession.replace_items with if_version"
-            )
+        raise CompactionRefusedError(
+            f"{type(session).__name__} deletes items of session {group.name!r} in "
+            f"{function_name}, {position}, which may be part of a compaction that is not atomic. "
+            "Call TiermemSession.replace_items with if_version instead"
+        )
+
+
+def permit_pop_retry(group: GroupBase) -> None:
+    """Let the calling session classes repeat a pop that has failed."""
+    for frame in _iterate_frames():
+        if _get_pop_marker(group) in frame.f_locals:
+            frame.f_locals[_get_pop_marker(group)] = False
 
 
 def check_append(group: GroupBase) -> None:
@@ -150,23 +159,55 @@ def _create_wrapper_refusal(group: GroupBase, wrapper: Any) -> CompactionRefused
     return create_refusal(group, f"the SDK clears and appends through the class {class_name}")
 
 
-def _list_wrappers(method: str) -> list[Any]:
-    """Return the wrappers that run `method` on a class of the application, in any task or thread.
+def _get_pop_marker(group: GroupBase) -> str:
+    """Return a key for `f_locals`, whose entries end with their call. No variable has this name."""
+    return f"<has popped from {(group.namespace, group.name)!r}>"
 
-    Each call of `method` is a coroutine that refers to its code object. Walking the tasks instead
-    would miss a call that an asynchronous generator or a custom awaitable has made.
-    """
+
+def _list_calling_sessions() -> list[tuple[Any, str]]:
+    """Return each delegating session in the call stack, with the name of its innermost function."""
+    sessions: dict[int, tuple[Any, str]] = {}
+    for frame in _iterate_frames():
+        if "self" in frame.f_code.co_varnames + frame.f_code.co_freevars:
+            session = frame.f_locals.get("self")
+            if _is_delegating_session(session):
+                sessions.setdefault(id(session), (session, frame.f_code.co_name))
+    return list(sessions.values())
+
+
+def _find_method_frame(session: Any, method_name: str) -> FrameType | None:
+    """Return an unfinished call of the method of `session`, preferably in the current task."""
+    method = inspect.unwrap(getattr(session, method_name, object))
+    if not hasattr(method, "__code__"):
+        return None
+    for frame in itertools.chain(_iterate_frames(), _iterate_coroutine_frames(method)):
+        if frame.f_code is method.__code__ and frame.f_locals.get("self", session) is session:
+            return frame
+    return None
+
+
+def _list_wrappers(method: str) -> list[Any]:
+    """Return the wrappers that run `method` on an application's class, in any task or thread."""
     function = inspect.unwrap(getattr(sdk_compaction.OpenAIResponsesCompactionSession, method))
+    wrappers = [frame.f_locals["self"] for frame in _iterate_coroutine_frames(function)]
+    return [wrapper for wrapper in wrappers if _find_application_session(wrapper) is not None]
+
+
+def _iterate_coroutine_frames(function: Any) -> Iterator[FrameType]:
+    """Yield the unfinished calls of the asynchronous `function`, in any task or thread.
+
+    Each call is a coroutine that refers to the code object. Walking the tasks instead would miss a
+    call that an asynchronous generator or a custom awaitable has made.
+    """
     # The search reads the whole heap. It is skipped if the only references are that of `function`
-    # and the argument of `getrefcount`, which is the case unless the SDK clears and appends.
+    # and the argument of `getrefcount`.
     if sys.getrefcount(function.__code__) == 2:
-        return []
+        return
     referrers = gc.get_referrers(function.__code__)
     if sys.version_info < (3, 11):  # A coroutine refers to the code only through its frame.
         referrers = gc.get_referrers(*referrers)
     frames = [referrer.cr_frame for referrer in referrers if inspect.iscoroutine(referrer)]
-    wrappers = [f.f_locals["self"] for f in frames if f and f.f_code is function.__code__]
-    return [wrapper for wrapper in wrappers if _find_application_session(wrapper) is not None]
+    yield from (frame for frame in frames if frame and frame.f_code is function.__code__)
 
 
 def _find_application_session(wrapper: Any) -> Any:

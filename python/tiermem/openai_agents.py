@@ -21,7 +21,7 @@ from ._adapter import MAX_ATTEMPT_COUNT, Namespace
 from ._arguments import create_type_error
 from ._checked_coroutine import check_on_call
 from ._client import AsyncClient, Client
-from ._errors import ConflictError
+from ._errors import ConflictError, TiermemError
 from ._operation import Operation, run_async
 from ._session_callers import CompactionRefusedError
 
@@ -109,7 +109,11 @@ class TiermemSession(SessionABC):
     @check_on_call(lambda self: callers.check_deletion_call(self._group, "pop_item"))
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
-        return await self._pop_item_with_validation(callers.find_pop_validator())
+        try:
+            return await self._pop_item_with_validation(callers.find_pop_validator())
+        except TiermemError:
+            callers.permit_pop_retry(self._group)
+            raise
 
     @check_on_call(lambda self: callers.check_deletion_call(self._group, "clear_session"))
     async def clear_session(self) -> None:
