@@ -87,4 +87,3 @@ From Python, `read_many` of 1,000 groups took 59 ms, and a loop 1,574 ms. A stor
 - Measure a release build, and put its figures into the manual. If approximate search still trails HNSW, partition the pages of large groups by centroid.
 - Searches raise the p99 of other reads three to four times; the target is 1.5. Profile what a search still does on the request workers.
 - The schedule of page writes is only in memory. After a change of the leader, the next commit or search of a group schedules it again.
-- `serde_json` lacks the feature `float_roundtrip`, so a float in an attribute or a filter can be parsed one ULP off.

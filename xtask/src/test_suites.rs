@@ -24,6 +24,16 @@ const SCRIPTS_PER_SUITE: usize = 4;
 /// Each of their tests starts a cluster without a permit, so the thread count is the limit.
 const UNLIMITED_CLUSTER_SUITES: [&str; 2] =
     ["tiermem/tests/benchmarks.rs", "tiermem/tests/chaos.rs"];
+/// The Rust suites that start first, so that none of them runs alone at the end.
+const SLOWEST_SUITES: [&str; 7] = [
+    "tiermem-verify/src/lib.rs",
+    "tiermem/tests/cluster/main.rs",
+    "tiermem/tests/benchmarks.rs",
+    "tiermem/tests/chaos.rs",
+    "tiermem-verify/tests/placement.rs",
+    "tiermem-verify/tests/scenarios/main.rs",
+    "tiermem-verify/tests/simulation.rs",
+];
 /// Selects the tests that also run with the oldest frameworks. The excluded files, on reruns of the
 /// migration and on stored sizes, would double the duration.
 const ADAPTER_TEST_FILTER: &str = "(test_adapter_ or test_langgraph_ or test_openai_agents) \
@@ -83,8 +93,10 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
     pytest.env("TIERMEM_BINARY", &binary.executable);
     let known_issues = Suite { name: "python/regressions".to_owned(), commands: vec![pytest] };
 
-    // The package `tiermem`, whose tests start clusters of processes, sorts first.
-    tests.sort_by(|left, right| left.target.src_path.cmp(&right.target.src_path));
+    tests.sort_by_key(|test| {
+        let rank = SLOWEST_SUITES.iter().position(|path| test.target.src_path.ends_with(path));
+        (rank.unwrap_or(SLOWEST_SUITES.len()), test.target.src_path.clone())
+    });
     for test in tests {
         let package_directory = test.manifest_path.parent().unwrap_or(Path::new("."));
         let mut command = create_command(&test.executable);
