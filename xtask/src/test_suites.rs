@@ -25,8 +25,7 @@ const SCRIPTS_PER_SUITE: usize = 4;
 const UNLIMITED_CLUSTER_SUITES: [&str; 2] =
     ["tiermem/tests/benchmarks.rs", "tiermem/tests/chaos.rs"];
 /// The Rust suites that start first, so that none of them runs alone at the end.
-const SLOWEST_SUITES: [&str; 7] = [
-    "tiermem-verify/src/lib.rs",
+const SLOWEST_SUITES: [&str; 6] = [
     "tiermem/tests/cluster/main.rs",
     "tiermem/tests/benchmarks.rs",
     "tiermem/tests/chaos.rs",

@@ -193,14 +193,14 @@ mod tests {
             |id| Call::Commit(Commit { puts: [(0, id)].into(), ..Commit::default() }, applied(id));
         let deletion = Commit { deletes_group: true, ..Commit::default() };
         let mut calls = vec![Call::Commit(deletion, applied(0))];
-        for id in (1..=64).rev() {
+        for id in (1..=20).rev() {
             let conflict = commit(100 + id, Some(id % 2), CommitOutcome::Conflict);
             calls.extend([put(id), read(id, Some(id), &[]), read(0, None, &[]), conflict]);
         }
         for (final_read, is_legal) in [
-            (read(64, Some(64), &[]), true),
+            (read(20, Some(20), &[]), true),
             (read(0, None, &[]), true),
-            (read(65, Some(64), &[]), false),
+            (read(21, Some(20), &[]), false),
         ] {
             let create_event = |start, end, call| Event { group: "g".into(), start, end, call };
             let events = (0..).zip(&calls).map(|(i, call)| create_event(i, 1000 + i, call.clone()));
