@@ -49,7 +49,8 @@ def registry_configuration(directory: Path) -> Path:
     """A Cargo configuration that replaces crates.io with our packages and their dependencies."""
     source, registry = directory / "source", directory / "registry"
     # `cargo install` compiles the packages, so `cargo package` need not.
-    excluded = ["--exclude=tiermem-python", "--exclude=tiermem-fuzz", "--exclude=xtask"]
+    excluded = [f"--exclude=tiermem-{name}" for name in ("python", "typescript", "fuzz")]
+    excluded.append("--exclude=xtask")
     run_command(source, "cargo", "package", "--locked", "--no-verify", "--workspace", *excluded)
     path = directory / "registry.toml"
     path.write_text(run_command(source, "cargo", "vendor", "--locked", registry))

@@ -3,6 +3,7 @@
 mod fuzz;
 mod regressions;
 mod test_suites;
+mod typescript;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -12,16 +13,16 @@ use clap::Parser;
 use serde::Deserialize;
 
 /// The extras of the Python package that the tests and the linters need.
-const DEVELOPMENT_EXTRAS: [&str; 3] = ["dev", "langgraph", "openai-agents"];
+const DEVELOPMENT_EXTRAS: [&str; 4] = ["dev", "langgraph", "openai-agents", "claude-agent-sdk"];
 
-/// Development tasks. They need Python 3.11 or newer, and install their Python tools in
-/// python/.venv.
+/// Development tasks. They need Python 3.11 and Node.js 20.19 or newer, and install their tools in
+/// python/.venv and typescript/node_modules.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
     /// Run the linters, the Rust unit tests and the seeded simulation, in a few minutes.
     Check,
-    /// Run every Rust and Python test.
+    /// Run every Rust, Python and TypeScript test.
     Test,
     /// Run the scripts of all fixed bugs in parallel. It needs root; see
     /// docs/reference/guarantees.md.
@@ -47,11 +48,17 @@ enum Task {
     TestPackages,
     /// Run the fuzz tests with coverage guidance. It needs a C++ compiler.
     Fuzz(fuzz::Options),
-    /// Run rustfmt, clippy, ruff and mypy without changing any source file.
+    /// Run rustfmt, clippy, ruff, mypy, Biome and tsc without changing any source file.
     Lint,
     /// Compare the LangGraph checkpointer with the PostgreSQL saver.
     BenchLanggraph {
         /// Passed to python/benchmarks/langgraph_savers.py.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        script_arguments: Vec<String>,
+    },
+    /// Compare the LangGraph.js checkpointer with the PostgreSQL saver, and time the npm package.
+    BenchTypescript {
+        /// Passed to typescript/benchmarks/savers.js.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         script_arguments: Vec<String>,
     },
@@ -78,6 +85,7 @@ fn main() -> Result<()> {
         Task::BenchLanggraph { script_arguments } => {
             run_benchmark("python/benchmarks/langgraph_savers.py", &script_arguments)
         }
+        Task::BenchTypescript { script_arguments } => typescript::run_benchmarks(&script_arguments),
         Task::BenchAdapters { script_arguments } => {
             run_benchmark("python/benchmarks/adapter_costs.py", &script_arguments)
         }
@@ -120,12 +128,17 @@ fn test_packages() -> Result<()> {
 
 fn run_benchmark(script: &str, script_arguments: &[String]) -> Result<()> {
     install_package(&["benchmark", "langgraph"], "release")?;
+    run_with_servers(["python/.venv/bin/python", script], script_arguments)
+}
+
+/// Runs a script beside a release build of a cluster, and a replicated PostgreSQL.
+fn run_with_servers(interpreter_and_script: [&str; 2], script_arguments: &[String]) -> Result<()> {
     let binaries = ["--bin", "tiermem", "--bin", "tiermem-bench"];
     run_command(create_cargo_command().args(["build", "--release"]).args(binaries))?;
     run_command(
         create_cargo_command()
             .args(["run", "--release", "--bin", "tiermem-bench", "--", "exec", "--"])
-            .args(["python/.venv/bin/python", script])
+            .args(interpreter_and_script)
             .args(script_arguments),
     )
 }
@@ -145,7 +158,8 @@ fn create_install_command(extras: &[&str], profile: &str) -> Command {
 
 fn run_linters() -> Result<()> {
     lint_rust()?;
-    lint_python()
+    lint_python()?;
+    typescript::run_linters()
 }
 
 fn lint_rust() -> Result<()> {

@@ -86,6 +86,8 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
         vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), create_pytest_command()];
     commands.extend(create_oldest_framework_commands(create_pytest_command()));
     let mut suites = vec![Suite { name: "python/tests".to_owned(), commands }];
+    let commands = crate::typescript::create_test_commands(&binary.executable);
+    let typescript = Suite { name: "typescript/tests".to_owned(), commands };
     let mut pytest = create_python_command("pytest");
     pytest.args(["regressions", "-rsX", "--maxschedchunk=1"]);
     pytest.arg(format!("--numprocesses={}", (SCRIPTS_PER_SUITE * job_count).min(core_count)));
@@ -106,6 +108,7 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
         let name = test.target.src_path.display().to_string();
         suites.push(Suite { name, commands: vec![command] });
     }
+    suites.insert(1 + SLOWEST_SUITES.len(), typescript);
     let mut command = create_cargo_command();
     command.args(["test", "--workspace", "--doc", "--no-fail-fast"]);
     suites.push(Suite { name: "documentation tests".to_owned(), commands: vec![command] });

@@ -1,0 +1,110 @@
+/** What the framework adapters share: retries, locks, paged reads and the format marker. */
+
+import { hash } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createTypeError } from "./arguments.js";
+import { Client } from "./client.js";
+import { ConflictError, NotFoundError, TiermemError } from "./errors.js";
+import type { Group } from "./group.js";
+import type { Overrides, RangeRead, StoredObject } from "./types.js";
+
+/** The limit for the operations of a commit, the selections of a read and the length of a page. */
+export const MAX_COUNT = 10_000;
+/** The metadata that identifies the stored format. The Python adapters have other formats. */
+export const FORMAT = { format: "js-1" };
+
+const MAX_ATTEMPT_COUNT = 100;
+const MAX_DELAY_FACTOR = 32;
+const MAX_DELAY_MS = 1000;
+
+export function checkClient(client: unknown): Client {
+  if (client instanceof Client) return client;
+  throw createTypeError("client", "a Client of tiermem", client);
+}
+
+export function checkFormat({ name, metadata }: StoredObject): void {
+  if (metadata.format === FORMAT.format) return;
+  throw new TiermemError(
+    `object ${JSON.stringify(name)} does not have the format ${FORMAT.format}: it is from a ` +
+      "later release, a Python adapter or another program; upgrade tiermem or use another namespace",
+  );
+}
+
+/** Returns 132 bits of the SHA-256 of `data`, in characters that exclude "/". */
+export function computeDigest(data: string | Uint8Array): string {
+  return hash("sha256", data, "base64url").slice(0, 22);
+}
+
+/**
+ * Repeats `attempt` while it throws `ConflictError`. A delay is a random multiple of the duration
+ * of the failed attempt, which is the time that a competitor needs to finish.
+ */
+export async function retryConflicts<Result>(
+  group: Group,
+  attempt: (isRetry: boolean) => Promise<Result>,
+): Promise<Result> {
+  for (let failureCount = 0; failureCount < MAX_ATTEMPT_COUNT; failureCount++) {
+    const startTime = performance.now();
+    try {
+      return await attempt(failureCount > 0);
+    } catch (error) {
+      if (!(error instanceof ConflictError)) throw error;
+    }
+    const factor = Math.min(2 ** failureCount - 1, MAX_DELAY_FACTOR);
+    const maxDelayMs = Math.min(factor * (performance.now() - startTime), MAX_DELAY_MS);
+    if (maxDelayMs > 0) await sleep(Math.random() * maxDelayMs);
+  }
+  throw new ConflictError(`other writes to ${group} preceded all ${MAX_ATTEMPT_COUNT} attempts`);
+}
+
+const queuesByClient = new WeakMap<Client, Map<string, Promise<unknown>>>();
+
+/** Runs the tasks of one client with equal `keys` in call order, so that they do not conflict. */
+export async function runInOrder<Result>(
+  client: Client,
+  keys: string[],
+  task: () => Promise<Result>,
+): Promise<Result> {
+  const queues = queuesByClient.get(client) ?? new Map<string, Promise<unknown>>();
+  queuesByClient.set(client, queues);
+  const key = JSON.stringify(keys);
+  const result = queues.get(key)?.then(task, task) ?? task();
+  queues.set(key, result);
+  try {
+    return await result;
+  } finally {
+    if (queues.get(key) === result) queues.delete(key);
+  }
+}
+
+/** Reads `maxCount` objects of a range at one version. A commit between two pages is a conflict. */
+export async function readRange(
+  group: Group,
+  range: RangeRead,
+  maxCount = Infinity,
+): Promise<{ version: number; objects: StoredObject[] }> {
+  const objects: StoredObject[] = [];
+  let version: number | undefined;
+  let cursor: string | undefined;
+  do {
+    const limit = Math.min(maxCount - objects.length, MAX_COUNT);
+    const snapshot = await group.read([], { ranges: [{ ...range, cursor, limit }] });
+    version ??= snapshot.version;
+    if (snapshot.version !== version) throw new ConflictError(`${group} changed during a read`);
+    objects.push(...(snapshot.ranges[0]?.objects ?? []));
+    cursor = snapshot.ranges[0]?.nextCursor;
+  } while (cursor && objects.length < maxCount);
+  return { version, objects };
+}
+
+/** Deletes `group` at `ifVersion`, or only its objects if that would remove a TTL or a target. */
+export async function clearGroup(group: Group, ifVersion: number): Promise<void> {
+  if (ifVersion === 0) return;
+  const { target, ttlMs } = await group.getOverrides().catch((error): Overrides => {
+    if (error instanceof NotFoundError) return {};
+    throw error;
+  });
+  await group.commit(
+    target || ttlMs ? { deleteRanges: [{}], ifVersion } : { deleteGroup: true, ifVersion },
+  );
+}

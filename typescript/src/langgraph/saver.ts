@@ -1,0 +1,286 @@
+import { isDeepStrictEqual } from "node:util";
+import type { RunnableConfig } from "@langchain/core/runnables";
+import {
+  BaseCheckpointSaver,
+  type ChannelVersions,
+  type Checkpoint,
+  type CheckpointListOptions,
+  type CheckpointMetadata,
+  type CheckpointPendingWrite,
+  type CheckpointTuple,
+  type DeltaChannelHistory,
+  getCheckpointId,
+  maxChannelVersion,
+  type PendingWrite,
+  type SerializerProtocol,
+  TASKS,
+} from "@langchain/langgraph-checkpoint";
+import { checkClient, retryConflicts } from "../adapter.js";
+import {
+  checkInteger,
+  checkName,
+  checkString,
+  isPlainObject,
+  objectOf,
+  optional,
+} from "../arguments.js";
+import type { Client } from "../client.js";
+import { ConflictError } from "../errors.js";
+import type { Group } from "../group.js";
+import { isSameRevision, type Scope, ScopeCache } from "./cache.js";
+import type { Part } from "./layout.js";
+import { resolveParts } from "./logs.js";
+import { type StoredCheckpoint, type StoredWrite, ThreadReader } from "./reader.js";
+import { type Tree, ValueCodec } from "./values.js";
+import { ScopeWriter } from "./writer.js";
+
+export interface TiermemSaverOptions {
+  /** The tiermem namespace, which must hold nothing else. The default is "langgraph-js". */
+  namespace?: string;
+  serde?: SerializerProtocol;
+  /** The memory for the values of recent threads. The default is 256 MiB. */
+  cacheBytes?: number;
+}
+
+/** Earlier checkpoints have their `Send`s only in the pending writes of their parent. */
+const FIRST_FORMAT_WITH_TASKS = 4;
+
+/** LangGraph adds this key to the config of a node, which a subgraph inherits. */
+const TASK_ID_KEY = "__pregel_task_id";
+
+const checkOptions = objectOf({
+  namespace: optional(checkName, "langgraph-js"),
+  serde: (_, serde) => serde as SerializerProtocol | undefined,
+  cacheBytes: optional(checkInteger, 256 << 20),
+});
+
+function getNamespace(config: RunnableConfig): string {
+  return checkString("configurable.checkpoint_ns", config.configurable?.checkpoint_ns ?? "");
+}
+
+function getId(config: RunnableConfig | undefined): string | undefined {
+  return checkString("configurable.checkpoint_id", getCheckpointId(config ?? {})) || undefined;
+}
+
+/** An object matches if it has the fields of `filter`, at any depth. */
+function matchesFilter(value: unknown, filter: unknown): boolean {
+  if (!isPlainObject(filter)) return filter === undefined || isDeepStrictEqual(value, filter);
+  return (
+    isPlainObject(value) &&
+    Object.keys(filter).every((key) => matchesFilter(value[key], filter[key]))
+  );
+}
+
+/** A LangGraph checkpointer. A thread is one group, and a checkpoint stores only what is new. */
+export class TiermemSaver extends BaseCheckpointSaver {
+  readonly #client: Client;
+  readonly #namespace: string;
+  readonly #cache: ScopeCache;
+  readonly #codec = new ValueCodec(() => this.serde);
+
+  constructor(client: Client, options: TiermemSaverOptions = {}) {
+    const { namespace, serde, cacheBytes } = checkOptions("options", options);
+    super(serde);
+    this.#client = checkClient(client);
+    this.#namespace = namespace;
+    this.#cache = new ScopeCache(cacheBytes);
+  }
+
+  async getTuple(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
+    const threadId = config.configurable?.thread_id;
+    if (threadId === undefined) return undefined;
+    const group = this.#getGroup(threadId);
+    const namespace = getNamespace(config);
+    const rootFence = this.#cache.getScope(group.name, "")?.fence;
+    const { scope, tuple } = await retryConflicts(group, async () => {
+      const reader = new ThreadReader(group);
+      const cached = this.#cache.getScope(group.name, namespace);
+      const { scope, stored } = await reader.readScope(namespace, getId(config), cached);
+      const tuple = stored && (await this.#loadTuple(reader, threadId, stored, scope));
+      if (stored)
+        scope.recent = { id: stored.id, record: stored.record, byteCount: stored.byteCount };
+      return { scope, tuple };
+    });
+    // The first checkpoint of a subgraph has no parent, and would store the deleted state again.
+    const startsSubgraph = !tuple && namespace && config.configurable?.[TASK_ID_KEY];
+    if (startsSubgraph && rootFence?.version && !isSameRevision(rootFence, scope.fence)) {
+      throw new ConflictError(`the thread in ${group} was deleted during the run`);
+    }
+    this.#cache.storeScope(group.name, scope);
+    return tuple;
+  }
+
+  /** Yields the checkpoints of a thread by descending ID. Without one, it visits all threads. */
+  async *list(
+    config: RunnableConfig,
+    options?: CheckpointListOptions,
+  ): AsyncGenerator<CheckpointTuple> {
+    const threadId = config.configurable?.thread_id ?? undefined;
+    const namespace = config.configurable?.checkpoint_ns == null ? undefined : getNamespace(config);
+    const [id = "", beforeId = ""] = [getId(config), getId(options?.before)];
+    let remainingCount = options?.limit ?? Infinity;
+    if (remainingCount <= 0 || (beforeId && id >= beforeId)) return;
+    for await (const name of threadId === undefined
+      ? this.#client.listGroups(this.#namespace)
+      : [threadId]) {
+      const reader = new ThreadReader(this.#getGroup(name), threadId !== undefined);
+      try {
+        for await (const stored of reader.listCheckpoints(
+          namespace,
+          id,
+          id ? `${id}\0` : beforeId,
+          remainingCount,
+        )) {
+          if (options?.filter) {
+            const metadata = await this.#codec.deserializeValue(stored.record.metadata);
+            if (!matchesFilter(metadata, options.filter)) continue;
+          }
+          yield await this.#loadTuple(reader, name, stored);
+          if (--remainingCount <= 0) return;
+        }
+      } catch (error) {
+        // The deletion of one thread does not end a listing of all threads.
+        if (!(error instanceof ConflictError && threadId === undefined)) throw error;
+      }
+    }
+  }
+
+  async put(
+    config: RunnableConfig,
+    checkpoint: Checkpoint,
+    metadata: CheckpointMetadata,
+    newVersions: ChannelVersions = checkpoint.channel_versions,
+  ): Promise<RunnableConfig> {
+    const writer = this.#createWriter(config);
+    const id = checkName("checkpoint.id", checkpoint.id);
+    await writer.putCheckpoint(getId(config), checkpoint, metadata, newVersions);
+    return {
+      configurable: {
+        thread_id: config.configurable?.thread_id,
+        checkpoint_ns: getNamespace(config),
+        checkpoint_id: id,
+      },
+    };
+  }
+
+  async putWrites(
+    config: RunnableConfig,
+    writes: PendingWrite[],
+    taskId: string,
+    taskPath = "",
+  ): Promise<void> {
+    const writer = this.#createWriter(config);
+    const id = checkName("configurable.checkpoint_id", getId(config));
+    if (writes.length > 0)
+      await writer.putWrites(id, writes, checkString("taskId", taskId), taskPath);
+  }
+
+  /** Deletes a thread. A run that is in progress on it fails with `ConflictError`. */
+  async deleteThread(threadId: string): Promise<void> {
+    const group = this.#getGroup(threadId);
+    // With the condition, a delayed commit deletes no later turn.
+    await retryConflicts(group, async () =>
+      group.commit({ deleteGroup: true, ifVersion: (await group.stat()).version }),
+    );
+    this.#cache.dropData(group.name);
+  }
+
+  /** Reads the ancestors in pages, and deserializes only the values of `channels`. */
+  override async getDeltaChannelHistory(options: {
+    config: RunnableConfig;
+    channels: string[];
+  }): Promise<Record<string, DeltaChannelHistory>> {
+    const { config, channels } = options;
+    if (channels.length === 0) return {};
+    const reader = new ThreadReader(this.#getGroup(config.configurable?.thread_id));
+    const namespace = getNamespace(config);
+    const { stored } = await reader.readScope(namespace, getId(config));
+    const unseeded = new Set(channels);
+    const seeds: [string, Tree<Part>][] = [];
+    const steps: StoredWrite[][] = [];
+    for await (const { record, writes } of reader.listAncestors(
+      namespace,
+      stored?.record.parentId,
+    )) {
+      steps.push(writes.filter((write) => unseeded.has(write.channel)));
+      for (const [channel, , tree] of record.channels)
+        if (unseeded.delete(channel)) seeds.push([channel, tree]);
+      if (unseeded.size === 0) break;
+    }
+    const { values, writes } = await this.#loadValues(reader, seeds, steps.reverse().flat());
+    return Object.fromEntries(
+      channels.map((channel) => {
+        const history = { writes: writes.filter((write) => write[1] === channel) };
+        return [
+          channel,
+          Object.hasOwn(values, channel) ? { ...history, seed: values[channel] } : history,
+        ];
+      }),
+    );
+  }
+
+  #getGroup(threadId: unknown): Group {
+    const name = Number.isSafeInteger(threadId) ? String(threadId) : threadId;
+    return this.#client.group(this.#namespace, checkName("configurable.thread_id", name));
+  }
+
+  #createWriter(config: RunnableConfig): ScopeWriter {
+    const group = this.#getGroup(config.configurable?.thread_id);
+    return new ScopeWriter(this.#client, this.#codec, this.#cache, group, getNamespace(config));
+  }
+
+  async #loadValues(
+    reader: ThreadReader,
+    channels: [string, Tree<Part>][],
+    storedWrites: StoredWrite[],
+    scope?: Scope,
+  ) {
+    const trees = [
+      ...channels.map(([, tree]) => tree),
+      ...storedWrites.map((write) => write.value),
+    ];
+    const sources = await reader.fetchItems(trees, scope);
+    const joinValue = (tree: Tree<Part>) =>
+      this.#codec.joinValue(tree, (parts) => resolveParts(sources, parts));
+    const entries: [string, unknown][] = [];
+    const writes: CheckpointPendingWrite[] = [];
+    for (const [channel, tree] of channels) entries.push([channel, await joinValue(tree)]);
+    for (const { key, channel, value } of storedWrites)
+      writes.push([key[1], channel, await joinValue(value)]);
+    return { values: Object.fromEntries(entries), writes };
+  }
+
+  async #loadTuple(
+    reader: ThreadReader,
+    threadId: unknown,
+    stored: StoredCheckpoint,
+    scope?: Scope,
+  ): Promise<CheckpointTuple> {
+    const { namespace, parentId, ...record } = stored.record;
+    const createConfig = (id: string) => ({
+      configurable: { thread_id: threadId, checkpoint_ns: namespace, checkpoint_id: id },
+    });
+    const checkpoint = await this.#codec.deserializeValue<Checkpoint>(record.checkpoint);
+    const channels = record.channels.map(([channel, , tree]): [string, Tree<Part>] => [
+      channel,
+      tree,
+    ]);
+    if (checkpoint.v < FIRST_FORMAT_WITH_TASKS && parentId !== undefined) {
+      const sends = (await reader.readWrites(namespace, parentId)).filter(
+        (write) => write.channel === TASKS,
+      );
+      channels.push([TASKS, { kind: "elements", children: sends.map((write) => write.value) }]);
+      const versions = Object.values(checkpoint.channel_versions);
+      checkpoint.channel_versions[TASKS] =
+        versions.length > 0 ? maxChannelVersion(...versions) : this.getNextVersion(undefined);
+    }
+    const { values, writes } = await this.#loadValues(reader, channels, stored.writes, scope);
+    return {
+      config: createConfig(stored.id),
+      checkpoint: { ...checkpoint, channel_values: values },
+      metadata: await this.#codec.deserializeValue(record.metadata),
+      pendingWrites: writes,
+      ...(parentId !== undefined && { parentConfig: createConfig(parentId) }),
+    };
+  }
+}

@@ -1,0 +1,305 @@
+import {
+  BaseStore,
+  type GetOperation,
+  type IndexConfig,
+  type Item,
+  type ListNamespacesOperation,
+  type MatchCondition,
+  type Operation,
+  type OperationResults,
+  type PutOperation,
+  type SearchItem,
+  type SearchOperation,
+} from "@langchain/langgraph-checkpoint";
+import {
+  checkClient,
+  checkFormat,
+  clearGroup,
+  FORMAT,
+  MAX_COUNT,
+  retryConflicts,
+  runInOrder,
+} from "../adapter.js";
+import {
+  checkInteger,
+  checkName,
+  checkPositiveInteger,
+  checkString,
+  convertVector,
+  createTypeError,
+  listOf,
+  objectOf,
+  optional,
+} from "../arguments.js";
+import type { Client } from "../client.js";
+import { InvalidArgumentError, LimitExceededError } from "../errors.js";
+import type { Put, SearchHit } from "../types.js";
+import * as items from "./store-items.js";
+
+export interface TiermemStoreOptions {
+  /** The tiermem namespace, which must hold nothing else. The default is "langgraph-js-store". */
+  namespace?: string;
+  /** The embedding model and the fields for semantic search. */
+  index?: IndexConfig;
+}
+
+/** An item needs a put and a condition. */
+const ITEMS_PER_COMMIT = MAX_COUNT / 2;
+/** The search fields of a commit must fit into one message. */
+const MAX_COMMIT_BYTES = 48 << 20;
+const GROUPS_PER_READ = 256;
+
+/** A change of one item. Without `put`, it is a deletion. */
+type Change = { name: string; put?: Put; searchFieldBytes: number };
+
+const checkOptions = objectOf({
+  namespace: optional(checkName, "langgraph-js-store"),
+  index: optional(
+    objectOf({
+      dims: checkPositiveInteger,
+      embeddings: (name, value) => {
+        const model = value as IndexConfig["embeddings"] | undefined;
+        if (typeof model?.embedDocuments === "function") return model;
+        throw createTypeError(name, "an embedding model", value);
+      },
+      fields: optional(listOf(checkString)),
+    }),
+  ),
+});
+
+function isPut(operation: Operation): operation is PutOperation {
+  return "value" in operation;
+}
+
+function matchesCondition(labels: string[], { matchType, path }: MatchCondition): boolean {
+  if (matchType !== "prefix" && matchType !== "suffix") {
+    throw new InvalidArgumentError(`matchType is ${matchType}, but must be prefix or suffix`);
+  }
+  const start = matchType === "prefix" ? 0 : labels.length - path.length;
+  return (
+    path.length <= labels.length &&
+    path.every((label, index) => label === "*" || label === labels[start + index])
+  );
+}
+
+function splitCommits(changes: Change[]): Change[][] {
+  const commits: Change[][] = [];
+  let byteCount = Infinity;
+  for (const change of changes) {
+    if (byteCount >= MAX_COMMIT_BYTES || commits.at(-1)?.length === ITEMS_PER_COMMIT) {
+      commits.push([]);
+      byteCount = 0;
+    }
+    commits.at(-1)?.push(change);
+    byteCount += change.searchFieldBytes;
+  }
+  return commits;
+}
+
+/** A LangGraph store. The cluster evaluates its filters and its exact semantic search. */
+export class TiermemStore extends BaseStore {
+  readonly indexConfig: IndexConfig | undefined;
+  readonly #client: Client;
+  readonly #namespace: string;
+
+  constructor(client: Client, options: TiermemStoreOptions = {}) {
+    super();
+    const { namespace, index } = checkOptions("options", options);
+    this.#client = checkClient(client);
+    this.#namespace = namespace;
+    this.indexConfig = index;
+  }
+
+  /** Runs the reads of `operations`, and then their puts with one commit for each namespace. */
+  async batch<Operations extends Operation[]>(
+    operations: Operations,
+  ): Promise<OperationResults<Operations>> {
+    const changesByGroup = await this.#prepareChanges(operations.filter(isPut));
+    const results = await Promise.all(
+      operations.map((operation) => {
+        if (isPut(operation)) return null;
+        if ("namespacePrefix" in operation) return this.#searchItems(operation);
+        return "key" in operation ? this.#getItem(operation) : this.#listNamespaces(operation);
+      }),
+    );
+    const outcomes = await Promise.allSettled(
+      Array.from(changesByGroup, ([groupName, changes]) =>
+        runInOrder(this.#client, [this.#namespace, groupName], async () => {
+          for (const commit of splitCommits([...changes.values()]))
+            await this.#commitChanges(groupName, commit);
+        }),
+      ),
+    );
+    for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
+    return results as OperationResults<Operations>;
+  }
+
+  /** Serializes and embeds the values, so that an invalid one fails before any commit. */
+  async #prepareChanges(operations: PutOperation[]): Promise<Map<string, Map<string, Change>>> {
+    const puts = operations.map(({ namespace, key, value, index }) => {
+      const paths =
+        this.indexConfig && value && index !== false
+          ? (index ?? this.indexConfig.fields ?? ["$"])
+          : [];
+      return {
+        groupName: checkName("namespace", items.formatGroupName(namespace)),
+        name: items.formatItemName(key),
+        json: value === null ? undefined : items.encodeValue(value),
+        texts: [...new Set(paths.flatMap((path) => items.extractTexts(value, path)))],
+      };
+    });
+    const allTexts = [...new Set(puts.flatMap((put) => put.texts))];
+    const vectors =
+      allTexts.length > 0 ? await this.indexConfig?.embeddings.embedDocuments(allTexts) : [];
+    const vectorsByText = new Map(
+      allTexts.map((text, index) => [text, this.#convertEmbedding(vectors?.[index])]),
+    );
+    const changesByGroup = new Map<string, Map<string, Change>>();
+    for (const { groupName, name, json, texts } of puts) {
+      const embeddings = texts.map((text) => vectorsByText.get(text) as Float32Array);
+      const change: Change = { name, searchFieldBytes: 0 };
+      if (json !== undefined) {
+        change.put = { data: json, attributes: items.createAttributes(json) };
+        if (texts.length > 0)
+          change.put = {
+            ...change.put,
+            kind: "vector",
+            embedding: embeddings,
+            allowMixedDimensions: true,
+          };
+        const attributeBytes = Math.min(Buffer.byteLength(json), items.MAX_ATTRIBUTE_BYTES);
+        change.searchFieldBytes = embeddings.reduce(
+          (sum, vector) => sum + vector.byteLength,
+          attributeBytes,
+        );
+      }
+      changesByGroup.set(groupName, (changesByGroup.get(groupName) ?? new Map()).set(name, change));
+    }
+    return changesByGroup;
+  }
+
+  #convertEmbedding(embedding: unknown): Float32Array {
+    const vector = convertVector("an embedding", embedding);
+    if (vector.length !== this.indexConfig?.dims) {
+      throw new InvalidArgumentError(
+        `an embedding has ${vector.length} values, but dims is ${this.indexConfig?.dims}`,
+      );
+    }
+    if (!vector.every(Number.isFinite))
+      throw new InvalidArgumentError("an embedding has a value that is not finite");
+    return vector;
+  }
+
+  async #commitChanges(groupName: string, changes: Change[]): Promise<void> {
+    const group = this.#client.group(this.#namespace, groupName);
+    const selections = changes.map(({ name }) => ({ name, metadataOnly: true }));
+    const mayEmptyGroup = changes.every((change) => !change.put);
+    const ranges = mayEmptyGroup ? [{ limit: changes.length + 1, metadataOnly: true }] : [];
+    await retryConflicts(group, async () => {
+      const snapshot = await group.read(selections, { ranges, touch: false });
+      const updated = String(Date.now());
+      const puts = new Map<string, Put>();
+      const deletes: string[] = [];
+      const ifObjectVersions = new Map<string, number>();
+      for (const { name, put } of changes) {
+        const previous = snapshot.objects[name];
+        if (previous) checkFormat(previous);
+        const metadata = { ...FORMAT, created: previous?.metadata.created ?? updated, updated };
+        if (put) puts.set(name, { ...put, metadata });
+        else if (previous) deletes.push(name);
+        ifObjectVersions.set(name, previous?.version ?? 0);
+      }
+      if (puts.size + deletes.length === 0) return;
+      if (snapshot.ranges[0]?.objects.length === deletes.length)
+        await clearGroup(group, snapshot.version);
+      else await group.commit({ puts, deletes, ifObjectVersions });
+    });
+  }
+
+  async #getItem({ namespace, key }: GetOperation): Promise<Item | null> {
+    const [groupName, name] = [items.formatGroupName(namespace), items.formatItemName(key)];
+    if (!groupName) return null;
+    const object = (await this.#client.group(this.#namespace, groupName).read([name])).objects[
+      name
+    ];
+    return object ? items.decodeItem(groupName, object) : null;
+  }
+
+  async #searchItems(operation: SearchOperation): Promise<SearchItem[]> {
+    const { namespacePrefix, query, offset = 0, limit = 10 } = operation;
+    const prefix = items.formatGroupName(namespacePrefix);
+    const filter =
+      operation.filter && Object.keys(operation.filter).length > 0
+        ? items.convertFilter(operation.filter)
+        : undefined;
+    if (limit === 0) return [];
+    const vector =
+      query && this.indexConfig
+        ? this.#convertEmbedding(await this.indexConfig.embeddings.embedQuery(query))
+        : undefined;
+    const checkDecidable = ({ name, attributes }: SearchHit) => {
+      const field = (attributes as items.Attributes).omitted?.find((name) =>
+        filter?.fields.includes(name),
+      );
+      if (field === undefined) return;
+      throw new LimitExceededError(
+        `filter depends on the field ${JSON.stringify(field)} of ${JSON.stringify(name)}, ` +
+          `but only ${items.MAX_ATTRIBUTE_BYTES} bytes of a value can be filtered`,
+      );
+    };
+    if (filter && offset > 0) {
+      // A skipped hit that does not match would shift the results.
+      const options = { prefix, filter: filter.undecidable, limit: 1, metadataOnly: true };
+      (await this.#client.search(this.#namespace, options)).hits.forEach(checkDecidable);
+    }
+    const { hits } = await this.#client.search(this.#namespace, {
+      prefix,
+      vector,
+      filter: filter && { $or: [filter.matching, filter.undecidable] },
+      offset,
+      limit: Math.min(limit, MAX_COUNT),
+      namePrefix: items.ITEM_PREFIX,
+      includeUnranked: true,
+    });
+    hits.forEach(checkDecidable);
+    if (limit > MAX_COUNT && hits.length === MAX_COUNT) {
+      throw new LimitExceededError(
+        `limit is ${limit}, but a search returns at most ${MAX_COUNT} items; use offset`,
+      );
+    }
+    return hits.map((hit) => ({ ...items.decodeItem(hit.group, hit), score: hit.score }));
+  }
+
+  async #listNamespaces(operation: ListNamespacesOperation): Promise<string[][]> {
+    const { matchConditions = [], maxDepth, offset = 0, limit = 100 } = operation;
+    const end =
+      checkInteger("offset", offset) +
+      checkInteger("limit", Math.min(limit, Number.MAX_SAFE_INTEGER));
+    const path = [
+      ...(matchConditions.find(({ matchType }) => matchType === "prefix")?.path ?? []),
+      "*",
+    ];
+    const prefix = items.formatGroupName(path.slice(0, path.indexOf("*")));
+    const found = new Set<string>();
+    const candidates: string[] = [];
+    const truncateName = (name: string) =>
+      items.formatGroupName(items.parseLabels(name).slice(0, maxDepth));
+    // A group with a TTL or a target outlives its last item.
+    const addNonEmptyGroups = async (names: string[]) => {
+      const addresses = names.map((name) => [this.#namespace, name] as const);
+      const ranges = [{ prefix: items.ITEM_PREFIX, limit: 1, metadataOnly: true }];
+      const snapshots = await this.#client.readMany(addresses, [], { ranges, touch: false });
+      for (const [index, name] of names.entries())
+        if (snapshots[index]?.ranges[0]?.objects.length) found.add(truncateName(name));
+    };
+    for await (const name of this.#client.listGroups(this.#namespace, { prefix })) {
+      const labels = items.parseLabels(name);
+      if (!matchConditions.every((condition) => matchesCondition(labels, condition))) continue;
+      if (!found.has(truncateName(name))) candidates.push(name);
+      if (candidates.length === GROUPS_PER_READ) await addNonEmptyGroups(candidates.splice(0));
+      if (found.size >= end) break;
+    }
+    await addNonEmptyGroups(candidates);
+    return [...found].slice(offset, end).map(items.parseLabels);
+  }
+}

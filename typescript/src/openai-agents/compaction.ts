@@ -1,0 +1,75 @@
+import {
+  type AgentInputItem,
+  MemorySession,
+  type OpenAIResponsesCompactionOwnershipAwareSession,
+  type OpenAIResponsesCompactionResult,
+  type Session,
+} from "@openai/agents-core";
+import { readRange, retryConflicts } from "../adapter.js";
+import { createTypeError } from "../arguments.js";
+import type { Client } from "../client.js";
+import { ConflictError } from "../errors.js";
+import { decodeItem, encodeItems, ITEM_PREFIX, planReplacement, readTail } from "./history.js";
+import { TiermemSession, type TiermemSessionOptions } from "./session.js";
+
+type Compactor = OpenAIResponsesCompactionOwnershipAwareSession;
+
+export interface TiermemCompactionSessionOptions extends TiermemSessionOptions {
+  /** Wraps an in-memory copy of the history, usually in an `OpenAIResponsesCompactionSession`. */
+  createCompactor(underlyingSession: Session): Compactor;
+}
+
+/** A session that compacts a copy of its history, and stores the result with one commit. */
+export class TiermemCompactionSession extends TiermemSession implements Compactor {
+  readonly #createCompactor: TiermemCompactionSessionOptions["createCompactor"];
+
+  constructor(sessionId: string, client: Client, options: TiermemCompactionSessionOptions) {
+    const { createCompactor, ...sessionOptions } = options ?? {};
+    super(sessionId, client, sessionOptions);
+    if (typeof createCompactor !== "function")
+      throw createTypeError("options.createCompactor", "a function", createCompactor);
+    this.#createCompactor = createCompactor;
+  }
+
+  /** With this method, the runner tells `runCompaction` which items the model has seen. */
+  async getItemsWithCompactionOwnership(): Promise<{ items: AgentInputItem[]; ownership: object }> {
+    return { items: await this.getItems(), ownership: {} };
+  }
+
+  async addItemsWithCompactionOwnership(items: AgentInputItem[]): Promise<void> {
+    await this.addItems(items);
+  }
+
+  /**
+   * Keeps the items that are appended during the model call. If any are removed or replaced, an
+   * automatic compaction is discarded, and a manual one throws `ConflictError`.
+   */
+  async runCompaction(
+    ...[options, runContext, ownership, modelExchange]: Parameters<Compactor["runCompaction"]>
+  ): Promise<OpenAIResponsesCompactionResult | null> {
+    const { objects } = await retryConflicts(this.group, () => readTail(this.group));
+    const copy = new MemorySession({
+      sessionId: this.group.name,
+      initialItems: objects.map(decodeItem),
+    });
+    const compactor = this.#createCompactor(copy);
+    const copyOwnership =
+      ownership && (await compactor.getItemsWithCompactionOwnership(runContext)).ownership;
+    const result = await compactor.runCompaction(options, runContext, copyOwnership, modelExchange);
+    if (!result) return null;
+    const summary = encodeItems("the compacted items", await copy.getItems());
+    const last = objects.at(-1);
+    const isStored = await this.runMutation(async () => {
+      // Items are removed only from the end, so all compacted items remain if the last one does.
+      const tail = await readRange(this.group, { prefix: ITEM_PREFIX, start: last?.name });
+      const first = last && tail.objects.shift();
+      if (first?.version !== last?.version) return false;
+      await this.group.commit(planReplacement(tail, Infinity, [...summary, ...tail.objects]));
+      return true;
+    });
+    if (isStored || ownership !== undefined) return result;
+    throw new ConflictError(
+      `items of ${this.group} were removed during the compaction, so it is not stored`,
+    );
+  }
+}

@@ -1,0 +1,171 @@
+import type {
+  AgentInputItem,
+  SessionHistoryTransactionArgs,
+  SessionHistoryTransactionAwareSession,
+} from "@openai/agents-core";
+import { checkClient, clearGroup, computeDigest, retryConflicts, runInOrder } from "../adapter.js";
+import {
+  checkInteger,
+  checkName,
+  checkPositiveInteger,
+  indexIn,
+  objectOf,
+  optional,
+} from "../arguments.js";
+import type { Client } from "../client.js";
+import { ConflictError, InvalidArgumentError } from "../errors.js";
+import type { Group } from "../group.js";
+import {
+  decodeItem,
+  digestItems,
+  encodeItems,
+  hasSuffix,
+  planReplacement,
+  readTail,
+} from "./history.js";
+
+export interface TiermemSessionOptions {
+  /** The tiermem namespace, which must hold nothing else. The default is "openai-agents-js". */
+  namespace?: string;
+}
+
+const TRANSACTION_PREFIX = "t/";
+
+const checkOptions = objectOf({ namespace: optional(checkName, "openai-agents-js") });
+
+/** The history of one conversation, in the group `sessionId`. Each change is one commit. */
+export class TiermemSession implements SessionHistoryTransactionAwareSession {
+  protected readonly group: Group;
+  readonly #client: Client;
+
+  constructor(sessionId: string, client: Client, options: TiermemSessionOptions = {}) {
+    checkName("sessionId", sessionId);
+    this.#client = checkClient(client);
+    this.group = client.group(checkOptions("options", options).namespace, sessionId);
+  }
+
+  async getSessionId(): Promise<string> {
+    return this.group.name;
+  }
+
+  /** Returns the newest `limit` items, or all, oldest first. */
+  async getItems(limit = Infinity): Promise<AgentInputItem[]> {
+    if (typeof limit === "number" && limit <= 0) return [];
+    if (limit !== Infinity) checkPositiveInteger("limit", limit);
+    return (await retryConflicts(this.group, () => readTail(this.group, limit))).objects.map(
+      decodeItem,
+    );
+  }
+
+  /** Returns all items, and the version for `replaceItems`. */
+  async getSnapshot(): Promise<{ items: AgentInputItem[]; version: number }> {
+    const { version, objects } = await retryConflicts(this.group, () => readTail(this.group));
+    return { items: objects.map(decodeItem), version };
+  }
+
+  /** Appends up to 10,000 items atomically. */
+  async addItems(items: AgentInputItem[]): Promise<void> {
+    const encoded = encodeItems("items", items);
+    if (encoded.length === 0) return;
+    await this.runMutation(async () =>
+      this.group.commit(planReplacement(await readTail(this.group, 1, true), 0, encoded)),
+    );
+  }
+
+  /** Removes and returns the newest item. Concurrent callers get different items. */
+  async popItem(): Promise<AgentInputItem | undefined> {
+    return await this.runMutation(async () => {
+      const tail = await readTail(this.group, 1);
+      const [item] = tail.objects.map(decodeItem);
+      if (item) await this.group.commit(planReplacement(tail, 1, []));
+      return item;
+    });
+  }
+
+  /** Deletes all items. The group is deleted too, unless it has a TTL or a target. */
+  async clearSession(): Promise<void> {
+    await this.runMutation(async () => clearGroup(this.group, (await this.group.stat()).version));
+  }
+
+  /** Replaces all items and returns the new version, or throws `ConflictError` after a change. */
+  async replaceItems(items: AgentInputItem[], options: { ifVersion: number }): Promise<number> {
+    const { ifVersion } = objectOf({ ifVersion: checkInteger })("options", options);
+    const commit = planReplacement(
+      { version: ifVersion, objects: [] },
+      Infinity,
+      encodeItems("items", items),
+    );
+    return (await this.group.commit(commit)).version;
+  }
+
+  /** The runner passes a compaction item, followed by the newest stored items. */
+  async replaceHistoryWithCompaction(items: AgentInputItem[]): Promise<void> {
+    const encoded = encodeItems("items", items);
+    await this.#replaceSuffix(async () => {
+      const tail = await readTail(this.group, encoded.length);
+      if (!hasSuffix(tail, encoded.slice(1))) return false;
+      await this.group.commit(planReplacement(tail, Infinity, encoded));
+      return true;
+    });
+  }
+
+  /** Applies a change at most once for each `operationId`. */
+  async applyHistoryTransaction({
+    operationId,
+    transaction,
+  }: SessionHistoryTransactionArgs): Promise<void> {
+    const name = TRANSACTION_PREFIX + computeDigest(checkName("operationId", operationId));
+    indexIn(["append_items", "replace_suffix"])("transaction.type", transaction.type);
+    const isAppend = transaction.type === "append_items";
+    const suffix = encodeItems("expectedSuffix", isAppend ? [] : transaction.expectedSuffix);
+    const items = encodeItems("items", isAppend ? transaction.items : transaction.replacement);
+    const digest = computeDigest(transaction.type + digestItems(suffix) + digestItems(items));
+    await this.#replaceSuffix(async () => {
+      const tail = await readTail(this.group, suffix.length || 1);
+      const appliedDigest = (await this.group.get(name))?.toString();
+      if (appliedDigest === digest) return true;
+      if (appliedDigest !== undefined) {
+        throw new InvalidArgumentError(
+          `operationId ${JSON.stringify(operationId)} was applied with a different transaction`,
+        );
+      }
+      if (!hasSuffix(tail, suffix)) return false;
+      const commit = planReplacement(tail, suffix.length, items);
+      commit.puts.set(name, { data: digest });
+      await this.group.commit(commit);
+      return true;
+    });
+  }
+
+  protected runMutation<Result>(attempt: () => Promise<Result>): Promise<Result> {
+    return runInOrder(this.#client, [this.group.namespace, this.group.name], () =>
+      retryConflicts(this.group, attempt),
+    );
+  }
+
+  /** `attempt` returns whether the history ends with the expected items. */
+  async #replaceSuffix(attempt: () => Promise<boolean>): Promise<void> {
+    if (await this.runMutation(attempt)) return;
+    throw new ConflictError(`the history in ${this.group} does not end with the expected items`);
+  }
+}
+
+// `OpenAIResponsesCompactionSession` replaces a history with `clearSession` and `addItems`, which
+// loses it in a crash and deletes concurrent turns. Its constructor tests the wrapped session for a
+// symbol that the SDK does not export, so only a trap in the prototype chain can answer that test.
+Object.setPrototypeOf(
+  TiermemSession.prototype,
+  new Proxy(
+    {},
+    {
+      has(target, key) {
+        if (typeof key !== "symbol" || key.description !== "OPENAI_SESSION_API")
+          return key in target;
+        throw new InvalidArgumentError(
+          "OpenAIResponsesCompactionSession cannot replace the history of a TiermemSession " +
+            "atomically; use TiermemCompactionSession",
+        );
+      },
+    },
+  ),
+);

@@ -1,0 +1,173 @@
+import { Agent, Runner, Usage } from "@openai/agents-core";
+import { OpenAIResponsesCompactionSession } from "@openai/agents-openai";
+import { beforeEach, expect, test } from "vitest";
+import {
+  ConflictError,
+  InvalidArgumentError,
+  LimitExceededError,
+  OutcomeUnknownError,
+} from "../src/index.js";
+import { TiermemCompactionSession, TiermemSession } from "../src/openai-agents/index.js";
+import { createClient, createNamespace, createRange, InstrumentedClient } from "./support.js";
+
+const SUMMARY = { type: "compaction", encrypted_content: "summary" };
+const model = {
+  async getResponse({ input }) {
+    const content = [{ type: "output_text", text: `${input.length} items` }];
+    return {
+      usage: new Usage(),
+      output: [{ type: "message", role: "assistant", status: "completed", content }],
+    };
+  },
+};
+let client: InstrumentedClient;
+let namespace: string;
+let session: TiermemSession;
+
+beforeEach(() => {
+  client = new InstrumentedClient();
+  namespace = createNamespace();
+  session = new TiermemSession("chat", client, { namespace });
+});
+
+function createItems(...texts: unknown[]) {
+  return texts.map((text) => ({ role: "user", content: String(text) }));
+}
+
+async function runAgent(target: TiermemSession) {
+  const runner = new Runner({ tracingDisabled: true });
+  return (await runner.run(new Agent({ name: "agent", model }), "question", { session: target }))
+    .finalOutput;
+}
+
+/** `duringModelCall` runs in place of the request to the model. */
+function createCompactionSession(duringModelCall = async () => {}) {
+  const compact = () => duringModelCall().then(() => ({ output: [SUMMARY] }));
+  const createCompactor = (underlyingSession) =>
+    new OpenAIResponsesCompactionSession({
+      underlyingSession,
+      client: { responses: { compact } },
+      shouldTriggerCompaction: ({ sessionItems }) => sessionItems.length > 2,
+    });
+  return new TiermemCompactionSession("chat", client, { namespace, createCompactor });
+}
+
+test("items are added, read, popped and cleared", async () => {
+  const binary = {
+    role: "user",
+    content: [{ type: "input_image", image: { data: Uint8Array.of(0, 255) } }],
+  };
+  await session.addItems([...createItems("a", "cut \ud83d"), binary]);
+  expect(await session.getItems(2)).toEqual([...createItems("cut \ud83d"), binary]);
+  expect(await session.getItems(0)).toEqual([]);
+  expect(await session.popItem()).toEqual(binary);
+  await session.addItems(createItems("c"));
+  expect(await session.getItems()).toEqual(createItems("a", "cut \ud83d", "c"));
+  await session.clearSession();
+  expect(await session.popItem()).toBeUndefined();
+  expect(await session.getSnapshot()).toEqual({ items: [], version: 0 });
+});
+
+test("a history may exceed one page, but a call may not exceed one commit", async () => {
+  const items = createItems(...createRange(10_001));
+  await expect(session.addItems(items)).rejects.toThrow(LimitExceededError);
+  await expect(session.addItems(["text"])).rejects.toThrow("items[0] must be a plain object");
+  await Promise.all([
+    session.addItems(items.slice(0, 10_000)),
+    session.addItems(items.slice(10_000)),
+  ]);
+  expect(await session.getItems()).toEqual(items);
+});
+
+test("concurrent writers lose no item, and pop each one once", async () => {
+  const sessions = createRange(8).map(
+    () => new TiermemSession("chat", createClient(), { namespace }),
+  );
+  await Promise.all(sessions.map((writer, index) => writer.addItems(createItems(index, index))));
+  const contents = (await session.getItems()).map((item) => item.content);
+  expect(contents.join("")).toMatch(/^((\d)\2){8}$/);
+  const popped = await Promise.all([...sessions, ...sessions].map((writer) => writer.popItem()));
+  expect(
+    popped
+      .map((item) => item.content)
+      .sort()
+      .join(""),
+  ).toBe("0011223344556677");
+});
+
+test.each(["addItems", "popItem", "clearSession"])(
+  "a delayed commit of %s changes no later history",
+  async (method) => {
+    await session.addItems(createItems("a"));
+    client.nextFault = "delayed";
+    await expect(session[method](createItems("delayed"))).rejects.toThrow(OutcomeUnknownError);
+    await session.addItems(createItems("b"));
+    await expect(client.sendDelayedCommit()).rejects.toThrow(ConflictError);
+    expect(await session.getItems()).toEqual(createItems("a", "b"));
+  },
+);
+
+test("a transaction is applied once, and only to the expected suffix", async () => {
+  await session.addItems(createItems("a", "b"));
+  const transaction = {
+    type: "replace_suffix",
+    expectedSuffix: [{ content: "b", role: "user" }],
+    replacement: createItems("c", "d"),
+  };
+  client.nextFault = "applied";
+  await expect(session.applyHistoryTransaction({ operationId: "1", transaction })).rejects.toThrow(
+    OutcomeUnknownError,
+  );
+  await session.applyHistoryTransaction({ operationId: "1", transaction });
+  await expect(session.applyHistoryTransaction({ operationId: "2", transaction })).rejects.toThrow(
+    ConflictError,
+  );
+  const append = { type: "append_items", items: createItems("e") };
+  await expect(
+    session.applyHistoryTransaction({ operationId: "1", transaction: append }),
+  ).rejects.toThrow(InvalidArgumentError);
+  await session.applyHistoryTransaction({ operationId: "2", transaction: append });
+  expect(await session.getItems()).toEqual(createItems("a", "c", "d", "e"));
+});
+
+test("a replacement is refused after a concurrent change", async () => {
+  const { version } = await session.getSnapshot();
+  await session.addItems(createItems("a", "b"));
+  await expect(session.replaceItems([SUMMARY], { ifVersion: version })).rejects.toThrow(
+    ConflictError,
+  );
+  await expect(
+    session.replaceHistoryWithCompaction([SUMMARY, ...createItems("a")]),
+  ).rejects.toThrow(ConflictError);
+  await session.replaceHistoryWithCompaction([SUMMARY, ...createItems("b")]);
+  const snapshot = await session.getSnapshot();
+  expect(snapshot.items).toEqual([SUMMARY, ...createItems("b")]);
+  await session.replaceItems([SUMMARY], { ifVersion: snapshot.version });
+  expect(await session.getItems()).toEqual([SUMMARY]);
+});
+
+test("the SDK's compaction session, which is not atomic, cannot wrap the session", () => {
+  expect(
+    () => new OpenAIResponsesCompactionSession({ underlyingSession: session, client: {} }),
+  ).toThrow("use TiermemCompactionSession");
+});
+
+test("an automatic compaction keeps the items that are appended meanwhile", async () => {
+  const compacting = createCompactionSession(() => session.addItems(createItems("concurrent")));
+  expect([await runAgent(compacting), await runAgent(compacting)]).toEqual(["1 items", "3 items"]);
+  expect(await session.getItems()).toEqual([SUMMARY, ...createItems("concurrent")]);
+  expect(await runAgent(session)).toBe("3 items");
+});
+
+test("a compaction of replaced items is not stored", async () => {
+  await session.addItems(createItems("a", "b"));
+  const compacting = createCompactionSession(async () => {
+    await session.popItem();
+    await session.addItems(createItems("c"));
+  });
+  await expect(compacting.runCompaction({ force: true })).rejects.toThrow(ConflictError);
+  expect(await session.getItems()).toEqual(createItems("a", "c"));
+  client.counts.commit = 0;
+  await createCompactionSession().runCompaction({ force: true });
+  expect([await session.getItems(), client.counts.commit]).toEqual([[SUMMARY], 1]);
+});
