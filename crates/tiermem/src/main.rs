@@ -13,6 +13,7 @@ mod erase;
 #[cfg(test)]
 mod fuzzing;
 mod logging;
+mod mcp;
 mod output;
 mod planned_stop;
 mod policy;
@@ -109,6 +110,8 @@ enum Command {
     Export(transfer::ExportArguments),
     /// Restore an export with its ages, keeping existing groups; repeat to resume
     Import(transfer::ImportArguments),
+    /// Serve memory tools to an MCP client over standard input and output
+    Mcp(mcp::McpArguments),
 }
 
 #[derive(Subcommand)]
@@ -181,6 +184,7 @@ impl Command {
             Self::Override(arguments) => arguments.run().await,
             Self::Export(arguments) => arguments.run().await,
             Self::Import(arguments) => arguments.run().await,
+            Self::Mcp(arguments) => arguments.run().await,
         }
     }
 }

@@ -1,0 +1,97 @@
+"""The session store for the Claude Agent SDK."""
+
+import asyncio
+import uuid
+from typing import Any
+
+import pytest
+from claude_agent_sdk.testing import run_session_store_conformance
+
+from tiermem import Client, ConflictError, InvalidArgumentError, OutcomeUnknownError, _group
+from tiermem._operation import run_blocking
+from tiermem.claude_agent_sdk import TiermemSessionStore
+
+KEY: Any = {"project_key": "project", "session_id": "session"}
+
+
+@pytest.fixture
+def store(client: Client, namespace: str) -> TiermemSessionStore:
+    return TiermemSessionStore(client, namespace=namespace)
+
+
+def create_entry(name: object) -> Any:
+    return {"type": "user", "uuid": str(name), "customTitle": str(name)}
+
+
+def test_conformance(client: Client) -> None:
+    def create_store() -> TiermemSessionStore:
+        return TiermemSessionStore(client, namespace=uuid.uuid4().hex)
+
+    asyncio.run(run_session_store_conformance(create_store))
+
+
+def test_concurrent_stores_keep_the_order_of_their_calls(client: Client, namespace: str) -> None:
+    stores = {name: TiermemSessionStore(client, namespace=namespace) for name in "abc"}
+    names = [f"{name}{index}" for name in stores for index in range(10)]
+
+    async def append_entries() -> None:
+        await asyncio.gather(*(stores[name[0]].append(KEY, [create_entry(name)]) for name in names))
+
+    asyncio.run(append_entries())
+    actual = [entry["uuid"] for entry in asyncio.run(stores["a"].load(KEY)) or []]
+    assert sorted(actual, key=lambda name: name[0]) == names
+    (summary,) = asyncio.run(stores["a"].list_session_summaries("project"))
+    assert summary["data"]["custom_title"] == actual[-1]
+
+
+@pytest.mark.parametrize("is_applied", [True, False])
+def test_retry_after_an_unknown_outcome_duplicates_no_entry(
+    store: TiermemSessionStore, monkeypatch: pytest.MonkeyPatch, is_applied: bool
+) -> None:
+    commit, commits = _group.commit, []
+
+    def fail_commit(*args: Any, **kwargs: Any) -> Any:
+        commits.append(commit(*args, **kwargs))
+        if is_applied:
+            yield from commits.pop()
+        raise OutcomeUnknownError("injected fault")
+
+    entries = [create_entry("first"), create_entry("second")]
+    with monkeypatch.context() as patch:
+        patch.setattr(_group, "commit", fail_commit)
+        with pytest.raises(OutcomeUnknownError):
+            asyncio.run(store.append(KEY, entries))
+    asyncio.run(store.append(KEY, entries))
+    for delayed_commit in commits:
+        with pytest.raises(ConflictError):
+            run_blocking(delayed_commit)
+    assert asyncio.run(store.load(KEY)) == entries
+
+
+def test_batch_may_exceed_the_limits_of_records(store: TiermemSessionStore) -> None:
+    entries = [*map(create_entry, range(10_001)), {"type": "x", "text": "\n\ud83d" * (3 << 20)}]
+    asyncio.run(store.append(KEY, entries))
+    assert asyncio.run(store.load(KEY)) == entries
+
+
+def test_separators_in_keys_do_not_mix_sessions(store: TiermemSessionStore) -> None:
+    for project_key, session_id in [("a/b", "c"), ("a", "b/c"), ("a%2Fb", "c")]:
+        key: Any = {"project_key": project_key, "session_id": session_id}
+        asyncio.run(store.append(key, [create_entry(project_key)]))
+        assert asyncio.run(store.load(key)) == [create_entry(project_key)]
+        (session,) = asyncio.run(store.list_sessions(project_key))
+        assert session["session_id"] == session_id
+
+
+def test_bad_input_changes_nothing(store: TiermemSessionStore) -> None:
+    entry = create_entry("first")
+    asyncio.run(store.append(KEY, [entry]))
+    for call, error_class, message in [
+        (store.delete(KEY | {"subpath": ""}), InvalidArgumentError, "subpath is empty"),
+        (store.delete(KEY | {"session_id": None}), TypeError, "session_id"),
+        (store.append(KEY, entry), TypeError, "a list of dicts"),
+        (store.append(KEY, [create_entry("second"), entry | {"data": b""}]), TypeError, "bytes"),
+    ]:
+        with pytest.raises(error_class, match=message):
+            asyncio.run(call)
+    assert asyncio.run(store.load(KEY)) == [entry]

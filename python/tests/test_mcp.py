@@ -1,0 +1,145 @@
+"""`tiermem mcp`, through the official Python client."""
+
+import asyncio
+import os
+import subprocess
+from collections.abc import AsyncIterator
+from typing import Any
+
+import mcp
+import pytest
+from cluster import Cluster, find_base_port
+
+import tiermem
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+def anyio_backend() -> str:
+    return "asyncio"
+
+
+def start_server(endpoints: str, *arguments: str, token: str = "", **options: Any) -> mcp.Client:
+    parameters = mcp.StdioServerParameters(
+        command=os.environ["TIERMEM_BINARY"],
+        args=["mcp", *arguments],
+        env={"TIERMEM_ENDPOINTS": endpoints, "TIERMEM_TOKEN": token},
+    )
+    return mcp.Client(parameters, **options)
+
+
+@pytest.fixture
+async def server(cluster: Cluster, namespace: str) -> AsyncIterator[mcp.Client]:
+    async with start_server(cluster.endpoints, "--namespace", namespace, "--timeout=60") as server:
+        yield server
+
+
+async def call_tool(server: mcp.Client, tool_name: str, **arguments: Any) -> Any:
+    result = await server.call_tool(tool_name, arguments)
+    assert not result.is_error, result.content
+    return result.structured_content
+
+
+async def get_error(server: mcp.Client, tool_name: str, **arguments: Any) -> str:
+    result: Any = await server.call_tool(tool_name, arguments)
+    assert result.is_error
+    return str(result.content[0].text)
+
+
+async def find_names(server: mcp.Client, tool_name: str, **arguments: Any) -> list[str]:
+    return [
+        entry["name"] for entry in (await call_tool(server, tool_name, **arguments))["memories"]
+    ]
+
+
+@pytest.mark.parametrize("mode", ["auto", "legacy"])
+async def test_tools_are_listed_while_the_cluster_is_down(mode: str) -> None:
+    endpoint = f"127.0.0.1:{find_base_port()}"
+    async with start_server(endpoint, "--namespace=a", "--timeout=100ms", mode=mode) as server:
+        tools: Any = (await server.list_tools()).tools
+        assert {tool.name: bool(tool.annotations.read_only_hint) for tool in tools} == {
+            "save_memory": False,
+            "search_memories": True,
+            "read_memory": True,
+            "list_memories": True,
+            "delete_memory": False,
+        }
+        assert endpoint in await get_error(server, "list_memories")
+
+
+async def test_memories_are_saved_found_and_deleted(server: mcp.Client) -> None:
+    trip = {"name": "trip", "text": "Lisbon in May", "attributes": {"rank": 2}}
+    saved = await call_tool(server, "save_memory", **trip, embedding=[1, 0])
+    long_text = "Lisbon " + "é" * 5000
+    await call_tool(server, "save_memory", name="notes", text=long_text, embedding=[0, 1])
+    memory = await call_tool(server, "read_memory", name="trip")
+    assert memory == trip | {"version": saved["version"], "saved_at": memory["saved_at"]}
+    assert await find_names(server, "search_memories", query="may") == ["trip"]
+    assert await find_names(server, "search_memories", filter={"rank": {"$gt": 1}}) == ["trip"]
+    (hit,) = (await call_tool(server, "search_memories", vector=[0, 1], limit=1))["memories"]
+    assert hit["truncated"]
+    assert long_text.startswith(hit["text"])
+    assert (await call_tool(server, "read_memory", name="notes"))["text"] == long_text
+    cursor = (await call_tool(server, "list_memories", limit=1))["next_cursor"]
+    assert await find_names(server, "list_memories", cursor=cursor) == ["trip"]
+    for expected in (True, False):
+        assert await call_tool(server, "delete_memory", name="trip") == {"deleted": expected}
+    assert await find_names(server, "search_memories", query="lisbon") == ["notes"]
+
+
+async def test_repeated_save_without_a_name_stores_one_memory(server: mcp.Client) -> None:
+    results = [await call_tool(server, "save_memory", text=text) for text in "aab"]
+    assert [result["replaced"] for result in results] == [False, True, False]
+    assert len(await find_names(server, "list_memories")) == 2
+
+
+async def test_one_of_concurrent_conditional_saves_succeeds(server: mcp.Client) -> None:
+    async def count_saves(**options: Any) -> int:
+        arguments = [{"name": "a", "text": str(index), **options} for index in range(10)]
+        results = await asyncio.gather(*(server.call_tool("save_memory", a) for a in arguments))
+        return sum(not result.is_error for result in results)
+
+    assert await count_saves(if_version=0) == 1
+    assert await count_saves() == 10
+
+
+async def test_bad_input_changes_nothing(
+    server: mcp.Client, client: tiermem.Client, namespace: str
+) -> None:
+    group = client.group(namespace, "memories")
+    puts = {"binary": b"\xff", "large": b"a" * (2 << 20)}
+    version = group.commit(puts=puts, appends={"log": [b"record"]}).version
+    cases: list[tuple[str, Any, str]] = [
+        ("save_memory", {}, "text"),
+        ("save_memory", {"text": ""}, "text is empty"),
+        ("save_memory", {"text": "a" * 1_000_001}, "1000000"),
+        ("save_memory", {"text": "a", "name": "a" * 1025}, "1024"),
+        ("save_memory", {"text": "a", "namespace": "other"}, "unknown field"),
+        ("search_memories", {"limit": 0}, "limit is 0"),
+        ("search_memories", {"filter": {"a": {"$like": 1}}}, "$like"),
+        ("read_memory", {"name": "absent"}, "does not exist"),
+        ("read_memory", {"name": "binary"}, "UTF-8"),
+        ("read_memory", {"name": "large"}, "2097152 bytes"),
+        ("read_memory", {"name": "log"}, "trace"),
+        ("delete_memory", {"name": "log"}, "trace"),
+        ("delete_memory", {"name": "binary", "if_version": 0}, "if_version is 0"),
+    ]
+    for tool_name, arguments, expected in cases:
+        assert expected in await get_error(server, tool_name, **arguments)
+    assert group.stat().version == version
+
+
+async def test_token_of_another_namespace_is_refused(
+    cluster: Cluster, client: tiermem.Client
+) -> None:
+    token = client.create_token(namespace="other")
+    async with start_server(cluster.endpoints, "--namespace=bela", token=token) as server:
+        assert "another namespace" in await get_error(server, "search_memories")
+
+
+@pytest.mark.parametrize(("name", "expected_code"), [("bela", 0), ("", 1)])
+def test_server_without_input_exits(name: str, expected_code: int) -> None:
+    command = [os.environ["TIERMEM_BINARY"], "mcp", "--namespace", name]
+    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=60)
+    assert (result.returncode, result.stdout) == (expected_code, b"")

@@ -1,0 +1,193 @@
+"""A session store for the Claude Agent SDK. It needs the extra `tiermem[claude-agent-sdk]`.
+
+A session is the group `PROJECT_KEY/SESSION_ID`, with a percent-encoded project key. It has:
+
+    t/SUBPATH   a trace with one line for each call of `append`; the main transcript is `t/`
+    summary     the SDK's summary of the main transcript, with its time in the metadata
+
+Each change is one commit. It is conditional, so it has no effect if it arrives after a later one.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import weakref
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Any
+from urllib.parse import quote
+
+from claude_agent_sdk import (
+    SessionKey,
+    SessionListSubkeysKey,
+    SessionStore,
+    SessionStoreEntry,
+    SessionStoreListEntry,
+    SessionSummaryEntry,
+    fold_session_summary,
+)
+
+from . import _client, _group
+from ._adapter import (
+    Backoff,
+    Namespace,
+    add_format_version,
+    check_format_version,
+    read_ranges,
+    select_prefix,
+    strip_format_version,
+)
+from ._arguments import check_string, create_type_error
+from ._client import AsyncClient, Client
+from ._errors import ConflictError, InvalidArgumentError
+from ._group import GroupBase
+from ._operation import Operation, run_async
+from ._types import Object, ObjectRead, Put
+
+__all__ = ["TiermemSessionStore"]
+
+_FORMAT_VERSION = 1
+_MAIN_TRANSCRIPT = "t/"
+_SUMMARY = "summary"
+_MAX_RECORD_BYTES = 16 << 20
+
+
+class TiermemSessionStore(SessionStore):
+    """Mirrors transcripts, so that any host can resume a session. It needs an asyncio loop."""
+
+    def __init__(
+        self, client: Client | AsyncClient, *, namespace: str = "claude-agent-sdk"
+    ) -> None:
+        self._namespace = Namespace(client, namespace)
+        self._client = client
+        self._locks: weakref.WeakValueDictionary[tuple[object, str], asyncio.Lock]
+        self._locks = weakref.WeakValueDictionary()
+
+    async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
+        """Append `entries` atomically, in the order of the calls."""
+        group, name = self._get_group(key), _format_transcript_name(key)
+        if not isinstance(entries, list) or not all(isinstance(entry, dict) for entry in entries):
+            raise create_type_error("entries", "a list of dicts", entries)
+        if entries:
+            data = json.dumps(entries, separators=(",", ":")).encode()
+            await self._run_mutation(group, self._append_batch(group, name, key, data))
+
+    async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
+        """Return a transcript. An entry with a repeated `uuid` replaces the earlier one."""
+        group, name = self._get_group(key), _format_transcript_name(key)
+        selections = [ObjectRead(name, metadata_only=True)]
+        snapshot = await run_async(_group.read(group, selections, {name: None}))
+        if name not in snapshot.traces:
+            return None
+        entries: dict[str | int, SessionStoreEntry] = {}
+        for line in b"".join(snapshot.traces[name].records).splitlines():
+            check_format_version(snapshot.objects[name], line[0], _FORMAT_VERSION)
+            for entry in json.loads(line[1:]):
+                uuid = entry.get("uuid")
+                entries[uuid if uuid and isinstance(uuid, str) else len(entries)] = entry
+        return list(entries.values())
+
+    async def list_sessions(self, project_key: str) -> list[SessionStoreListEntry]:
+        """List the sessions that have a main transcript. It reads no data from any tier."""
+        summaries = await self._read_summaries(project_key, metadata_only=True)
+        return [
+            {"session_id": session_id, "mtime": int(stored.metadata["mtime"])}
+            for session_id, stored in summaries
+        ]
+
+    async def list_session_summaries(self, project_key: str) -> list[SessionSummaryEntry]:
+        """Return the summaries of those sessions, without touching them."""
+        summaries = await self._read_summaries(project_key, metadata_only=False)
+        return [_decode_summary(session_id, stored) for session_id, stored in summaries]
+
+    async def list_subkeys(self, key: SessionListSubkeysKey) -> list[str]:
+        """List the subpaths of a session, such as those of its subagents."""
+        selection = select_prefix(_MAIN_TRANSCRIPT, metadata_only=True)
+        _, (traces,) = await run_async(read_ranges(self._get_group(key), [selection]))
+        return [subpath for trace in traces if (subpath := trace.name[len(_MAIN_TRANSCRIPT) :])]
+
+    async def delete(self, key: SessionKey) -> None:
+        """Delete one subpath, or without one the whole session."""
+        group, name = self._get_group(key), _format_transcript_name(key)
+        await self._run_mutation(group, _delete_transcript(group, name))
+
+    def _get_group(self, key: Mapping[str, Any]) -> GroupBase:
+        if not isinstance(key, Mapping):
+            raise create_type_error("key", "a dict with project_key and session_id", key)
+        session_id = check_string("session_id", key.get("session_id"))
+        return self._namespace.get_group(_format_group_prefix(key.get("project_key")) + session_id)
+
+    async def _run_mutation(self, group: GroupBase, operation: Operation[None]) -> None:
+        async with self._locks.setdefault((asyncio.get_running_loop(), group.name), asyncio.Lock()):
+            await run_async(operation)
+
+    def _append_batch(
+        self, group: GroupBase, name: str, key: SessionKey, data: bytes
+    ) -> Operation[None]:
+        line = add_format_version(data, _FORMAT_VERSION) + b"\n"
+        starts = range(0, len(line), _MAX_RECORD_BYTES)
+        appends = {name: [line[start : start + _MAX_RECORD_BYTES] for start in starts]}
+        backoff = Backoff(group)
+        while True:
+            selections = [ObjectRead(name, metadata_only=True), ObjectRead(_SUMMARY)]
+            objects = (yield from _group.read(group, selections)).objects
+            puts = {}
+            if name == _MAIN_TRANSCRIPT:
+                now = yield from self._namespace.estimate_time()
+                puts[_SUMMARY] = _fold_summary(objects.get(_SUMMARY), key, json.loads(data), now)
+            versions = {name: objects[name].version if name in objects else 0}
+            with suppress(ConflictError):
+                yield from _group.commit(group, puts, appends=appends, if_object_versions=versions)
+                return
+            yield from backoff.wait()
+
+    async def _read_summaries(
+        self, project_key: str, *, metadata_only: bool
+    ) -> list[tuple[str, Object]]:
+        prefix = _format_group_prefix(project_key)
+        names = await run_async(self._namespace.list_groups(prefix))
+        addresses = [(self._namespace.name, name) for name in names]
+        selections = [ObjectRead(_SUMMARY, metadata_only=metadata_only)]
+        reads = _client.read_many(self._client, addresses, selections, touch=False)
+        return [
+            (name.removeprefix(prefix), snapshot.objects[_SUMMARY])
+            for name, snapshot in zip(names, await run_async(reads), strict=True)
+            if _SUMMARY in snapshot.objects
+        ]
+
+
+def _format_group_prefix(project_key: object) -> str:
+    return quote(check_string("project_key", project_key), safe="") + "/"
+
+
+def _format_transcript_name(key: SessionKey) -> str:
+    if (subpath := key.get("subpath")) == "":
+        raise InvalidArgumentError("subpath is empty; omit it for the main transcript")
+    return _MAIN_TRANSCRIPT + ("" if subpath is None else check_string("subpath", subpath))
+
+
+def _decode_summary(session_id: str, stored: Object) -> SessionSummaryEntry:
+    data = json.loads(strip_format_version(stored, _FORMAT_VERSION))
+    return {"session_id": session_id, "mtime": int(stored.metadata["mtime"]), "data": data}
+
+
+def _fold_summary(
+    stored: Object | None, key: SessionKey, entries: list[SessionStoreEntry], now: float
+) -> Put:
+    previous = _decode_summary(key["session_id"], stored) if stored else None
+    summary = fold_session_summary(previous, key, entries)
+    mtime = max(int(now * 1000), summary["mtime"] + 1)
+    data = add_format_version(json.dumps(summary["data"]).encode(), _FORMAT_VERSION)
+    return Put(data, metadata={"mtime": str(mtime)})
+
+
+def _delete_transcript(group: GroupBase, name: str) -> Operation[None]:
+    deletes, backoff = [] if name == _MAIN_TRANSCRIPT else [name], Backoff(group)
+    while version := (yield from _group.stat(group)).version:
+        with suppress(ConflictError):
+            yield from _group.commit(
+                group, deletes=deletes, delete_group=not deletes, if_version=version
+            )
+            return
+        yield from backoff.wait()
