@@ -29,8 +29,43 @@ pub fn encode_document(
     Ok((data.into(), NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions }))
 }
 
+/// A `SearchFields` message whose embeddings remain slices of the stored bytes.
+#[derive(Message)]
+pub struct Document {
+    #[prost(message, repeated, tag = "1")]
+    embeddings: Vec<PackedEmbedding>,
+    /// The searchable text.
+    #[prost(string, tag = "2")]
+    pub text: String,
+    /// A JSON object, or empty.
+    #[prost(string, tag = "3")]
+    pub attributes_json: String,
+    /// The Unix time of the commit.
+    #[prost(uint64, tag = "4")]
+    pub write_time_us: u64,
+    /// The name of the object.
+    #[prost(string, tag = "6")]
+    pub name: String,
+}
+
+#[derive(Message)]
+struct PackedEmbedding {
+    #[prost(bytes = "bytes", tag = "1")]
+    values: Bytes,
+}
+
+impl Document {
+    pub(crate) fn list_embeddings(&self) -> impl Iterator<Item = Vec<f32>> {
+        self.embeddings.iter().map(|embedding| decode_floats(&embedding.values))
+    }
+}
+
+pub fn decode_floats(data: &[u8]) -> Vec<f32> {
+    data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
+}
+
 /// Decodes a result of [`encode_document`].
-pub fn decode_document(data: &[u8]) -> Result<api::SearchFields> {
-    api::SearchFields::decode(data)
+pub fn decode_document(data: &Bytes) -> Result<Document> {
+    Document::decode(data.clone())
         .map_err(|error| Error::internal(format!("stored search fields do not decode: {error}")))
 }

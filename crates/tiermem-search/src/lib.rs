@@ -9,6 +9,7 @@
 mod attributes;
 mod document;
 mod filter;
+mod kernels;
 mod layout;
 mod page;
 mod query;
@@ -20,7 +21,7 @@ mod tests;
 mod text;
 mod vector;
 
-pub use document::{decode_document, encode_document};
+pub use document::{Document, decode_document, encode_document};
 pub use layout::{Layout, PageSpan, plan_stored_page};
 pub use page::{PageBuilder, has_documents};
 pub use query::Query;

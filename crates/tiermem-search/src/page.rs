@@ -15,7 +15,7 @@ use crate::text::split_tokens;
 use crate::vector::{QuantizedVector, VectorBlock};
 
 /// A page of another version is ignored, and built again from its documents.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// Row numbers have 16 bits. A larger page would take longer to build again after an overwrite.
 pub const MAX_ROW_COUNT: usize = 4096;
 /// The version and ordinal of the slot, the token count and the write time.
@@ -153,13 +153,13 @@ impl PageBuilder {
                 .map_err(|error| Error::internal(format!("invalid stored attributes: {error}")))?;
             let mut tokens = split_tokens(&fields.text);
             tokens.sort_unstable();
-            let embeddings = fields.embeddings.iter();
+            let vectors = fields.list_embeddings().map(|v| QuantizedVector::new(&v)).collect();
             Ok(Row {
                 slot: *slot,
                 write_time_us: fields.write_time_us,
                 attributes: attributes::encode_value(&attributes),
                 tokens,
-                vectors: embeddings.map(|vector| QuantizedVector::new(&vector.values)).collect(),
+                vectors,
                 name: fields.name,
             })
         };

@@ -177,7 +177,7 @@ impl Scan {
     ) -> Result<()> {
         let (actual, expected) = (block.get_dimension_count(), vector.get_dimension_count());
         if actual != expected {
-            let mut rows = block.list_vectors().map(|(entry, ..)| entry.get_row());
+            let mut rows = block.list_entries().map(|entry| entry.get_row());
             let Some(row) = rows.find(|row| open.is_selected(&self.query, *row)) else {
                 return Ok(());
             };
@@ -187,14 +187,15 @@ impl Scan {
                  vector of the search has {expected}"
             )));
         }
-        let centered = vector.center_on(block);
+        let max_scores = vector.estimate_max_scores(block);
         let (mut min_score, mut candidate_row) = (self.lower_bounds.get_min_score(), None);
-        for (entry, codes, signs) in block.list_vectors() {
+        for (index, entry) in block.list_entries().enumerate() {
             let row = entry.get_row();
-            let is_distant = |query| vector.estimate_max_score(query, &entry, signs) < min_score;
-            if centered.as_ref().is_some_and(is_distant) || !open.is_selected(&self.query, row) {
+            let is_distant = max_scores.as_ref().is_some_and(|scores| scores[index] < min_score);
+            if is_distant || !open.is_selected(&self.query, row) {
                 continue;
             }
+            let codes = block.get_codes(index);
             let Some([lower, upper]) = vector.compute_bounds(&entry, codes, min_score) else {
                 continue;
             };
@@ -224,10 +225,10 @@ impl Scan {
     }
 
     /// Ranks the candidate `key` by its stored search `fields`.
-    pub fn rescore(&mut self, key: DocumentKey, fields: &[u8]) -> Result<()> {
+    pub fn rescore(&mut self, key: DocumentKey, fields: &Bytes) -> Result<()> {
         let vector = self.query.vector.as_ref().expect("only a vector has candidates");
-        let embeddings = decode_document(fields)?.embeddings;
-        let scores = embeddings.iter().map(|embedding| vector.compute_score(&embedding.values));
+        let document = decode_document(fields)?;
+        let scores = document.list_embeddings().map(|values| vector.compute_score(&values));
         self.by_vector.insert(scores.fold(f64::NEG_INFINITY, f64::max), key);
         Ok(())
     }

@@ -7,8 +7,13 @@
 use std::f64::consts::PI;
 
 use serde::{Deserialize, Serialize};
-use simsimd::{BinarySimilarity, SpatialSimilarity};
+use simsimd::SpatialSimilarity;
 use tiermem_proto::api::Metric;
+
+use crate::document::decode_floats;
+use crate::kernels::{
+    compute_dot, compute_hamming_distances, compute_signs, sum_pairs, transform_block,
+};
 
 /// Covers the effect on a cosine of all computations in single precision.
 const ROUNDING_MARGIN: f64 = 1e-5;
@@ -17,41 +22,6 @@ const SIGN_DEVIATION_COUNT: f64 = 1.5;
 /// The same for the rounding error of the codes.
 const CODE_DEVIATION_COUNT: f64 = 2.0;
 const ENTRY_BYTES: usize = 26;
-
-fn compute_dot<A: Copy + Into<f64>, B: Copy + Into<f64>>(left: &[A], right: &[B]) -> f64 {
-    sum_pairs(left, right, |a, b| a * b)
-}
-
-/// The separate sums let the compiler use SIMD instructions. The result is equal on all CPUs.
-fn sum_pairs<A: Copy + Into<f64>, B: Copy + Into<f64>>(
-    left: &[A],
-    right: &[B],
-    combine: impl Fn(f64, f64) -> f64,
-) -> f64 {
-    let ((left, left_rest), (right, right_rest)) = (left.as_chunks::<8>(), right.as_chunks::<8>());
-    let mut sums = [0.0; 8];
-    for (a, b) in left.iter().zip(right) {
-        sums = std::array::from_fn(|lane| sums[lane] + combine(a[lane].into(), b[lane].into()));
-    }
-    let rest = left_rest.iter().zip(right_rest).map(|(a, b)| combine((*a).into(), (*b).into()));
-    sums.into_iter().chain(rest).sum()
-}
-
-/// Applies fixed pseudorandom signs and the Walsh-Hadamard transform to a power of two of `values`.
-fn transform_block(values: &mut [f32], seed: u32) {
-    let scale = (values.len() as f32).sqrt().recip();
-    for (value, index) in values.iter_mut().zip(seed..) {
-        let hash = index.wrapping_mul(0x9E37_79B9);
-        let sign_bit = (hash ^ (hash >> 15)).wrapping_mul(0x85EB_CA6B) & (1 << 31);
-        *value = f32::from_bits((*value * scale).to_bits() ^ sign_bit);
-    }
-    for half in (0..values.len().ilog2()).map(|exponent| 1 << exponent) {
-        for pair in values.chunks_exact_mut(2 * half) {
-            let (low, high) = pair.split_at_mut(half);
-            low.iter_mut().zip(high).for_each(|(a, b)| (*a, *b) = (*a + *b, *a - *b));
-        }
-    }
-}
 
 /// A vector with its direction in one byte for each dimension.
 pub struct QuantizedVector {
@@ -84,11 +54,7 @@ impl QuantizedVector {
         self.codes.len()
     }
 
-    /// Appends the signs of `direction - centroid` to `signs`, and returns the norm of that offset.
-    fn append_signs(&self, centroid: &[f32], signs: &mut Vec<u8>) -> f64 {
-        signs.extend(self.direction.chunks(8).zip(centroid.chunks(8)).map(|(values, means)| {
-            values.iter().zip(means).fold(0, |bits, (a, b)| bits << 1 | u8::from(a > b))
-        }));
+    fn compute_distance(&self, centroid: &[f32]) -> f64 {
         sum_pairs(&self.direction, centroid, |a, b| (a - b).powi(2)).sqrt()
     }
 }
@@ -133,7 +99,8 @@ impl VectorBlock<Vec<u8>> {
         let mut block = Self::default();
         block.centroid.extend(centroid.iter().flat_map(|value| value.to_le_bytes()));
         for (row, vector) in vectors {
-            let distance = vector.append_signs(&centroid, &mut block.signs) as f32;
+            block.signs.extend(compute_signs(&vector.direction, &centroid));
+            let distance = vector.compute_distance(&centroid) as f32;
             let product = compute_dot(&vector.direction, &centroid) as f32;
             block.entries.extend(row.to_le_bytes().into_iter().chain(vector.norm.to_le_bytes()));
             let factors = [vector.scale, vector.error, distance, product];
@@ -149,13 +116,13 @@ impl<'a> VectorBlock<&'a [u8]> {
         self.centroid.len() / size_of::<f32>()
     }
 
-    /// The entry, the codes and the signs of each vector.
-    pub fn list_vectors(&self) -> impl Iterator<Item = (Entry<'a>, &'a [i8], &'a [u8])> {
+    pub fn list_entries(&self) -> impl Iterator<Item = Entry<'a>> {
+        self.entries.as_chunks().0.iter().map(Entry)
+    }
+
+    pub fn get_codes(&self, index: usize) -> &'a [i8] {
         let dimension_count = self.get_dimension_count();
-        let codes = bytemuck::cast_slice(self.codes).chunks_exact(dimension_count);
-        let signs = self.signs.chunks_exact(dimension_count.div_ceil(8));
-        let entries = self.entries.as_chunks().0.iter().map(Entry);
-        entries.zip(codes).zip(signs).map(|((entry, codes), signs)| (entry, codes, signs))
+        bytemuck::cast_slice(&self.codes[index * dimension_count..][..dimension_count])
     }
 }
 
@@ -166,21 +133,16 @@ pub struct VectorQuery {
     metric: Metric,
     /// The share of a rounding error that is assumed to change a cosine; 1 in an exact search.
     error_factor: f64,
-    /// For each Hamming distance, the highest probable cosine. It is empty in an exact search.
+    /// The highest probable cosine for each `bit_step` bits of a Hamming distance. It is empty in an
+    /// exact search.
     max_cosines: Vec<f64>,
-}
-
-/// A query relative to the centroid of one block.
-pub struct CenteredQuery {
-    signs: Vec<u8>,
-    distance: f64,
-    /// The dot product of the centroid with the offset of the query from it.
-    product: f64,
+    /// A power of two.
+    bit_step: usize,
 }
 
 impl VectorQuery {
     pub fn new(values: &[f32], metric: Metric, is_approximate: bool) -> Self {
-        let count = values.len() as f64;
+        let (count, bit_step) = (values.len() as f64, (values.len() / 384).next_power_of_two());
         let compute_max_cosine = |distance: usize| {
             let share = distance as f64 / count;
             let deviation = (share * (1.0 - share) / count).sqrt().max(1.0 / count);
@@ -189,12 +151,12 @@ impl VectorQuery {
         let (error_factor, max_cosines) = match is_approximate {
             true => (
                 (CODE_DEVIATION_COUNT / count.sqrt()).min(1.0),
-                (0..=values.len()).map(compute_max_cosine).collect(),
+                (0..=values.len()).step_by(bit_step).map(compute_max_cosine).collect(),
             ),
             false => (1.0, Vec::new()),
         };
         let quantized = QuantizedVector::new(values);
-        Self { values: values.to_vec(), quantized, metric, error_factor, max_cosines }
+        Self { values: values.to_vec(), quantized, metric, error_factor, max_cosines, bit_step }
     }
 
     pub fn get_dimension_count(&self) -> usize {
@@ -227,24 +189,23 @@ impl VectorQuery {
         }
     }
 
-    /// Returns `None` in an exact search.
-    pub fn center_on(&self, block: &VectorBlock<&[u8]>) -> Option<CenteredQuery> {
+    /// For each vector of `block`, a score that it probably does not exceed. Returns `None` in an
+    /// exact search.
+    pub fn estimate_max_scores(&self, block: &VectorBlock<&[u8]>) -> Option<Vec<f64>> {
         self.max_cosines.first()?;
-        let means = block.centroid.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes));
-        let (centroid, mut signs) = (Vec::from_iter(means), Vec::new());
-        let distance = self.quantized.append_signs(&centroid, &mut signs);
-        let product = sum_pairs(&self.quantized.direction, &centroid, |a, b| (a - b) * b);
-        Some(CenteredQuery { signs, distance, product })
-    }
-
-    /// A score that the vector with `entry` and `signs` probably does not exceed.
-    pub fn estimate_max_score(&self, query: &CenteredQuery, entry: &Entry, signs: &[u8]) -> f64 {
-        let hamming_distance = u8::hamming(&query.signs, signs).expect("the lengths are equal");
-        let [_, _, distance, product] = entry.get_factors();
-        let offsets =
-            self.max_cosines[hamming_distance as u32 as usize] * distance * query.distance;
-        let cosine = offsets + product + query.product + ROUNDING_MARGIN;
-        self.convert_bound(cosine, entry.get_norm(), 1.0)
+        let (centroid, direction) = (decode_floats(block.centroid), &self.quantized.direction);
+        let query_distance = self.quantized.compute_distance(&centroid);
+        let base = sum_pairs(direction, &centroid, |a, b| (a - b) * b) + ROUNDING_MARGIN;
+        let bit_counts =
+            compute_hamming_distances(&compute_signs(direction, &centroid), block.signs);
+        let step_exponent = self.bit_step.ilog2();
+        let estimate = |(entry, bit_count): (Entry, u16)| {
+            let [_, _, distance, product] = entry.get_factors();
+            let max_cosine = self.max_cosines[usize::from(bit_count) >> step_exponent];
+            let cosine = max_cosine * distance * query_distance + product + base;
+            self.convert_bound(cosine, entry.get_norm(), 1.0)
+        };
+        Some(block.list_entries().zip(bit_counts).map(estimate).collect())
     }
 
     /// The lower and the upper bound of the score of a vector; `None` if it is below `min_score`.

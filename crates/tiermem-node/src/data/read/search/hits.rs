@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::SMALL_CALL_BYTES;
 use tiermem_proto::{Error, Result, api, limits};
-use tiermem_search::{DocumentKey, Ranked, Scan, decode_document};
+use tiermem_search::{Document, DocumentKey, Ranked, Scan, decode_document};
 use tiermem_shard::query::Slice;
 use tiermem_shard::search::select_fields;
 
@@ -157,7 +157,7 @@ fn create_hit(
     mut response: api::ReadResponse,
     mut parts: Vec<bytes::Bytes>,
 ) -> Result<api::SearchHit> {
-    let api::SearchFields { attributes_json, text, write_time_us, .. } =
+    let Document { attributes_json, text, write_time_us, .. } =
         decode_document(&parts.pop().unwrap_or_default())?;
     fill_response(&mut response, parts.into());
     let (group_version, object) = (response.version, response.objects.pop());
