@@ -27,9 +27,10 @@ mod scripts;
 mod state;
 
 pub use message::{Envelope, RecoveryState};
+pub use raft::eraftpb::Entry;
 pub use replica::{
-    CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS, Output, ReadId, Replica,
-    ReplicaOptions, TICK_INTERVAL,
+    AttachmentWrite, CommittedCommand, IDLE_TICK_DIVISOR, LogUpdate, MAX_WAIT_TICKS, Output,
+    Proposal, ReadId, Replica, ReplicaOptions, TICK_INTERVAL, has_attachment,
 };
 pub use state::{AppliedState, Tombstone};
 pub use tiermem_proto::VOTER_COUNT;

@@ -6,6 +6,7 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::AppliedState;
+use crate::replica::remove_attachment;
 
 /// What an entry costs beside its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
@@ -87,6 +88,11 @@ impl MemoryLog {
         self.entries.extend(entries.iter().cloned());
     }
 
+    /// Frees the attachment of the committed entry `index`.
+    pub fn remove_attachment(&mut self, index: u64) {
+        remove_attachment(&mut self.entries[(index - self.truncated_index - 1) as usize]);
+    }
+
     /// Discards all entries; the log continues after a snapshot.
     pub fn reset(&mut self, index: u64, term: u64) {
         (self.truncated_index, self.truncated_term) = (index, term);
@@ -128,7 +134,7 @@ impl Storage for MemoryLog {
         // raft-rs applies the exact limit. It takes a shorter result for the end of the range.
         let entries = entries.take_while(|entry| {
             let is_within_limit = size <= max_size;
-            size += entry.data.len() as u64;
+            size += (entry.data.len() + entry.context.len()) as u64;
             is_within_limit
         });
         Ok(entries.cloned().collect())

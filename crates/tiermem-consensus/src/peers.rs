@@ -1,5 +1,7 @@
 //! What a replica knows about the current instance of another replica.
 
+use std::collections::VecDeque;
+
 use crate::RecoveryState;
 
 /// The highest value that a peer reported, with its recovery state at that moment.
@@ -20,6 +22,29 @@ impl Report {
     }
 }
 
+/// The attachments that a peer has been sent and has not acknowledged.
+#[derive(Debug, Default)]
+pub(crate) struct AttachmentsInFlight {
+    /// The last index of each append, and the size of its attachments.
+    appends: VecDeque<(u64, u64)>,
+    total_bytes: u64,
+}
+
+impl AttachmentsInFlight {
+    pub fn record_append(&mut self, last_index: u64, size_bytes: u64) {
+        self.appends.push_back((last_index, size_bytes));
+        self.total_bytes += size_bytes;
+    }
+
+    /// Forgets the appends up to `acknowledged_index`, and returns the size of the others.
+    pub fn acknowledge_appends(&mut self, acknowledged_index: u64) -> u64 {
+        while let Some((_, size_bytes)) = self.appends.pop_front_if(|a| a.0 <= acknowledged_index) {
+            self.total_bytes -= size_bytes;
+        }
+        self.total_bytes
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub instance: u64,
@@ -34,6 +59,7 @@ pub(crate) struct Peer {
     pub read_round: Report,
     /// 1 if it granted its vote in the running election.
     pub vote: Report,
+    pub attachments: AttachmentsInFlight,
 }
 
 impl Peer {
@@ -47,11 +73,13 @@ impl Peer {
             acknowledged: Report::default(),
             read_round: Report::default(),
             vote: Report::default(),
+            attachments: AttachmentsInFlight::default(),
         }
     }
 
     /// Forgets what belongs to an earlier term or role.
     pub fn reset_reports(&mut self) {
+        self.attachments = AttachmentsInFlight::default();
         (self.acknowledged, self.heartbeat_tick, self.read_round, self.vote) = Default::default();
     }
 }

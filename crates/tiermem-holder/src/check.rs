@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tiermem_proto::api::ScrubCounters;
-use tiermem_proto::{FileId, Result, SegmentId};
+use tiermem_proto::{Error, FileId, Result, SegmentId};
 use tiermem_replica::Shard;
 use tiermem_shard::{Command, query};
 use tiermem_storage::scheduler::Priority;
@@ -52,6 +53,13 @@ async fn check_shard(
     let record = store.member.check_index(query::get_shard(&snapshot.rows))?;
     if record.checked_boots.get(&store.member.id) == Some(&store.member.boot) {
         return Ok(());
+    }
+    // An earlier boot may have had a copy of any payload without locations.
+    let rejoin_index = snapshot.applied.membership.members[&store.member.id].index;
+    if shard.attachments.released_index.load(Ordering::Acquire) < rejoin_index
+        && store.member.check_index(query::get_shard_extension(&snapshot.rows))?.inline_bytes > 0
+    {
+        return Err(Error::unavailable("payloads from before the restart have no locations yet"));
     }
     let references = list_references(store, &snapshot)?;
     drop(snapshot);

@@ -128,8 +128,9 @@ impl Compactor {
             false => segments.iter().any(|segment| segment.id == *id),
         });
         // Repeated reads hold a segment for as long as it has their payloads.
-        let is_sealed =
-            |segment: &&SegmentSummary| !segment.is_open && segment.write_idle_time >= HOLD_PERIOD;
+        let is_sealed = |segment: &&SegmentSummary| {
+            !segment.is_open && !segment.is_pinned && segment.write_idle_time >= HOLD_PERIOD
+        };
         let sealed: BTreeMap<_, _> = segments.iter().filter(is_sealed).map(|s| (s.id, s)).collect();
         let candidates: Vec<_> = sealed
             .values()

@@ -87,6 +87,18 @@ impl PayloadStore {
         payloads: &[(&GroupKey, &PayloadRecord)],
         priority: Priority,
     ) -> Vec<Result<Bytes>> {
+        match payloads.iter().any(|(_, payload)| payload.is_inline()) {
+            true => self.fetch_unlocated_payloads(payloads, priority).await,
+            false => self.fetch_located_payloads(payloads, priority).await,
+        }
+    }
+
+    /// As [`Self::fetch_payloads`], but a payload without a location is `NotFound`.
+    pub(crate) async fn fetch_located_payloads(
+        &self,
+        payloads: &[(&GroupKey, &PayloadRecord)],
+        priority: Priority,
+    ) -> Vec<Result<Bytes>> {
         let mut progress: Vec<Progress> = (payloads.iter())
             .map(|(_, payload)| {
                 let mut untried = payload.locations.clone();

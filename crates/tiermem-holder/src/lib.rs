@@ -9,7 +9,6 @@ mod dropped;
 mod erasure;
 mod fetch;
 mod hedging;
-mod inline;
 mod payloads;
 mod pins;
 mod reclaim;
@@ -18,6 +17,7 @@ mod scrub;
 mod space_wait;
 mod store;
 mod timeouts;
+mod unlocated;
 
 use std::sync::Arc;
 
@@ -27,18 +27,19 @@ pub use erasure::{
     ErasureState, ExportLease, LiveBytes, RewriteTrimmedPayloads, load_hashes, measure_age,
     poll_erasure, request_compaction, rewrite_trimmed_payloads, wait_for_index_purge,
 };
-pub use inline::{InlineReservation, request_write_back, run_write_backs};
-pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive, select_lifetime};
+pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive};
 pub use pins::{PackPins, Pin, limit_holds};
 pub use replicate::get_copy_count;
 pub use scrub::{MAX_START_DELAY, ScrubState, get_scrub_status};
 pub use store::PayloadStore;
+pub use tiermem_replica::select_lifetime;
+pub use unlocated::{AttachmentReservation, request_locations, run_locator};
 
 /// Serves the calls of other nodes to `store`, and starts the maintenance of its files.
 pub fn start_holder(store: &Arc<PayloadStore>) {
     erasure::register_calls(store);
     fetch::register_calls(store);
-    inline::register_calls(store);
+    unlocated::register_calls(store);
     pins::register_calls(store);
     replicate::register_calls(store);
     let tasks = &store.member.tasks;

@@ -1,7 +1,6 @@
 //! Classifies and batches payloads, for the data path and for migrations.
 
 use tiermem_shard::{ObjectKind, PayloadRecord};
-use tiermem_storage::segment::Lifetime;
 
 /// Commits and reads leave larger blobs out of DRAM.
 const MAX_CACHED_BLOB_BYTES: u32 = 64 << 10;
@@ -19,12 +18,4 @@ pub fn is_cached_on_read(payload: &PayloadRecord) -> bool {
 /// Whether `payload` has no local copy.
 pub fn is_only_in_archive(payload: &PayloadRecord) -> bool {
     !payload.is_inline() && payload.locations.iter().all(|location| location.pack().is_some())
-}
-
-/// How long a new payload of `kind` is expected to live.
-pub fn select_lifetime(kind: ObjectKind) -> Lifetime {
-    match kind {
-        ObjectKind::State | ObjectKind::Vector => Lifetime::Short,
-        ObjectKind::Blob | ObjectKind::Trace => Lifetime::Long,
-    }
 }

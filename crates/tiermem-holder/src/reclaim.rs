@@ -31,7 +31,7 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 pub(crate) type References = BTreeMap<SegmentId, BTreeMap<ShardId, u64>>;
 
 pub(crate) fn is_quiescent(segment: &SegmentSummary) -> bool {
-    !segment.is_open && segment.idle_time >= HOLD_PERIOD
+    !segment.is_open && !segment.is_pinned && segment.idle_time >= HOLD_PERIOD
 }
 
 /// An unreferenced segment that has not been deleted yet.

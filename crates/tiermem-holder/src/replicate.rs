@@ -14,7 +14,7 @@ use tiermem_placement::space::MAX_REPAIR_UTILIZATION;
 use tiermem_proto::codec::Extension;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
-use tiermem_replica::Shard;
+use tiermem_replica::{MIN_SEPARATED_BYTES, Shard};
 use tiermem_shard::{LOCAL_COPY_COUNT, PayloadRecord};
 use tiermem_storage::Payload;
 use tiermem_storage::scheduler::Priority;
@@ -25,10 +25,6 @@ use tokio::time::Instant;
 use crate::hedging::{HEDGE_RETRY_INTERVAL, Transfer};
 use crate::store::PayloadStore;
 use crate::timeouts::compute_transfer_timeout;
-
-/// Smaller writes do not use `Lifetime::UntilUpload`, because a further open segment would cost a
-/// turn more in fsyncs than it saves in compaction.
-const MIN_SEPARATED_BYTES: usize = 32 << 10;
 
 /// Writes payloads to the segments of the recipient, which replies after their fsync.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -314,7 +310,7 @@ impl PayloadStore {
 
 /// Returns `writes` for `holder`, with the copies marked that the upload is expected to drop. A
 /// wrong prediction costs only a compaction.
-pub(crate) fn assign_lifetimes(
+fn assign_lifetimes(
     writes: &[SegmentWrite],
     holder: NodeId,
     holders: &[NodeId],

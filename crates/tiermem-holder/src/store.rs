@@ -19,10 +19,10 @@ use crate::copy_batch::CopyBatches;
 use crate::dropped::DroppedPayloads;
 use crate::erasure::ErasureState;
 use crate::hedging::Hedging;
-use crate::inline::InlinePayloads;
 use crate::pins::PackPins;
 use crate::scrub::ScrubState;
 use crate::space_wait::SpaceWaiters;
+use crate::unlocated::RunningWriteBacks;
 
 /// The tiers of one node, and the way to the copies on the other nodes.
 pub struct PayloadStore {
@@ -44,7 +44,7 @@ pub struct PayloadStore {
     pub dropped_payloads: DroppedPayloads,
     /// The progress of erasure.
     pub erasure: ErasureState,
-    pub(crate) inline: InlinePayloads,
+    pub(crate) write_backs: RunningWriteBacks,
     pub(crate) copy_batches: CopyBatches,
     pub(crate) hedging: Hedging,
     pub(crate) space_waiters: SpaceWaiters,
@@ -89,7 +89,7 @@ impl PayloadStore {
             pack_pins: PackPins::default(),
             dropped_payloads: DroppedPayloads::default(),
             erasure: ErasureState::default(),
-            inline: InlinePayloads::default(),
+            write_backs: RunningWriteBacks::default(),
             copy_batches: CopyBatches::default(),
             hedging: Hedging::default(),
             space_waiters: SpaceWaiters::default(),

@@ -7,6 +7,8 @@ use tiermem_proto::{ShardId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
+/// The segments that a boot searches for attached entries and their payloads.
+pub const PIN_CHECKPOINT_KEY: &[u8] = b"\0a";
 /// The plan and the progress of a restore, until the node becomes a member.
 pub const RESTORE_KEY: &[u8] = b"\0b";
 /// The identity of the node and the cluster map.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tiermem_holder::request_write_back;
+use tiermem_holder::request_locations;
 use tiermem_placement::CopyTask;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, GroupKey, Result};
@@ -47,7 +47,7 @@ impl Engine {
                         self.shard.id
                     )));
                 }
-                request_write_back(&self.shard).await;
+                request_locations(&self.shard).await;
             }
             deadline.get_or_insert_with(|| Instant::now() + WRITE_BACK_TIMEOUT);
             let current = query::get_payload(&self.shard.take_snapshot().rows, group, slot);

@@ -24,10 +24,7 @@ impl Leadership {
     /// The replica has applied an entry of its term, so its state includes all earlier terms.
     pub(crate) fn start(migrator: Arc<Migrator>, shard: Arc<Shard>) -> Arc<Self> {
         let tasks = migrator.member.tasks.create_child();
-        tasks.spawn_background(tiermem_holder::run_write_backs(
-            migrator.store.clone(),
-            shard.clone(),
-        ));
+        tasks.spawn_background(tiermem_holder::run_locator(migrator.store.clone(), shard.clone()));
         let engine = Arc::new(Engine::new(migrator, shard));
         engine.migrator.reconciler.add_engine(&engine, tasks.clone());
         Arc::new(Self { engine, tasks })

@@ -11,7 +11,7 @@ use tiermem_proto::{Error, PayloadId, Result};
 use tiermem_shard::trimmed_payloads::{
     PayloadReplacement, TraceAddress, TrimmedPayload, find_trimmed_payload,
 };
-use tiermem_shard::{Command, NewPayload, get_inline_payload, query};
+use tiermem_shard::{Command, NewPayload, get_inline_data, query};
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
@@ -87,13 +87,11 @@ impl Engine {
     /// Returns the suffixes of the readable payloads, and the error of the first other one.
     async fn read_suffixes(&self, traces: &[TraceAddress]) -> Result<(Vec<Suffix>, Result<()>)> {
         let rows = self.shard.take_snapshot().rows;
-        let (inline, stored): (Vec<_>, Vec<_>) = (self.find_trimmed_payloads(&rows, traces)?)
-            .into_iter()
-            .partition(|(_, old)| old.record.is_inline());
-        let mut values = Vec::new();
-        for (_, old) in &inline {
-            let payload = self.member.check_index(get_inline_payload(&rows, old.slot))?;
-            values.push(Ok(payload.map(|payload| payload.data).unwrap_or_default()));
+        let (mut inline, mut stored, mut values) = (Vec::new(), Vec::new(), Vec::new());
+        for (trace, old) in self.find_trimmed_payloads(&rows, traces)? {
+            let data = self.member.check_index(get_inline_data(&rows, old.slot))?;
+            if data.is_some() { &mut inline } else { &mut stored }.push((trace, old));
+            values.extend(data.map(Ok));
         }
         drop(rows);
         let (cold, local): (Vec<_>, Vec<_>) =

@@ -94,6 +94,10 @@ impl ReplicaObserver for Node {
         self.migrator.record_apply(shard);
     }
 
+    fn sort_voters(&self, shard: &Shard) -> Vec<tiermem_proto::NodeId> {
+        self.store.sort_voters(shard)
+    }
+
     fn record_membership_change(&self) {
         self.store.request_check();
     }

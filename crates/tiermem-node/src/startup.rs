@@ -13,14 +13,14 @@ use crate::{cluster, quota, split};
 
 /// Opens the replicas of `node`, and starts all its tasks. `is_founding_boot` means that `init` has
 /// named this boot.
-pub(crate) fn start_subsystems(
+pub(crate) async fn start_subsystems(
     node: &Arc<Node>,
     options: &NodeOptions,
     is_founding_boot: bool,
 ) -> Result<(), StorageError> {
     let Node { member, replicas, store, migrator, .. } = &**node;
     member.cluster.addresses.compare_own_address(member.get_map(), member.id, &member.info);
-    start_replicas(replicas, node.clone())?;
+    start_replicas(replicas, node.clone()).await?;
     cluster::start(node, options);
     let replicas = replicas.clone();
     start_clock_sampling(member, move || {

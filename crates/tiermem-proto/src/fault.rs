@@ -39,6 +39,20 @@ pub enum Bug {
     MigratedInlinePayload,
     /// A read looks inline payloads up in the current state, instead of in its snapshot.
     UnpinnedInlineRead,
+    /// An uncommitted entry goes to a lazy voter without its attachment.
+    DetachedHedge,
+    /// An entry is acknowledged before its attachment is durable.
+    EarlyAttachmentAcknowledgement,
+    /// A boot ignores the entries that only a segment has.
+    IgnoredEntryRecords,
+    /// A boot keeps an uncommitted entry whose attachment is missing.
+    UntruncatedEntry,
+    /// The segment of an attachment is released once its entry is applied.
+    UnpinnedAttachment,
+    /// A voter is removed while payloads have no location.
+    RemovalBeforeLocations,
+    /// A shard splits while payloads have no location.
+    SplitBeforeLocations,
     /// The proposals of a large batch get each other's outcomes.
     ReversedBatchReplies,
     /// The payloads of a value are recorded in another order than they were cut.
@@ -67,7 +81,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 22] = [
+    pub const ALL: [(Self, &str); 29] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -81,6 +95,13 @@ impl Bug {
         (Self::LeakedInlineRow, "leaked-inline-row"),
         (Self::MigratedInlinePayload, "migrated-inline-payload"),
         (Self::UnpinnedInlineRead, "unpinned-inline-read"),
+        (Self::DetachedHedge, "detached-hedge"),
+        (Self::EarlyAttachmentAcknowledgement, "early-attachment-acknowledgement"),
+        (Self::IgnoredEntryRecords, "ignored-entry-records"),
+        (Self::UntruncatedEntry, "untruncated-entry"),
+        (Self::UnpinnedAttachment, "unpinned-attachment"),
+        (Self::RemovalBeforeLocations, "removal-before-locations"),
+        (Self::SplitBeforeLocations, "split-before-locations"),
         (Self::ReversedBatchReplies, "reversed-batch-replies"),
         (Self::ReorderedUpload, "reordered-upload"),
         (Self::PartDependentDigest, "part-dependent-digest"),
@@ -112,6 +133,7 @@ pub type FailpointHandler = Box<dyn Fn(NodeId, &str) -> Option<Suspension>>;
 thread_local! {
     static VIOLATION: std::cell::Cell<Option<String>> = const { std::cell::Cell::new(None) };
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+    static EMULATES_INLINE_COMMITS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
     static HANDLER: std::cell::RefCell<Option<FailpointHandler>> =
         const { std::cell::RefCell::new(None) };
 }
@@ -150,6 +172,21 @@ const _: () = {
         index += 1;
     }
 };
+
+/// Makes the leaders on this thread propose inline payloads below cluster version 6, as the builds of
+/// those versions do. This build must apply such entries, but never proposes one.
+pub fn emulate_inline_commits() {
+    #[cfg(debug_assertions)]
+    EMULATES_INLINE_COMMITS.set(true);
+}
+
+/// Whether [`emulate_inline_commits`] has been called on this thread.
+pub fn is_emulating_inline_commits() -> bool {
+    #[cfg(debug_assertions)]
+    return EMULATES_INLINE_COMMITS.get();
+    #[cfg(not(debug_assertions))]
+    false
+}
 
 /// Keeps the first violated invariant of this thread. A node survives it, but a simulation fails.
 #[cfg_attr(not(debug_assertions), allow(unused_variables))]

@@ -30,6 +30,9 @@ pub trait ReplicaObserver: Send + Sync {
     /// A shard for which [`Self::start_leading`] was called has applied and published entries.
     fn record_leader_apply(&self, shard: &Shard);
 
+    /// Orders the voters of the led `shard` by preference for new entries and their attachments.
+    fn sort_voters(&self, shard: &Shard) -> Vec<tiermem_proto::NodeId>;
+
     /// A replica is new, or its members have changed.
     fn record_membership_change(&self);
 
@@ -55,6 +58,8 @@ pub struct ReplicaHost {
     /// The node asks for, or has, the permit to discard all its replicas.
     pub(crate) is_discarding: AtomicBool,
     inbox_budget: InboxBudget,
+    /// Set once the index files have a pin checkpoint of this boot.
+    pub(crate) first_pin_checkpoint: tokio::sync::OnceCell<()>,
 }
 
 impl ReplicaHost {
@@ -73,6 +78,7 @@ impl ReplicaHost {
             unflushed_log_bytes: AtomicU64::new(0),
             is_discarding: AtomicBool::new(false),
             inbox_budget: InboxBudget::default(),
+            first_pin_checkpoint: Default::default(),
         })
     }
 
@@ -112,6 +118,11 @@ impl ReplicaHost {
     /// The replica of `id`, if this node has one.
     pub fn get_shard(&self, id: ShardId) -> Option<Arc<Shard>> {
         self.shards.read().get(&id).cloned()
+    }
+
+    /// The number of open replicas.
+    pub fn count_shards(&self) -> usize {
+        self.shards.read().len()
     }
 
     /// All open replicas, in ID order.

@@ -23,6 +23,7 @@ use tiermem_storage::log::StoredLog;
 use tokio::time::Instant;
 
 pub(crate) use self::apply::CommittedSplit;
+use crate::attachments::tracker::AttachmentTracker;
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::latency_samples::LatencySamples;
 use crate::layers::Layers;
@@ -51,12 +52,13 @@ pub(crate) struct HostedReplica {
     deferred_commands: Vec<CommittedCommand>,
     /// Until then a follower defers its commands.
     next_apply_time: Instant,
-    queued_proposals: Vec<(Bytes, Reply<Outcome>)>,
+    queued_proposals: Vec<(tiermem_consensus::Proposal, Reply<Outcome>)>,
     proposals: Waiters<Outcome>,
     /// The outcomes of applied commands whose state has not been published yet.
     replies: Vec<(Reply<Outcome>, Result<Outcome, Error>)>,
     reads: Waiters<ShardSnapshot>,
     pub latency_samples: LatencySamples,
+    pub attachments: AttachmentTracker,
 }
 
 impl HostedReplica {
@@ -81,7 +83,7 @@ impl HostedReplica {
             index: host.member.environment.index.clone(),
             view: RwLock::new(create_view(&replica, &row, false)),
             final_snapshot: OnceLock::new(),
-            inline: Default::default(),
+            attachments: Default::default(),
             halt: Default::default(),
             key_log: Default::default(),
             leadership_end_signal: Default::default(),
@@ -106,6 +108,7 @@ impl HostedReplica {
             replies: Vec::new(),
             reads: Waiters::default(),
             latency_samples: LatencySamples::default(),
+            attachments: AttachmentTracker::default(),
         }
     }
 
@@ -182,7 +185,7 @@ impl HostedReplica {
         }
     }
 
-    pub fn tick(&mut self, host: &ReplicaHost, map: &ClusterMap) {
+    pub fn tick(&mut self, host: &Arc<ReplicaHost>, map: &ClusterMap) {
         self.tick_count += 1;
         update_quorum_inputs(host, self.shard.id, &mut self.replica);
         if map.extension.cluster_version.supports(Feature::CORE_QUORUMS) {
@@ -200,24 +203,23 @@ impl HostedReplica {
             true => order_desired_voters(&host.member, desired_voters),
             false => desired_voters.into(),
         };
+        if self.has_data() {
+            let Self { attachments, shard, replica, row, tick_count, .. } = self;
+            attachments.run_tick(host, shard, replica, &row.applied, *tick_count);
+        }
         self.replica.tick(&desired_voters, &|voters| map.count_zone_excess(voters.iter().copied()));
         self.claim_inherited_leadership(host);
         self.proposals.remove_expired(self.tick_count);
         self.reads.remove_expired(self.tick_count);
         if self.replica.is_leader() && !self.replica.is_idle() && self.has_data() {
-            self.shard
-                .inline
-                .lag_bytes
-                .store(self.replica.measure_max_lag_bytes(), Ordering::Relaxed);
             self.update_preferred_quorum(host);
         }
     }
 
     fn update_preferred_quorum(&mut self, host: &ReplicaHost) {
         self.latency_samples.record_overdue(&host.member);
-        let voters = self.row.applied.membership.voters.iter().copied();
-        let mut peers: Vec<_> = voters.filter(|voter| *voter != host.member.id).collect();
-        host.member.rank_holders(&mut peers);
+        let mut peers = self.observer.sort_voters(&self.shard);
+        peers.retain(|voter| *voter != host.member.id);
         self.replica.set_ranked_peers(peers);
     }
 

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tiermem_consensus::{AppliedState, Envelope};
+use tiermem_consensus::{AppliedState, Envelope, Proposal};
 use tiermem_control::ReplicaSummary;
 use tiermem_proto::{Error, NodeId, ShardId};
 use tiermem_shard::Outcome;
@@ -13,6 +12,7 @@ use tiermem_storage::index::Changes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use crate::attachments::tracker::WriteCompletion;
 use crate::keyspace::KeyspaceId;
 use crate::layers::Layers;
 use crate::layout::ShardSnapshot;
@@ -22,10 +22,11 @@ use crate::waiters::Reply;
 pub(crate) enum Input {
     /// The permit is the share of the batch of the message in the `InboxBudget`.
     Message(NodeId, Envelope, Arc<OwnedSemaphorePermit>),
-    Propose(Bytes, Reply<Outcome>),
+    Propose(Proposal, Reply<Outcome>),
     Read(Reply<ShardSnapshot>),
     /// The log update with this token is durable.
     Persisted((u64, u64)),
+    AttachmentsWritten(WriteCompletion),
     /// The index files hold this applied index.
     Flushed(u64),
     /// The changes repair a halted replica, and apply its commands through this log index.

@@ -4,6 +4,7 @@
 //! The Raft log is the only journal of the index. Applying an entry writes to the index in memory,
 //! together with the applied position, and the log is truncated only through a flushed position.
 
+mod attachments;
 mod control;
 mod discard_permit;
 mod event_loop;
@@ -13,7 +14,6 @@ mod hedge_delay;
 mod host;
 mod hosted;
 mod inbox_budget;
-mod inline_state;
 mod input;
 mod key_log;
 mod keyspace;
@@ -34,10 +34,13 @@ mod snapshot_sessions;
 mod startup;
 mod waiters;
 
+pub use attachments::{
+    AttachedCopies, AttachedCopy, AttachmentState, MIN_SEPARATED_BYTES, select_lifetime,
+    split_attachment, take_attachment,
+};
 pub use control::{broadcast_map, require_control_majority, submit, submit_and_broadcast};
 pub use hedge_delay::HedgeDelay;
 pub use host::{ReplicaHost, ReplicaObserver};
-pub use inline_state::InlineState;
 pub use key_log::KeyLog;
 pub use keyspace::KeyspaceId;
 pub use layout::{

@@ -101,10 +101,7 @@ async fn retry_while_full<F: Future<Output = Result<()>>>(operation: impl Fn() -
 
 /// Awaits `write`, and reports a problem while it is overdue. The node still answers heartbeats, so
 /// its leaders count it as active.
-pub(crate) async fn report_stall(
-    host: &ReplicaHost,
-    write: impl Future<Output = Result<()>>,
-) -> Result<()> {
+pub(crate) async fn report_stall<T>(host: &ReplicaHost, write: impl Future<Output = T>) -> T {
     let mut write = std::pin::pin!(write);
     if let Ok(result) = tokio::time::timeout(STALL_THRESHOLD, &mut write).await {
         return result;
@@ -287,6 +284,7 @@ pub(crate) async fn run_index_flusher(host: Arc<ReplicaHost>) -> Result<()> {
         // A node without replicas needs the floors of its map after a restart too.
         let map_version = host.member.get_map().version;
         if applied_indexes != flushed_indexes || map_version != flushed_map_version {
+            crate::attachments::recovery::update_pin_checkpoint(&host);
             retry_while_full(|| host.member.environment.index.flush_in_background()).await?;
             (flushed_indexes, flushed_map_version) = (applied_indexes, map_version);
         }

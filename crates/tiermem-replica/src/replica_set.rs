@@ -154,6 +154,16 @@ impl ReplicaSet {
                     hosted.claim_inherited_leadership(&host);
                 }
             }
+            Input::AttachmentsWritten(completion) => {
+                // A halted replica needs the result when it resumes.
+                if let Some(HostedReplica { attachments, shard, replica, .. }) =
+                    self.replicas.get_mut(&id)
+                {
+                    let result = attachments.finish_write(shard, replica, completion);
+                    self.changed.insert(id);
+                    self.halt_on_violation(id, result)?;
+                }
+            }
             Input::Flushed(index) => self.truncate_log(&host, id, index),
             Input::AnnounceHalt => self.announce_halt(id),
             Input::Repaired(index, changes) => self.resume_replica(id, index, &changes),
@@ -193,10 +203,10 @@ impl ReplicaSet {
             Some(floor) => (index.min(floor), 0),
             None => (index, host.member.config.cluster.log_retention.as_u64()),
         };
-        let hosted = self.get_replica(id);
-        if let Some(first_index) =
-            hosted.and_then(|hosted| hosted.replica.truncate_log(index, retained_bytes))
-        {
+        let Some(hosted) = self.get_replica(id) else { return };
+        let unwritten_index = hosted.attachments.find_first_unwritten_index();
+        let index = index.min(unwritten_index.map_or(u64::MAX, |index| index - 1));
+        if let Some(first_index) = hosted.replica.truncate_log(index, retained_bytes) {
             // A restart takes the term of the entry before the first from the log.
             self.log_batch.writes.push((id, LogWrite::TruncateBefore(first_index - 1)));
         }
@@ -243,7 +253,17 @@ impl ReplicaSet {
             return Ok(None);
         };
         hosted.submit_proposals(&self.host);
-        let output = hosted.replica.poll().map_err(Into::into);
+        let output = hosted.replica.poll().map_err(Into::into).and_then(|mut output| {
+            if let Some(write) = output.attachment_write.take() {
+                hosted.attachments.start_write(
+                    &self.host,
+                    id,
+                    hosted.replica.is_leader(),
+                    write,
+                )?;
+            }
+            Ok(output)
+        });
         let Some(mut output) = self.halt_on_violation(id, output)? else { return Ok(None) };
         let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
         for (to, envelope) in output.messages.drain(..) {

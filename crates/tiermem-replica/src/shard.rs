@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::RwLock;
-use tiermem_consensus::{AppliedState, CommittedCommand, RecoveryState};
+use tiermem_consensus::{AppliedState, CommittedCommand, Proposal, RecoveryState};
 use tiermem_control::RowRepair;
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
 use tiermem_proto::codec::version::ClusterVersion;
@@ -67,8 +68,8 @@ pub struct Shard {
     pub(crate) leadership_end_signal: tokio::sync::Notify,
     /// The last state of a removed replica, for tasks that still have this handle.
     pub(crate) final_snapshot: OnceLock<ShardSnapshot>,
-    /// The limits and signals of its inline payloads.
-    pub inline: crate::InlineState,
+    /// The copies, limits and signals of its attached payloads.
+    pub attachments: crate::AttachmentState,
     pub(crate) halt: parking_lot::Mutex<HaltState>,
     /// Present from the first backup of a leader until the end of its term, unless it overflows.
     pub(crate) key_log: parking_lot::Mutex<Option<KeyLog>>,
@@ -190,21 +191,25 @@ impl Shard {
     pub async fn propose(&self, command: &Command) -> Result<Outcome> {
         assert_ne!(self.id, ShardId::CONTROL, "the control group takes no shard commands");
         debug_assert!(!matches!(command, Command::Commit(_)), "a commit needs encode_entry");
-        self.propose_encoded(codec::encode(command)).await
+        self.propose_encoded(codec::encode(command), Bytes::new()).await
     }
 
     /// As [`Shard::propose`], for the control group.
     pub async fn propose_control(&self, command: &tiermem_control::Command) -> Result<()> {
         assert_eq!(self.id, ShardId::CONTROL, "a data shard takes no control commands");
-        self.propose_encoded(codec::encode(command)).await.map(drop)
+        self.propose_encoded(codec::encode(command), Bytes::new()).await.map(drop)
     }
 
     /// As [`Shard::propose`], for an encoded command. The call itself queues the entry, so that it
     /// precedes those of all later calls.
-    pub fn propose_encoded(&self, data: Vec<u8>) -> impl Future<Output = Result<Outcome>> {
+    pub fn propose_encoded(
+        &self,
+        data: Vec<u8>,
+        attachment: Bytes,
+    ) -> impl Future<Output = Result<Outcome>> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         let (reply, receiver) = oneshot::channel();
-        self.inbox.send(self.id, Input::Propose(data.into(), reply));
+        self.inbox.send(self.id, Input::Propose(Proposal { data: data.into(), attachment }, reply));
         async move {
             receiver.await.unwrap_or_else(|_| {
                 let message =

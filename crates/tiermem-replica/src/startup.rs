@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tiermem_storage::Result;
 use tiermem_storage::log::{LogWrite, StoredLog};
 
+use crate::attachments::recovery;
 use crate::event_loop::run_event_loop;
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::input::select_loop;
@@ -16,15 +17,19 @@ use crate::replica_set::ReplicaSet;
 use crate::snapshot;
 
 /// Opens the stored replicas and starts their tasks.
-pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver>) -> Result<()> {
+pub async fn start_replicas(
+    host: &Arc<ReplicaHost>,
+    observer: Arc<dyn ReplicaObserver>,
+) -> Result<()> {
     let inputs = host.inputs.lock().take().expect("the replicas are started once");
+    let index = host.member.environment.index.snapshot();
+    let (rows, keyspaces) = (ReplicaRow::load_all(&*index)?, layout::list_keyspaces(&*index)?);
+    let mut logs = host.member.environment.log.load()?;
+    let mut attachments = recovery::recover_replicas(host, &rows, &mut logs).await?;
     crate::control::register_calls(host);
     crate::discard_permit::register_calls(host);
     crate::leader_calls::register_calls(host);
     snapshot::register_calls(host);
-    let index = host.member.environment.index.snapshot();
-    let (rows, keyspaces) = (ReplicaRow::load_all(&*index)?, layout::list_keyspaces(&*index)?);
-    let mut logs = host.member.environment.log.load()?;
     let loop_count = inputs.len();
     let create_set = |_| ReplicaSet::new(host.clone(), observer.clone());
     let mut sets = Vec::from_iter((0..loop_count).map(create_set));
@@ -39,6 +44,7 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
         set.tombstones.insert(id, row.tombstone);
         if row.applied.index > 0 {
             let hosted = set.open_replica(id, row, logs.remove(&id).unwrap_or_default());
+            attachments.remove(&id).unwrap_or_default().install(hosted);
             let result = hosted.load_range(host);
             if map.shards.get(&id).is_some_and(|shard| shard.replicas[0] == host.member.id) {
                 hosted.replica.campaign();
@@ -60,6 +66,7 @@ pub fn start_replicas(host: &Arc<ReplicaHost>, observer: Arc<dyn ReplicaObserver
     host.spawn_essential(run_index_flusher(host.clone()));
     host.spawn_essential(run_layer_merges(host.clone()));
     crate::row_repair::start(host);
+    recovery::start_pin_checkpoints(host);
     host.member.tasks.spawn(crate::floors::run_floor_records(host.clone()));
     let last_keyspace = keyspaces.last().copied().unwrap_or_default();
     let replicas = Arc::new(NodeReplicas::new(host.clone(), sets, last_keyspace));

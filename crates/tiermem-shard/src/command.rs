@@ -287,7 +287,7 @@ pub struct NewPayload {
     pub size: u32,
     /// The CRC-32C of its bytes.
     pub checksum: u32,
-    /// Three segments on distinct nodes, or none if `inline_data` has the bytes.
+    /// Three segments on distinct nodes, or none if the payload is attached or inline.
     pub locations: Vec<Location>,
     /// The bytes of a payload without locations.
     #[serde(skip)]

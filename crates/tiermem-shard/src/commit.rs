@@ -449,8 +449,7 @@ impl GroupEditor<'_, '_> {
                 extension: extension.into(),
             };
             if payload.is_inline() {
-                let data = inline_data.expect("validate_commit has found the bytes");
-                self.writer.add_inline_row(self.group, slot, data);
+                self.writer.add_inline_row(self.group, slot, size, inline_data.unwrap_or_default());
             }
             self.record.logical_bytes += u64::from(size);
             self.writer.add_payload(self.group, &mut self.record, slot, &payload)?;
@@ -488,12 +487,12 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
                 if document.is_some_and(|document| !field_sizes.contains(&document.shape.size)) {
                     return report("has search fields outside its first payload");
                 }
-                payloads.iter().try_for_each(validate_payload)?;
+                payloads.iter().try_for_each(|payload| validate_payload(payload, version))?;
             }
             Operation::Append { name, record_sizes, payloads, initial_offset } => {
                 initial_offset.map_or(Ok(()), |offset| validate_initial_offset(offset, version))?;
                 validate_bound("object", name)?;
-                payloads.iter().try_for_each(validate_payload)?;
+                payloads.iter().try_for_each(|payload| validate_payload(payload, version))?;
                 let record_bytes = rows::sum_sizes(record_sizes);
                 let payload_bytes: u64 =
                     payloads.iter().map(|payload| u64::from(payload.size)).sum();
@@ -516,6 +515,7 @@ fn validate_initial_offset(offset: u64, version: ClusterVersion) -> Result<(), E
 
 fn validate_payload(
     NewPayload { id, size, checksum, locations, inline_data }: &NewPayload,
+    version: ClusterVersion,
 ) -> Result<(), Error> {
     if !(1..=MAX_PAYLOAD_BYTES).contains(&(*size as usize)) {
         let message = format!("{id:?} has size {size}, outside 1..={MAX_PAYLOAD_BYTES}");
@@ -523,7 +523,8 @@ fn validate_payload(
     }
     if locations.is_empty() {
         let actual = inline_data.as_ref().map(|data| (data.len(), codec::compute_checksum(data)));
-        if actual != Some((*size as usize, *checksum)) {
+        let is_attached = actual.is_none() && version.supports(Feature::ATTACHED_PAYLOADS);
+        if !is_attached && actual != Some((*size as usize, *checksum)) {
             return Err(Error::internal(format!(
                 "{id:?} has no location, size={size} and checksum={checksum}, but its inline data has {actual:?}"
             )));

@@ -1,19 +1,24 @@
-//! Inline payloads: the bytes of a small commit, from its entry until its write-back to segments.
+//! Unlocated payloads: those of a small commit, from its entry until their locations are committed.
 //!
-//! A payload is inline exactly if its record has no location. Its bytes are then a row of the shard,
-//! so the log, snapshots, splits and membership changes keep them as they keep every other row.
+//! The bytes of an *attached* payload are in the segments of the replicas that have acknowledged its
+//! entry. Those of an *inline* payload, which only builds up to cluster version 5 propose, are in its row.
 //!
 //! Invariants:
-//! - The row exists exactly as long as the payload is inline.
-//! - Only [`Command::LocatePayloads`](crate::Command::LocatePayloads) gives an inline payload
-//!   locations. It checks them as a commit does, and a payload never becomes inline again.
+//! - The row exists exactly as long as the record of the payload has no location.
+//! - Only [`Command::LocatePayloads`](crate::Command::LocatePayloads) gives such a payload
+//!   locations. It checks them as a commit does, and a payload never loses all of them again.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted};
-use tiermem_proto::{GroupKey, Location, PayloadId, codec};
+use tiermem_proto::{
+    BootId, FileId, GroupKey, Location, Membership, NodeId, PayloadId, SegmentId, codec,
+};
 use tiermem_storage::Result;
-use tiermem_storage::index::IndexRead;
+use tiermem_storage::index::{IndexRead, Transaction};
 
 use crate::copies::has_local_copy_count;
 use crate::counter::Counter;
@@ -26,20 +31,22 @@ use crate::{PayloadRecord, Slot};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InlineRow {
     pub group: GroupKey,
+    /// Empty if the payload is attached.
     pub data: Bytes,
 }
 
-/// An inline payload with its bytes. Its object may have been deleted and await collection.
+/// A payload without a location. Its object may have been deleted and await collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct InlinePayload {
     pub group: GroupKey,
     pub slot: Slot,
     pub record: PayloadRecord,
-    pub data: Bytes,
+    /// `None` if the payload is attached.
+    pub inline_data: Option<Bytes>,
 }
 
-/// The fsynced copies that a write-back has made of one inline payload. It names no group, because
+/// The fsynced copies of one unlocated payload. It names no group, because
 /// a delayed entry would return that name to the log after its erasure.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PayloadLocations {
@@ -47,12 +54,31 @@ pub struct PayloadLocations {
     pub slot: Slot,
     /// The ID that was copied.
     pub id: PayloadId,
-    /// Three segments on distinct nodes.
+    /// Three segments on distinct nodes, or results of [`create_lost_location`].
     pub locations: Vec<Location>,
 }
 
+/// Stands for a copy on `node` that was lost before it had a location. Its file never exists, and is
+/// damaged from the start, so repair and health checks treat it like any other lost copy.
+pub fn create_lost_location(node: NodeId) -> Location {
+    let segment = SegmentId { node, boot: BootId([0xFF; 16]), sequence: 0 };
+    Location { file: FileId::Segment(segment), offset: 0 }
+}
+
+/// Selects the `segments` to which the shard accepts a new reference.
+pub fn select_referenceable_segments(
+    index: &dyn IndexRead,
+    membership: &Membership,
+    segments: BTreeSet<SegmentId>,
+) -> Result<BTreeSet<SegmentId>> {
+    let mut writer = Writer::open(Transaction::new(index), membership)?;
+    let select =
+        |id| writer.can_reference_segment(id).map(|is_open| is_open.then_some(id)).transpose();
+    segments.into_iter().filter_map(select).collect()
+}
+
 impl PayloadRecord {
-    /// Whether the bytes are in the rows of the shard, and in no segment or pack yet.
+    /// Whether the payload is attached or inline, and has no location yet.
     pub fn is_inline(&self) -> bool {
         self.locations.is_empty()
     }
@@ -66,15 +92,32 @@ fn encode_key(slot: Slot) -> Key {
 
 fn join_record(index: &dyn IndexRead, slot: Slot, row: InlineRow) -> Result<InlinePayload> {
     let record = get_referenced_payload(index, &keys::encode_payload(&row.group, slot))?;
-    Ok(InlinePayload { group: row.group, slot, record, data: row.data })
+    Ok(InlinePayload {
+        group: row.group,
+        slot,
+        record,
+        inline_data: Some(row.data).filter(|data| !data.is_empty()),
+    })
 }
 
-/// Reads the payload in `slot`, if it is inline in `index`.
+/// Reads the payload in `slot`, if it has no location in `index`.
 pub fn get_inline_payload(index: &dyn IndexRead, slot: Slot) -> Result<Option<InlinePayload>> {
     get_row(index, &encode_key(slot))?.map(|row| join_record(index, slot, row)).transpose()
 }
 
-/// Lazily reads the inline payloads from the slot `start` on, in commit order.
+/// Reads the bytes of the payload in `slot`, if it is inline in `index`.
+pub fn get_inline_data(index: &dyn IndexRead, slot: Slot) -> Result<Option<Bytes>> {
+    let row: Option<InlineRow> = get_row(index, &encode_key(slot))?;
+    Ok(row.map(|row| row.data).filter(|data| !data.is_empty()))
+}
+
+/// The first slot from `start` on whose payload has no location.
+pub fn find_unlocated_slot(index: &dyn IndexRead, start: Slot) -> Result<Option<Slot>> {
+    let rows = RowRange::of_table(Table::InlinePayloads).starting_at(encode_key(start));
+    rows.scan(index).next().map(|row| KeyReader::new(&row?.0).read_slot()).transpose()
+}
+
+/// Lazily reads the unlocated payloads from the slot `start` on, in commit order.
 pub fn scan_inline_payloads(
     index: &dyn IndexRead,
     start: Slot,
@@ -87,8 +130,8 @@ pub fn scan_inline_payloads(
 }
 
 impl Writer<'_> {
-    pub(crate) fn add_inline_row(&mut self, group: &GroupKey, slot: Slot, data: Bytes) {
-        self.extension.inline_bytes += data.len() as u64;
+    pub(crate) fn add_inline_row(&mut self, group: &GroupKey, slot: Slot, size: u32, data: Bytes) {
+        self.extension.inline_bytes += u64::from(size);
         self.create(&encode_key(slot), &InlineRow { group: group.clone(), data });
     }
 
@@ -117,12 +160,18 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Skips each payload that is no longer inline, or whose segments take no new reference. The
-    /// latter stays inline, so the next write-back copies it again.
+    /// Skips each payload that has locations, or whose segments take no new reference. The leader copies
+    /// the latter again.
     pub(crate) fn locate_payloads(&mut self, payloads: Vec<PayloadLocations>) -> Result<()> {
         for PayloadLocations { slot, id, locations } in payloads {
             let Some(row) = self.rows.get(&encode_key(slot))? else { continue };
-            if !self.can_reference_copies(&locations)? {
+            let is_lost = |location: &&Location| {
+                location.holder().map(create_lost_location) == Some(**location)
+                    && self.extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS)
+            };
+            let lost_locations = Vec::from_iter(locations.iter().filter(is_lost).copied());
+            let copies = locations.iter().filter(|location| !lost_locations.contains(location));
+            if !self.can_reference_segments(copies)? || !has_local_copy_count(&locations) {
                 continue;
             }
             let (group, _) = codec::decode_prefix::<GroupKey>(&row)?;
@@ -134,6 +183,7 @@ impl Writer<'_> {
             for location in &locations {
                 self.add_reference(location, slot, record.size)?;
             }
+            lost_locations.iter().try_for_each(|location| self.mark_damaged(location.file))?;
             self.remove_inline_row(slot, record.size)?;
             self.put(&key, &PayloadRecord { locations, ..record });
         }
@@ -141,11 +191,18 @@ impl Writer<'_> {
     }
 
     pub(crate) fn can_reference_copies(&mut self, locations: &[Location]) -> Result<bool> {
-        for segment in locations.iter().filter_map(Location::segment) {
+        Ok(self.can_reference_segments(locations.iter())? && has_local_copy_count(locations))
+    }
+
+    fn can_reference_segments<'a>(
+        &mut self,
+        locations: impl Iterator<Item = &'a Location>,
+    ) -> Result<bool> {
+        for segment in locations.filter_map(Location::segment) {
             if !self.can_reference_segment(segment)? && !is_planted(Bug::UnfencedWriteBack) {
                 return Ok(false);
             }
         }
-        Ok(has_local_copy_count(locations))
+        Ok(true)
     }
 }

@@ -7,7 +7,7 @@
 //! Invariants that [`apply`] enforces:
 //! - Versions and epochs come from one counter and are never reused.
 //! - No change leaves a payload with fewer than three local copies on distinct nodes, unless it
-//!   has an archive copy, or is inline and so part of the rows of every replica.
+//!   has an archive copy, or awaits its locations.
 //! - A new reference to a segment needs a holder that has rejoined with the segment's boot and has
 //!   not fenced it. A new reference to a pack needs the open attempt that wrote it. A fenced file
 //!   without references is thus released for ever.
@@ -63,7 +63,8 @@ pub use dram_entries::DramEntries;
 pub use entry::{decode_entry, encode_entry};
 pub use files::is_pack_released;
 pub use inline_payloads::{
-    InlinePayload, PayloadLocations, get_inline_payload, scan_inline_payloads,
+    InlinePayload, PayloadLocations, create_lost_location, find_unlocated_slot, get_inline_data,
+    get_inline_payload, scan_inline_payloads, select_referenceable_segments,
 };
 pub use range_deletion::RangeDeletion;
 pub use record::*;

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::{
     compute_namespace_end, compute_scan_end, decode_group_name, resolve_in_namespace,
 };
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{GroupKey, KeyRange, Membership, api};
 use tiermem_storage::index::{IndexRead, Rows};
 use tiermem_storage::{Result, StorageError};
@@ -41,10 +43,15 @@ pub struct Lineage {
 }
 
 /// Whether the shard can split at `key` now. It cannot while it is being trimmed, so that its
-/// counters describe one range, or while its voters change.
+/// counters describe one range, or while its voters change. Nor can it while payloads have no location,
+/// because only the replicas of this shard know their copies.
 pub fn can_split(index: &dyn IndexRead, membership: &Membership, key: &[u8]) -> Result<bool> {
     let row = rows::get_shard_row(index)?;
+    let may_have_attachments = row.extension.inline_bytes > 0
+        && row.extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS)
+        && !is_planted(Bug::SplitBeforeLocations);
     Ok(row.record.range.can_split_at(key)
+        && !may_have_attachments
         && row.collector.trimmed_range.is_none()
         && membership.outgoing_voters.is_empty())
 }

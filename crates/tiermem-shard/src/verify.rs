@@ -423,8 +423,12 @@ fn verify_inline_payloads(
     check_equal("inline_bytes", query::get_shard_extension(index)?.inline_bytes, expected_bytes)?;
     let mut stored = BTreeMap::new();
     for payload in crate::scan_inline_payloads(index, Slot::default()) {
-        let crate::InlinePayload { group, slot, data, .. } = payload?;
-        stored.insert(slot, (group, data.len() as u32, codec::compute_checksum(&data)));
+        let crate::InlinePayload { group, slot, record, inline_data } = payload?;
+        let (size, checksum) = match inline_data {
+            Some(data) => (data.len() as u32, codec::compute_checksum(&data)),
+            None => (record.size, record.checksum),
+        };
+        stored.insert(slot, (group, size, checksum));
     }
     check_equal("the table of inline payloads", stored, expected)
 }

@@ -220,6 +220,8 @@ impl<'a> PayloadCopier<'a> {
         keys: ChangedKeys,
     ) -> Result<()> {
         (self.copied_bytes, self.last_error) = (0, None);
+        // The replica forgets them long before a round ends.
+        let attached_copies = self.host.shard.attachments.copies.lock().clone();
         let keys = keys.zip(self.unread_keys.replace(BTreeSet::new())).map(|(mut keys, unread)| {
             keys.extend(unread);
             keys
@@ -231,14 +233,14 @@ impl<'a> PayloadCopier<'a> {
         loop {
             let rows = snapshot.cloned().unwrap_or_else(|| self.host.take_snapshot());
             let (page, range) = (cursor.read_page(&rows)?, query::get_shard(&rows)?.range);
-            drop(rows);
             if page.is_empty() {
                 break;
             }
             for (key, value) in page {
                 let hash = xxh3_128(&key);
-                let fresh = value.map(|value| decode_fresh_payload(&key, &value)).transpose()?;
-                let Some((group, payload)) = fresh.flatten() else {
+                let fresh =
+                    value.map(|value| decode_fresh_payload(&rows, &key, &value)).transpose()?;
+                let Some((group, mut payload)) = fresh.flatten() else {
                     self.copies.set_position(hash, None);
                     continue;
                 };
@@ -249,9 +251,11 @@ impl<'a> PayloadCopier<'a> {
                 } else if !self.copies.positions.contains_key(&hash)
                     && range.contains(group.as_bytes())
                 {
+                    attached_copies.add_location(&mut payload);
                     pending.push(FreshRow { key: Bytes::copy_from_slice(&key), group, payload });
                 }
             }
+            drop(rows);
             if snapshot.is_none() && pending.len() >= FETCH_PAYLOAD_COUNT {
                 self.copy_rows(uploader, &std::mem::take(&mut pending)).await?;
             }
@@ -335,9 +339,11 @@ impl<'a> PayloadCopier<'a> {
                 return Ok(false);
             }
         }
-        let current = self.host.take_snapshot().get(key)?;
-        let current = current.map(|value| decode_fresh_payload(key, &value)).transpose()?.flatten();
-        Ok(current.is_some_and(|(_, current)| current == *payload))
+        let rows = self.host.take_snapshot();
+        let current = rows.get(key)?;
+        let current =
+            current.map(|value| decode_fresh_payload(&rows, key, &value)).transpose()?.flatten();
+        Ok(current.is_some_and(|(_, current)| current == *payload && !current.is_inline()))
     }
 
     /// Copies the lost payloads of `rows` from earlier backups, and returns the number of those that remain
@@ -350,7 +356,7 @@ impl<'a> PayloadCopier<'a> {
     ) -> Result<usize> {
         let (range, mut lost) = (query::get_shard(rows)?.range, BTreeMap::new());
         for key in std::mem::take(&mut self.lost_keys) {
-            let fresh = rows.get(&key)?.map(|value| decode_fresh_payload(&key, &value));
+            let fresh = rows.get(&key)?.map(|value| decode_fresh_payload(rows, &key, &value));
             if let Some((group, payload)) = fresh.transpose()?.flatten()
                 && range.contains(group.as_bytes())
                 && self.copies.find_location(&key).is_none()

@@ -73,7 +73,7 @@ pub(super) async fn write_rows(
         let is_last_page = page.is_empty();
         for (key, value) in page.into_iter().filter(|(key, _)| is_exported(key)) {
             let export = |value| export_row(rows, &key, value, || copies.find_location(&key));
-            let value = value.map(export).transpose()?;
+            let value = value.map(export).transpose()?.flatten();
             block_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
             block.push((key, value));
             if block_bytes >= BLOCK_BYTES {

@@ -4,7 +4,8 @@
 //! one more. Each read causes such a response, so a follower on a slow link would be sent 1 MiB for
 //! each read; see `journal/design/queue-bounds.md`. Invariants:
 //!
-//! - At most about [`WINDOW_BYTES`] of entries, or two larger entries, are unacknowledged.
+//! - At most about [`WINDOW_BYTES`] of entries and attachments, or two larger entries, are
+//!   unacknowledged.
 //! - Entries are sent again only after a response to an append. A loss is found by empty appends.
 
 use raft::ProgressState;
@@ -20,11 +21,6 @@ pub(super) const MAX_APPEND_COUNT: usize = 256;
 const WINDOW_BYTES: u64 = 2 << 20;
 
 impl Replica {
-    /// The size of the retained entries that the slowest member has not acknowledged to this leader.
-    pub fn measure_max_lag_bytes(&self) -> u64 {
-        self.raw.store().measure_bytes_after(self.compute_replicated_index())
-    }
-
     /// The index that all members have acknowledged to the leader. No guarantee depends on it.
     pub(super) fn compute_replicated_index(&self) -> u64 {
         if !self.is_leader() {
@@ -38,10 +34,11 @@ impl Replica {
     /// Converts [`WINDOW_BYTES`] to the message count that raft-rs enforces. It must run before
     /// raft-rs handles acknowledgements, and after the log has grown.
     pub(super) fn resize_windows(&mut self) {
-        for node in self.peers.keys() {
-            let acknowledged_index = self.get_acknowledged_index(*node);
-            let is_lagging =
-                self.raw.store().measure_bytes_after(acknowledged_index) > WINDOW_BYTES;
+        for (node, peer) in &mut self.peers {
+            let acknowledged_index = peer.acknowledged.get().map_or(0, |(_, index)| index);
+            let lag_bytes = self.raw.store().measure_bytes_after(acknowledged_index)
+                + peer.attachments.acknowledge_appends(acknowledged_index);
+            let is_lagging = lag_bytes > WINDOW_BYTES;
             if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0.into()) {
                 progress.ins.set_cap(match is_lagging {
                     true => (WINDOW_BYTES / MAX_APPEND_BYTES) as usize,

@@ -1,6 +1,7 @@
 //! The replica: its inputs from the driver, and its queries.
 
 mod core_quorum;
+mod attachments;
 mod floor;
 mod flow;
 mod idle;
@@ -15,7 +16,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+pub(crate) use attachments::remove_attachment;
+pub use attachments::{AttachmentWrite, Proposal, has_attachment};
 pub use idle::IDLE_TICK_DIVISOR;
 pub use output::{CommittedCommand, LogUpdate, Output};
 use protobuf::Message as _;
@@ -44,8 +46,8 @@ const MAX_UPDATE_TICKS: u64 = 40;
 const PROBE_INTERVAL_TICKS: u64 = 40;
 /// A member that trails the commit index by more entries is not caught up.
 const MAX_READY_LAG: u64 = 256;
-/// The retention of entries that all members have. With inline payloads, a longer one would take
-/// memory and make the shared log rewrite them, only to spare a rolled-back disk a snapshot.
+/// The retention of entries that all members have. A longer one would take memory and make the shared
+/// log rewrite them, only to spare a rolled-back disk a snapshot.
 const MAX_REPLICATED_BYTES: u64 = 64 << 10;
 
 /// The identity of a replica.
@@ -67,6 +69,8 @@ struct PendingUpdate {
     start_tick: u64,
     last_ready_number: u64,
     has_snapshot: bool,
+    commit_index: u64,
+    is_durable: bool,
     messages: Vec<(NodeId, Envelope)>,
 }
 
@@ -91,6 +95,9 @@ pub struct Replica {
     reads: reads::Reads,
     preferred_quorum: preferred_quorum::PreferredQuorum,
     pending_updates: VecDeque<PendingUpdate>,
+    /// The token of the latest update.
+    update_count: u64,
+    attachments: attachments::Attachments,
     must_clear_stored_entries: bool,
     /// The `replicated_index` in the latest message of a leader.
     announced_replicated_index: u64,
@@ -108,8 +115,12 @@ impl Replica {
     ) -> Self {
         let mut core = core_quorum::CoreState::default();
         core.record_changes(&entries);
+        let attachments = attachments::Attachments::new(hard_state.commit);
+        // That entry may hold the only local copy of its attachment.
+        let ends_with_applied_entry =
+            entries.last().is_some_and(|e| (e.term, e.index) == (applied.term, applied.index));
         let log = MemoryLog::recover(&applied, hard_state, entries);
-        let must_clear_stored_entries = log.is_empty();
+        let must_clear_stored_entries = log.is_empty() && !ends_with_applied_entry;
         let config = raft::Config {
             id: options.node.0.into(),
             applied: applied.index,
@@ -148,6 +159,8 @@ impl Replica {
             reads: Default::default(),
             preferred_quorum: Default::default(),
             pending_updates: VecDeque::new(),
+            update_count: 0,
+            attachments,
             must_clear_stored_entries,
             announced_replicated_index: 0,
             output: Output::default(),
@@ -256,7 +269,7 @@ impl Replica {
         desired_voters: &[NodeId],
         count_zone_excess: &dyn Fn(&[NodeId]) -> usize,
     ) {
-        self.send_deferred_appends(&[]);
+        self.send_due_appends();
         if !self.admit_tick(desired_voters) {
             return;
         }
@@ -319,8 +332,12 @@ impl Replica {
 
     /// Appends `commands`, none of which is empty, and returns the index of the first. `None`
     /// means that they had no effect, because this replica does not lead or is overloaded.
-    pub fn propose(&mut self, commands: impl IntoIterator<Item = Bytes>) -> Option<u64> {
-        let entries = commands.into_iter().map(|data| Entry { data, ..Entry::default() });
+    pub fn propose(&mut self, commands: impl IntoIterator<Item = Proposal>) -> Option<u64> {
+        let entries = (commands.into_iter()).map(|Proposal { data, attachment }| Entry {
+            data,
+            context: attachment,
+            ..Entry::default()
+        });
         self.propose_entries(entries.collect())
     }
 
@@ -371,7 +388,8 @@ impl Replica {
     /// Returns the new first index if it changed.
     pub fn truncate_log(&mut self, flushed_index: u64, retained_bytes: u64) -> Option<u64> {
         let previous_index = self.first_index();
-        let max_index = flushed_index.min(self.raw.raft.raft_log.persisted);
+        let logged_index = self.attachments.get_first_unlogged_index().map_or(u64::MAX, |i| i - 1);
+        let max_index = flushed_index.min(self.raw.raft.raft_log.persisted).min(logged_index);
         self.raw.mut_store().truncate(max_index, retained_bytes);
         let replicated_index = max_index.min(self.compute_replicated_index());
         self.raw.mut_store().truncate(replicated_index, MAX_REPLICATED_BYTES);
@@ -440,6 +458,7 @@ impl Replica {
                 None
             };
         match if can_change { self.plan_core_step(step) } else { step } {
+            Some(Step::Propose(Change::LeaveJoint)) if !self.can_leave_joint_configuration() => {}
             Some(Step::Propose(change)) => {
                 let data = change.to_raft().write_to_bytes().expect("encoding cannot fail");
                 let index = self.propose_entries(vec![Entry {

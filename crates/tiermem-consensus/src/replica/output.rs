@@ -8,7 +8,8 @@ use raft::eraftpb::{Entry, EntryType, HardState, Message, MessageType};
 use tiermem_proto::codec::{self, DecodeError};
 use tiermem_proto::{Membership, NodeId};
 
-use super::{PendingUpdate, ReadId, Replica};
+use super::attachments::remove_committed_attachments;
+use super::{AttachmentWrite, ReadId, Replica};
 use crate::configuration::Change;
 use crate::message::{Body, RaftMessage};
 use crate::{Envelope, Tombstone};
@@ -20,6 +21,8 @@ pub struct Output {
     pub messages: Vec<(NodeId, Envelope)>,
     /// Write and fsync this, in order, then call [`Replica::confirm_update`].
     pub log_update: Option<LogUpdate>,
+    /// Write and fsync this, then call [`Replica::finish_attachment_write`].
+    pub attachment_write: Option<AttachmentWrite>,
     /// Apply these, and store [`Replica::applied`] atomically with their effects.
     pub commands: Vec<CommittedCommand>,
     /// These reads may use the state machine once `commands` have been applied.
@@ -32,7 +35,7 @@ pub struct Output {
 }
 
 /// A change of the stored log.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct LogUpdate {
     /// Identifies the update in [`Replica::confirm_update`]. Unique across replicas.
     pub token: (u64, u64),
@@ -44,6 +47,18 @@ pub struct LogUpdate {
     pub entries: Vec<Entry>,
     /// The current term, vote and commit index.
     pub hard_state: HardState,
+}
+
+impl LogUpdate {
+    /// Adds the effect of the `next` update.
+    pub(super) fn merge(&mut self, next: Self) {
+        let end_index = next.entries.first().map_or(u64::MAX, |entry| entry.index);
+        self.entries.retain(|entry| !next.clears_entries && entry.index < end_index);
+        self.entries.extend(next.entries);
+        self.needs_index_flush |= next.needs_index_flush;
+        self.clears_entries |= next.clears_entries;
+        (self.token, self.hard_state) = (next.token, next.hard_state);
+    }
 }
 
 /// A command to apply.
@@ -64,8 +79,10 @@ impl Replica {
     /// [`Replica::has_output`] holds. An error means that the log is damaged.
     pub fn poll(&mut self) -> Result<Output, DecodeError> {
         self.start_requested_round();
-        if self.raw.has_ready() {
+        self.dequeue_updates();
+        if self.has_output() {
             self.process_ready()?;
+            self.dequeue_updates();
         }
         self.complete_reads();
         Ok(std::mem::take(&mut self.output))
@@ -73,14 +90,20 @@ impl Replica {
 
     /// Whether [`Replica::poll`] has more work without a new input.
     pub fn has_output(&self) -> bool {
-        self.raw.has_ready()
+        self.raw.has_ready() || self.attachments.is_log_write_requested
     }
 
     /// Reports that the update with `token`, and all earlier ones, are durable.
     pub fn confirm_update(&mut self, (instance, token): (u64, u64)) {
-        while instance == self.instance
-            && let Some(update) = self.pending_updates.pop_front_if(|update| update.token <= token)
-        {
+        let is_confirmed = |other| instance == self.instance && other <= token;
+        for update in self.pending_updates.iter_mut().take_while(|u| is_confirmed(u.token)) {
+            (update.is_durable, self.attachments.logged_commit_index) = (true, update.commit_index);
+        }
+        self.complete_durable_updates();
+    }
+
+    pub(super) fn complete_durable_updates(&mut self) {
+        while let Some(update) = self.pending_updates.pop_front_if(|update| update.is_durable) {
             self.raw.on_persist_ready(update.last_ready_number);
             self.timeouts.write_ticks = self.tick_count - update.start_tick;
             self.output.messages.extend(update.messages);
@@ -105,21 +128,17 @@ impl Replica {
         // Otherwise a power cut could bring back a configuration whose members are long gone.
         let commits_configuration = (ready.committed_entries().iter())
             .any(|entry| entry.get_entry_type() == EntryType::EntryConfChangeV2);
-        if ready.must_sync() || commits_configuration {
-            self.output.log_update = Some(LogUpdate {
-                token: (self.instance, number),
+        let needs_log_write =
+            std::mem::take(&mut self.attachments.is_log_write_requested) || commits_configuration;
+        if ready.must_sync() || needs_log_write {
+            let update = LogUpdate {
                 needs_index_flush: has_snapshot,
                 clears_entries: std::mem::take(&mut self.must_clear_stored_entries) | has_snapshot,
                 entries: ready.take_entries(),
                 hard_state: self.raw.raft.hard_state(),
-            });
-            self.pending_updates.push_back(PendingUpdate {
-                token: number,
-                start_tick: self.tick_count,
-                last_ready_number: number,
-                has_snapshot,
-                messages: Vec::new(),
-            });
+                ..LogUpdate::default()
+            };
+            self.queue_update(update, number, needs_log_write);
         }
         let mut offered_followers = Vec::new();
         let mut messages = ready.take_messages();
@@ -182,9 +201,12 @@ impl Replica {
                 self.observe_role();
                 self.output.removal = Some(Tombstone { index, term });
             }
-        } else if !context.is_empty() {
+        } else if data.is_empty() && !context.is_empty() {
             self.applied.apply_rejoin(index, codec::decode(&context)?);
         } else if !data.is_empty() {
+            if !context.is_empty() {
+                self.raw.mut_store().remove_attachment(index);
+            }
             let membership = self.applied.membership.clone();
             self.output.commands.push(CommittedCommand { index, term, data, membership });
         }
@@ -198,7 +220,14 @@ impl Replica {
         peers.map(|peer| self.seal(*peer, Body::Veto(entry))).collect()
     }
 
-    pub(super) fn send_raft_message(&mut self, message: Message) {
+    pub(super) fn send_raft_message(&mut self, mut message: Message) {
+        let attached_bytes = remove_committed_attachments(&mut message);
+        if attached_bytes > 0
+            && let Some(peer) = self.peers.get_mut(&NodeId(message.to as u32))
+        {
+            peer.attachments
+                .record_append(message.index + message.entries.len() as u64, attached_bytes);
+        }
         let message = self.seal_raft_message(message);
         self.output.messages.push(message);
     }

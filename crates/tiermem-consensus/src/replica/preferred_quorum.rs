@@ -1,5 +1,6 @@
 //! A leader sends at once only to the voters that it needs for a quorum. The other, lazy voters get
-//! one merged append in each tick, which saves them most wake-ups and fsyncs.
+//! one merged append in each tick, which saves them most wake-ups and fsyncs. It has only the
+//! committed ones among the attached entries, so they get no attachment.
 //!
 //! Invariant: this only delays messages, on which no guarantee depends. No voter is lazy unless the
 //! preferred ones can form a quorum by themselves.
@@ -7,15 +8,18 @@
 use std::collections::BTreeMap;
 
 use raft::ProgressState;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{Entry, Message, MessageType};
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{NodeId, VOTER_COUNT};
 
-use super::Replica;
+use super::{Replica, has_attachment, remove_attachment};
 use crate::RecoveryState;
 
 const PREFERRED_COUNT: usize = VOTER_COUNT / 2;
 /// An append that has grown to this size is sent without waiting for the tick.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
+/// One stalled write says little about the next one.
+const MAX_OVERDUE_TICKS: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct PreferredQuorum {
@@ -23,6 +27,8 @@ pub(super) struct PreferredQuorum {
     ranked_peers: Vec<NodeId>,
     /// The append that waits for each lazy voter, and the size of its entries.
     pub deferred_appends: BTreeMap<NodeId, (Message, usize)>,
+    /// The persisted index at an earlier tick, and the tick from which its entries are overdue.
+    overdue_deadline: (u64, u64),
 }
 
 impl Replica {
@@ -56,9 +62,11 @@ impl Replica {
             })
     }
 
-    /// Sends the deferred appends now. The driver calls it when a proposal is late.
+    /// Sends the deferred appends now. The driver calls it when a proposal is late. Further copies of an
+    /// attachment cannot help while this leader waits for its own write.
     pub fn hedge_proposals(&mut self) {
-        self.send_deferred_appends(&[]);
+        let log = &self.raw.raft.raft_log;
+        self.send_append_prefixes(if log.persisted > log.committed { u64::MAX } else { 0 });
     }
 
     /// Tells all members of the commit index now, if this replica leads.
@@ -81,6 +89,54 @@ impl Replica {
         }
     }
 
+    /// Sends the deferred appends of one tick. An attachment is sent only if its entry is uncommitted a
+    /// whole tick after this leader has stored it, or as long after that as a write takes.
+    pub(super) fn send_due_appends(&mut self) {
+        let (index, due_tick) = self.preferred_quorum.overdue_deadline;
+        let is_due = self.tick_count >= due_tick;
+        if is_due {
+            let next_tick = self.tick_count + self.timeouts.write_ticks.min(MAX_OVERDUE_TICKS);
+            self.preferred_quorum.overdue_deadline = (self.raw.raft.raft_log.persisted, next_tick);
+        }
+        self.send_append_prefixes(if is_due { index } else { 0 });
+    }
+
+    fn send_append_prefixes(&mut self, overdue_index: u64) {
+        for (to, (message, size_bytes)) in
+            std::mem::take(&mut self.preferred_quorum.deferred_appends)
+        {
+            self.send_append_prefix(to, message, size_bytes, overdue_index);
+        }
+    }
+
+    /// Sends `message` up to its first uncommitted attachment above `overdue_index`, and defers the rest.
+    fn send_append_prefix(
+        &mut self,
+        to: NodeId,
+        mut message: Message,
+        mut size_bytes: usize,
+        overdue_index: u64,
+    ) {
+        message.commit = self.raw.raft.raft_log.committed;
+        let due_index = message.commit.max(overdue_index);
+        let must_wait = |entry: &Entry| entry.index > due_index && has_attachment(entry);
+        let Some(count) = message.entries.iter().position(must_wait) else {
+            if is_planted(Bug::DetachedHedge) {
+                message.entries.iter_mut().for_each(remove_attachment);
+            }
+            return self.send_raft_message(message);
+        };
+        if count > 0 {
+            let mut entries = message.take_entries().into_vec();
+            let rest = entries.split_off(count);
+            let Entry { index, term: log_term, .. } = entries[count - 1];
+            size_bytes -= measure_entries(&entries);
+            self.send_raft_message(Message { entries: entries.into(), ..message.clone() });
+            message = Message { index, log_term, entries: rest.into(), ..message };
+        }
+        self.preferred_quorum.deferred_appends.insert(to, (message, size_bytes));
+    }
+
     /// Sends `messages`, but defers the appends for lazy voters.
     pub(super) fn send_leader_messages(&mut self, messages: Vec<Message>) {
         if messages.is_empty() {
@@ -101,7 +157,7 @@ impl Replica {
     }
 
     fn defer_append(&mut self, to: NodeId, mut message: Message) {
-        let mut size_bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
+        let mut size_bytes = measure_entries(&message.entries);
         match self.preferred_quorum.deferred_appends.remove(&to) {
             Some((mut earlier, earlier_bytes))
                 if earlier.index + earlier.entries.len() as u64 == message.index =>
@@ -116,7 +172,11 @@ impl Replica {
         if size_bytes < MAX_DEFERRED_BYTES {
             self.preferred_quorum.deferred_appends.insert(to, (message, size_bytes));
         } else {
-            self.send_raft_message(message);
+            self.send_append_prefix(to, message, size_bytes, 0);
         }
     }
+}
+
+fn measure_entries(entries: &[Entry]) -> usize {
+    entries.iter().map(|entry| entry.data.len()).sum()
 }

@@ -61,7 +61,7 @@ impl Group {
     }
 
     pub fn propose_command(&mut self, node: NodeId) {
-        if self.get_replica(node).propose([Bytes::from_static(b"command")]).is_none() {
+        if self.get_replica(node).propose([Bytes::from_static(b"command").into()]).is_none() {
             self.lines.push(format!("n{node} refuses the proposal"));
         }
     }

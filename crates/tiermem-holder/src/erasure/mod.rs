@@ -210,6 +210,7 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     }
     let deletions = replicas::Deletions::load(store).await?;
     replicas::wait_for_collection(store).await?;
+    replicas::wait_for_attachments(store).await?;
     replicas::redact_results(store).await?;
     futures::try_join!(
         segments::erase_segments(store, &deletions),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use tiermem_proto::{GroupKey, KeyRange, Result, ShardId};
@@ -83,6 +84,20 @@ pub(super) async fn wait_for_collection(store: &PayloadStore) -> Result<()> {
         Ok(shard.open_attempts.first().map_or(end, |epoch| epoch.0)..end)
     })
     .await
+}
+
+/// Waits until the replicas neither pin nor write the attachments of their applied entries.
+pub(super) async fn wait_for_attachments(store: &PayloadStore) -> Result<()> {
+    let mut ends = BTreeMap::new();
+    let describe_wait = || {
+        let mut shards = store.replicas.list_data_shards();
+        shards.retain(|shard| {
+            let end = *ends.entry(shard.id).or_insert(shard.get_view().applied.index);
+            shard.attachments.released_index.load(Ordering::Acquire) < end
+        });
+        Ok(shards.first().map(|s| format!("waits until shard {} has located its payloads", s.id)))
+    };
+    wait_until_done(store, describe_wait).await
 }
 
 /// Blanks the messages of the recorded refusals. They are not stored by group, so it takes all.

@@ -47,7 +47,7 @@ pub async fn request_compaction(
 /// Returns once no segment file has a payload or a name of `deletions`.
 pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deletions) -> Result<()> {
     store.erasure.set_activity("searches its segments");
-    store.inline.wait_for_running_copies().await;
+    store.write_backs.wait_for_completion().await;
     // A segment that opens after the listing has only later writes.
     let listed = store.segments.list_segments();
     store.segments.seal_open_segments().await?;

@@ -129,7 +129,7 @@ impl NodeService {
         let node = Node::open(self.options.clone(), self.environment.clone(), record).await?;
         let is_founding_boot =
             self.genesis.get().is_some_and(|genesis| genesis.boots.contains(&self.options.boot));
-        start_subsystems(&node, &self.options, is_founding_boot)?;
+        start_subsystems(&node, &self.options, is_founding_boot).await?;
         assert!(self.node.set(node).is_ok(), "the node became a member twice");
         Ok(())
     }

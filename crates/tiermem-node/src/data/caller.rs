@@ -1,6 +1,7 @@
 //! Binds a write to the tenant that made it, and never to a later tenant of the same name.
 //! A write is proposed only while the token of its caller is valid.
 
+use bytes::Bytes;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{Error, Result, api};
 use tiermem_replica::Shard;
@@ -32,10 +33,11 @@ impl Node {
         &self,
         shard: &Shard,
         entry: Vec<u8>,
+        attachment: Bytes,
         token_id: Option<u64>,
     ) -> Result<Outcome> {
         let proposal = self.member.cluster.run_with_map(|map| {
-            map.access.check_token(token_id).map(|()| shard.propose_encoded(entry))
+            map.access.check_token(token_id).map(|()| shard.propose_encoded(entry, attachment))
         });
         proposal?.await
     }

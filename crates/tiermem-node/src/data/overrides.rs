@@ -85,7 +85,9 @@ pub(crate) async fn set_overrides(
             quota.check_space(node, accounting::measure_namespace(tenant, &request.namespace))?;
         }
         reach_failpoint(node.member.id, "Overrides.before_proposal").await;
-        propose_write(node, &shard, shard_version, scope, id, &command).await.map(drop)
+        propose_write(node, &shard, shard_version, scope, id, &command, Default::default())
+            .await
+            .map(drop)
     };
     let leadership = node.migrator.get_leadership(&shard)?;
     let (pin, mut leaders) = (node.migrator.begin_pending_pin(), BTreeSet::new());

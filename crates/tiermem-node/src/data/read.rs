@@ -216,7 +216,7 @@ impl Reader {
                 if plan.is_err() {
                     reach_failpoint(node.member.id, "Read.after_refusal").await;
                 }
-                return Ok(Some(self.inject_faults(plan?).await));
+                return Ok(Some(self.finish_plan(plan?).await));
             }
             let (plan_bytes, cost) = (planner.get_plan_bytes(), planner.get_cost());
             if cost <= SMALL_CALL_BYTES {
@@ -232,8 +232,12 @@ impl Reader {
         }
     }
 
-    /// Runs the planted bugs and the failpoint that follow the planning of a read.
-    async fn inject_faults(&self, mut plan: ReadPlan) -> ReadPlan {
+    /// Adds the local locations of attached payloads, which the replica forgets soon after an overwrite.
+    /// Then it runs the planted bugs and the failpoint that follow the planning of a read.
+    async fn finish_plan(&self, mut plan: ReadPlan) -> ReadPlan {
+        for slice in plan.slices.iter_mut().filter(|slice| slice.payload.is_inline()) {
+            self.shard.attachments.copies.lock().add_location(&mut slice.payload);
+        }
         if is_planted(Bug::DramKeyedByName) {
             key_slices_by_name(&plan.response, &mut plan.slices);
         }

@@ -175,7 +175,11 @@ impl<'a> TtlStart<'a> {
             return Ok(());
         }
         let command = Command::RaiseTtlStart { group: self.group.clone(), time };
-        match self.node.propose_following_split(self.shard, version, &command, None).await? {
+        match self
+            .node
+            .propose_following_split(self.shard, version, &command, Default::default(), None)
+            .await?
+        {
             Outcome::Write(WriteOutcome::Refused(error)) => Err(error),
             _ => Ok(()),
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
@@ -100,10 +101,11 @@ pub(super) async fn propose_write(
     scope: TenantScope,
     request: api::RequestId,
     command: &Command,
+    attachment: Bytes,
 ) -> Result<WriteOutcome> {
     check_request_age(node, request).await?;
     match node
-        .propose_following_split(shard, shard_version, command, scope.token_id)
+        .propose_following_split(shard, shard_version, command, attachment, scope.token_id)
         .await
         .map_err(|error| error.with_request_id(request))?
     {
@@ -136,7 +138,7 @@ pub(crate) async fn delete_namespace(
         guard: scope.create_guard(ContentDigest::of_namespace_deletion(&request.namespace)).into(),
     };
     let version = node.member.check_index(shard.get_cluster_version())?;
-    let outcome = propose_write(node, &shard, version, scope, id, &command).await?;
+    let outcome = propose_write(node, &shard, version, scope, id, &command, Bytes::new()).await?;
     if let WriteOutcome::Applied { .. } = outcome {
         node.store.evict_namespace(&prefix);
     }

@@ -157,7 +157,7 @@ impl Node {
         let entry = encode_entry(command, self.member.check_index(shard.get_cluster_version())?);
         let mut outcome = Outcome::Done;
         let propose = async {
-            outcome = self.propose_with_token(shard, entry, token_id).await?;
+            outcome = self.propose_with_token(shard, entry, Bytes::new(), token_id).await?;
             Ok(())
         };
         match command {
@@ -210,17 +210,20 @@ impl Node {
 
     /// Proposes `command` in `shard`. A commit whose group has moved to a child follows it, because
     /// the child accepts the same payload copies, and a client may be unable to send them again.
+    /// An `attachment` cannot follow.
     pub(crate) async fn propose_following_split(
         &self,
         shard: &Shard,
         shard_version: ClusterVersion,
         command: &Command,
+        attachment: Bytes,
         token_id: Option<u64>,
     ) -> Result<Outcome> {
         let entry = encode_entry(command, shard_version);
-        let outcome = self.propose_with_token(shard, entry, token_id).await?;
+        let has_copies = attachment.is_empty();
+        let outcome = self.propose_with_token(shard, entry, attachment, token_id).await?;
         let group = match command {
-            Command::Commit(commit) => &commit.group,
+            Command::Commit(commit) if has_copies => &commit.group,
             Command::RaiseTtlStart { group, .. } => group,
             _ => return Ok(outcome),
         };

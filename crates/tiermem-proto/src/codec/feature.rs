@@ -134,6 +134,9 @@ impl Feature {
     /// Shard: the entry of a commit has tagged fields. A forwarded commit uses the version of the map.
     pub const TAGGED_COMMITS: Self = Self(ClusterVersion::V6);
 
+    /// Shard: the payloads of a commit may be attached to its entry, and get their locations later.
+    pub const ATTACHED_PAYLOADS: Self = Self(ClusterVersion::V6);
+
     /// Map: a write that continues in another shard carries its entry and the token ID of its caller.
     pub const FORWARDED_WRITE_TOKENS: Self = Self(ClusterVersion::V6);
 

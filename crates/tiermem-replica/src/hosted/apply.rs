@@ -90,7 +90,7 @@ impl HostedReplica {
             self.shard.write_with_key_log(&changes, || {
                 self.row.layers.write_changes(&**index, &changes, self.row.to_row(self.shard.id));
             });
-            self.shard.inline.apply_signal.notify_waiters();
+            self.shard.attachments.apply_signal.notify_waiters();
             if split.is_some() {
                 return Ok(split);
             }

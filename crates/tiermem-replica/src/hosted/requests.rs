@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use tiermem_consensus::ReadId;
+use tiermem_consensus::{Proposal, ReadId};
 use tiermem_proto::Error;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_shard::{Outcome, query};
@@ -34,8 +33,8 @@ impl HostedReplica {
         }
     }
 
-    pub fn queue_proposal(&mut self, data: Bytes, reply: Reply<Outcome>) {
-        self.queued_proposals.push((data, reply));
+    pub fn queue_proposal(&mut self, proposal: Proposal, reply: Reply<Outcome>) {
+        self.queued_proposals.push((proposal, reply));
     }
 
     pub fn request_read(&mut self, host: &ReplicaHost, reply: Reply<ShardSnapshot>) {
@@ -56,9 +55,10 @@ impl HostedReplica {
             replies.reverse();
         }
         let resume_count = self.resume_commands.len() as u64;
-        let first_index =
-            (self.replica.propose(self.resume_commands.iter().cloned().chain(commands)))
-                .map(|index| index + resume_count);
+        let first_index = (self
+            .replica
+            .propose(self.resume_commands.iter().cloned().map(Proposal::from).chain(commands)))
+        .map(|index| index + resume_count);
         if first_index.is_some() {
             self.resume_commands.clear();
         }

@@ -71,8 +71,11 @@ impl Lifecycle<'_> {
         if is_member && self.get_replica(id).is_some_and(|hosted| hosted.has_data()) {
             let record =
                 query::get_shard(&snapshot.keyspace.open(host.member.environment.index.snapshot()));
+            // The snapshot would clear the log, which may have the only local copy of an attachment.
+            let needs_log = self.replicas[&id].attachments.find_first_unwritten_index().is_some();
             if let Some(record) = self.halt_on_violation(id, record)?
-                && !self.fetch_successors(id, record.range.end, Some(snapshot.source))?
+                && (needs_log
+                    || !self.fetch_successors(id, record.range.end, Some(snapshot.source))?)
             {
                 if let Some(replaced) = self.catalog.pending_snapshots.insert(id, snapshot) {
                     self.discard_keyspace(replaced.keyspace);

@@ -9,7 +9,7 @@ use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
 use crate::PayloadRecord;
-use crate::inline_payloads::InlineRow;
+use crate::inline_payloads::{InlineRow, get_inline_data};
 use crate::keys::{self, KeyReader, REQUEST_BUCKET_US, RowRange, Table};
 use crate::rows::{TimeCursor, get_shard_row};
 
@@ -42,13 +42,27 @@ pub fn is_exported(key: &[u8]) -> bool {
     !local_tables.into_iter().any(|table| is_in_table(key, table))
 }
 
+/// Whether `index` has the bytes of `payload`, whose row is `key`.
+fn has_inline_data(index: &dyn IndexRead, key: &[u8], payload: &PayloadRecord) -> Result<bool> {
+    if !payload.is_inline() {
+        return Ok(false);
+    }
+    let key = Bytes::copy_from_slice(key);
+    let mut reader = KeyReader::new(&key);
+    reader.read_group()?;
+    Ok(get_inline_data(index, reader.read_slot()?)?.is_some())
+}
+
 /// Decodes a payload row, unless the payload has an archive copy, or is inline and so a row itself.
 pub fn decode_fresh_payload(
+    index: &dyn IndexRead,
     key: &Bytes,
     value: &[u8],
 ) -> Result<Option<(GroupKey, PayloadRecord)>> {
     let payload: PayloadRecord = codec::decode(value)?;
-    if payload.is_inline() || payload.locations.iter().any(|location| location.pack().is_some()) {
+    if has_inline_data(index, key, &payload)?
+        || payload.locations.iter().any(|location| location.pack().is_some())
+    {
         return Ok(None);
     }
     Ok(Some((KeyReader::new(key).read_group()?, payload)))
@@ -61,26 +75,32 @@ pub fn decode_inline_row(key: &Bytes, value: &[u8]) -> Result<Option<(Bytes, Byt
     }
     let InlineRow { group, data } = codec::decode(value)?;
     let payload_key = keys::encode_payload(&group, KeyReader::new(key).read_slot()?);
-    Ok(Some((Bytes::copy_from_slice(&payload_key), data)))
+    Ok((!data.is_empty()).then(|| (Bytes::copy_from_slice(&payload_key), data)))
 }
 
 /// Converts the `value` of the row `key` in `index`. `find_copy` locates the copy that the backup has
-/// of a payload without an archive copy.
+/// of a payload without an archive copy. Returns `None` if the backup omits the row.
 pub fn export_row(
     index: &dyn IndexRead,
     key: &[u8],
     value: Bytes,
     find_copy: impl FnOnce() -> Option<Location>,
-) -> Result<Bytes> {
+) -> Result<Option<Bytes>> {
+    // In the backup, an attached payload has a location.
+    if is_in_table(key, Table::InlinePayloads)
+        && codec::decode::<InlineRow>(&value)?.data.is_empty()
+    {
+        return Ok(None);
+    }
     if is_payload_key(key) {
         let mut payload: PayloadRecord = codec::decode(&value)?;
-        let is_inline = payload.is_inline();
+        let has_bytes = has_inline_data(index, key, &payload)?;
         payload.locations.retain(|location| location.pack().is_some());
-        if payload.locations.is_empty() && !is_inline {
+        if payload.locations.is_empty() && !has_bytes {
             let absent = || Location { file: FileId::Pack(get_absent_pack()), offset: 0 };
             payload.locations.push(find_copy().unwrap_or_else(absent));
         }
-        return Ok(codec::encode(&payload).into());
+        return Ok(Some(codec::encode(&payload).into()));
     }
     if is_in_table(key, Table::Shard) {
         let mut row = get_shard_row(index)?;
@@ -93,7 +113,7 @@ pub fn export_row(
             let floor_us = &mut row.record.request_floor_us;
             *floor_us = bucket_start_us.saturating_add(REQUEST_BUCKET_US).max(*floor_us);
         }
-        return Ok(codec::encode(&row).into());
+        return Ok(Some(codec::encode(&row).into()));
     }
-    Ok(value)
+    Ok(Some(value))
 }

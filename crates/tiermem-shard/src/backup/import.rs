@@ -90,6 +90,7 @@ impl BackupPackReferences {
         row.record.pack_bytes = packs.iter().map(|(_, file)| file.length).sum();
         row.record.usage = convert_to_cold(row.record.usage);
         count_inline_payloads(transaction, &mut row.record.usage)?;
+        row.extension.inline_bytes = row.record.usage.fresh_bytes;
         put_row(transaction, &Key::new(Table::Shard), &row);
         Ok(())
     }

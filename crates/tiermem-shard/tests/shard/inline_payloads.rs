@@ -37,7 +37,7 @@ fn list_inline_payloads(shard: &Shard) -> Vec<InlinePayload> {
 }
 
 pub fn list_inline_data(shard: &Shard) -> Vec<Bytes> {
-    list_inline_payloads(shard).into_iter().map(|payload| payload.data).collect()
+    list_inline_payloads(shard).into_iter().filter_map(|payload| payload.inline_data).collect()
 }
 
 /// Gives every inline payload the same `locations`.
@@ -134,4 +134,18 @@ fn deletions_remove_the_bytes() {
     assert_eq!(list_inline_payloads(&shard), []);
     shard.apply(write_back);
     assert_eq!(shard.get_file(locate_on_node(1)), None);
+}
+
+#[test]
+fn attached_payload_blocks_a_split_until_its_lost_copies_are_recorded() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+    shard.apply(Command::ActivateVersion(codec::version::ClusterVersion::V6));
+    let mut commit = build_inline_commit(&mut shard, &group, &[("a", "data")]);
+    commit.operations[0].get_payloads_mut()[0].inline_data = None;
+    assert!(matches!(shard.write(&commit), WriteOutcome::Applied { .. }));
+    assert!(!can_split(&*shard.snapshot(), &shard.membership, &[0x80]).unwrap());
+    let lost = [2, 3].map(|node| create_lost_location(NodeId(node)));
+    shard.apply(build_write_back(&shard, &[locate_on_node(1), lost[0], lost[1]]));
+    assert!(can_split(&*shard.snapshot(), &shard.membership, &[0x80]).unwrap());
+    assert_eq!(query::get_shard(&*shard.snapshot()).unwrap().damaged_file_count, 2);
 }

@@ -15,6 +15,7 @@ use tiermem_proto::SegmentId;
 use tokio::time::Instant;
 
 use self::overdraft::Overdraft;
+use super::pins::PinTable;
 use super::{SegmentOptions, SegmentSummary};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
@@ -41,6 +42,7 @@ struct SegmentState {
 pub(super) struct Catalog {
     options: SegmentOptions,
     segments: BTreeMap<SegmentId, SegmentState>,
+    pub pins: PinTable,
     /// Oldest first. They are not part of `used_bytes`.
     spares: VecDeque<Spare>,
     /// The bytes of files that are being deleted in steps. They are part of `used_bytes`.
@@ -66,6 +68,7 @@ impl Catalog {
         Self {
             options,
             segments: BTreeMap::new(),
+            pins: PinTable::default(),
             spares: VecDeque::new(),
             disposed_bytes: 0,
             freed_bytes: 0,
@@ -80,9 +83,15 @@ impl Catalog {
         }
     }
 
+    pub fn get_next_id(&self) -> SegmentId {
+        let SegmentOptions { node, boot, .. } = self.options;
+        SegmentId { node, boot, sequence: self.last_sequence + 1 }
+    }
+
     pub fn allocate_id(&mut self) -> SegmentId {
-        self.last_sequence += 1;
-        SegmentId { node: self.options.node, boot: self.options.boot, sequence: self.last_sequence }
+        let id = self.get_next_id();
+        self.last_sequence = id.sequence;
+        id
     }
 
     /// Adds a segment or changes its state, and resets its idle time.
@@ -198,12 +207,12 @@ impl Catalog {
     }
 
     pub fn get_summary(&self, id: SegmentId) -> Option<SegmentSummary> {
-        self.segments.get(&id).map(|state| state.summarize(id, Instant::now()))
+        self.segments.get(&id).map(|state| state.summarize(id, &self.pins, Instant::now()))
     }
 
     pub fn list_segments(&self) -> Vec<SegmentSummary> {
         let now = Instant::now();
-        self.segments.iter().map(|(id, state)| state.summarize(*id, now)).collect()
+        self.segments.iter().map(|(id, state)| state.summarize(*id, &self.pins, now)).collect()
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -327,12 +336,13 @@ impl Catalog {
 }
 
 impl SegmentState {
-    fn summarize(&self, id: SegmentId, now: Instant) -> SegmentSummary {
+    fn summarize(&self, id: SegmentId, pins: &PinTable, now: Instant) -> SegmentSummary {
         let Self { physical_bytes, is_open, last_use, last_write } = *self;
         SegmentSummary {
             id,
             physical_bytes,
             is_open,
+            is_pinned: pins.is_pinned(id),
             idle_time: now - last_use,
             write_idle_time: now - last_write,
         }

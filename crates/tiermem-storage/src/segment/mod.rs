@@ -17,6 +17,7 @@ mod format;
 mod fuzzing;
 mod padding;
 mod part;
+mod pins;
 mod residue;
 mod scan;
 #[cfg(test)]
@@ -43,6 +44,7 @@ use catalog::Catalog;
 pub use catalog::compactions::CompactionSize;
 use files::{Reservation, SegmentFiles};
 use part::{Part, WRITER_COUNT};
+pub use pins::{PinCheckpoint, SegmentPin};
 use scan::Scanner;
 use writer::{Message, WriteRequest, Writer};
 
@@ -109,6 +111,8 @@ pub struct SegmentSummary {
     pub physical_bytes: u64,
     /// Whether it may still receive writes.
     pub is_open: bool,
+    /// Whether it has a [`SegmentPin`].
+    pub is_pinned: bool,
     /// The time since its last write, its last `hold` or the start of the store.
     pub idle_time: Duration,
     /// As `idle_time`, but `hold` does not reset it.
@@ -174,6 +178,15 @@ impl SegmentStore {
         writes: Vec<SegmentWrite>,
         priority: Priority,
     ) -> Result<Vec<Location>> {
+        Ok(self.write_and_pin(writes, priority).await?.0)
+    }
+
+    /// As [`Self::write`], and also returns pins of the segments.
+    pub async fn write_and_pin(
+        &self,
+        writes: Vec<SegmentWrite>,
+        priority: Priority,
+    ) -> Result<(Vec<Location>, Vec<SegmentPin>)> {
         writes.iter().try_for_each(validate_write)?;
         let part_bytes = CHUNK_BYTES.min(self.segment_bytes / 4);
         let (parts, positions) = part::split_into_parts(&writes, priority, part_bytes);
@@ -198,10 +211,10 @@ impl SegmentStore {
             })?);
         }
         let locations = positions.into_iter().map(|(part_index, offset)| {
-            let first: Location = part_locations[part_index];
+            let first: Location = part_locations[part_index].0;
             Location { offset: first.offset + offset, ..first }
         });
-        Ok(locations.collect())
+        Ok((locations.collect(), part_locations.into_iter().map(|(_, pin)| pin).collect()))
     }
 
     /// Reads and verifies `extents`, in order. Neighboring extents share one disk read.

@@ -86,6 +86,35 @@ impl<'a> Scanner<'a> {
         Ok(entries)
     }
 
+    /// Lists every payload that passes its checksum, also behind damage or a torn batch.
+    pub async fn scan_intact_payloads(&mut self) -> Result<Vec<DirectoryEntry>> {
+        let (mut entries, mut offset) = (Vec::new(), 0);
+        while offset < self.length {
+            offset = match self.add_intact_payloads(offset, &mut entries).await {
+                Ok(Some(end_offset)) => end_offset,
+                Ok(None) | Err(StorageError::Corrupt(_)) => offset + BLOCK_BYTES,
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(entries)
+    }
+
+    /// Returns the end of the batch at `offset`, if a valid one starts there.
+    async fn add_intact_payloads(
+        &mut self,
+        offset: u64,
+        entries: &mut Vec<DirectoryEntry>,
+    ) -> Result<Option<u64>> {
+        let header = self.read_header(offset).await?.filter(|h| h.kind == FrameKind::Batch);
+        let Some(header) = header else { return Ok(None) };
+        for entry in header.decode_entries(&self.read_body(&header).await?).unwrap_or_default() {
+            if self.find_damaged_payload(std::slice::from_ref(&entry)).await?.is_none() {
+                entries.push(entry);
+            }
+        }
+        Ok(Some(header.get_end_offset()))
+    }
+
     async fn find_damaged_payload(&mut self, entries: &[DirectoryEntry]) -> Result<Option<u64>> {
         for DirectoryEntry { extent, .. } in entries {
             let data = self.read(extent.offset, extent.size.into()).await?;

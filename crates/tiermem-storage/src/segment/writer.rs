@@ -23,6 +23,7 @@ use super::files::{Reservation, SegmentFiles};
 use super::format::{self, FrameKind, Header};
 use super::padding::create_padding;
 use super::part::Part;
+use super::pins::SegmentPin;
 use crate::disk::{Durability, FileName};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
@@ -42,12 +43,14 @@ const MAX_OPEN_DURATION: Duration = Duration::from_secs(600);
 const EARLY_CLOSE_DIVISOR: u64 = 64;
 const MIN_EARLY_CLOSE_BYTES: u64 = 4 << 20;
 
+/// Receives the location of the first payload of a part.
+type WriteReply = oneshot::Sender<Result<(Location, SegmentPin)>>;
+
 pub(super) struct WriteRequest {
     pub part: Part,
     pub priority: Priority,
     pub reservation: Reservation,
-    /// Receives the location of the first payload.
-    pub reply: oneshot::Sender<Result<Location>>,
+    pub reply: WriteReply,
 }
 
 pub(super) enum Message {
@@ -78,7 +81,7 @@ struct CompletedBatch {
     result: Result<()>,
     end_offset: u64,
     directory_length: usize,
-    replies: Vec<(oneshot::Sender<Result<Location>>, u64)>,
+    replies: Vec<(WriteReply, u64)>,
 }
 
 pub(super) struct Writer {
@@ -251,9 +254,10 @@ impl Writer {
             segment.durable_directory_length = batch.directory_length;
             self.files.catalog.lock().hold_segment(segment.id);
         }
+        let pin = self.files.catalog.lock().pins.pin_segment(segment.id);
         for (reply, offset) in batch.replies {
             let location = Location { file: FileId::Segment(segment.id), offset };
-            let _ = reply.send(segment.failure.clone().map_or(Ok(location), Err));
+            let _ = reply.send(segment.failure.clone().map_or(Ok((location, pin.clone())), Err));
         }
     }
 

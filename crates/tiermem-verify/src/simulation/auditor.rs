@@ -7,24 +7,28 @@ use std::sync::atomic::Ordering;
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
-use tiermem_proto::{BootId, FileId, GroupKey, Location, PackId, ShardId, codec};
+use tiermem_proto::{BootId, FileId, GroupKey, Location, PackId, PayloadId, ShardId, codec};
 use tiermem_replica::{ShardSnapshot, load_replica_snapshots};
 use tiermem_shard::{
-    PayloadRecord, Slot, get_inline_payload, list_live_payloads, query, verify_invariants,
+    PayloadRecord, Slot, get_inline_data, list_live_payloads, query, verify_invariants,
 };
 use tiermem_storage::index::{Direction, Index, IndexRead};
 use tiermem_storage::pack::format_pack_path;
 
 use super::archive_audit::{list_backup_objects, list_fenced_uploads};
+use super::attachment_audit::AttachmentAudit;
 use super::{Cluster, Machine};
 
 /// The copies that the guarantees promise, whatever the product believes.
-const REQUIRED_COPY_COUNT: usize = 3;
+pub(super) const REQUIRED_COPY_COUNT: usize = 3;
 
 #[derive(Clone, Default)]
 pub(super) struct Auditor {
     /// The live payloads at the highest applied index of each shard.
     newest: BTreeMap<ShardId, (tiermem_proto::LogPosition, Vec<(GroupKey, PayloadRecord)>)>,
+    /// Those of them that are attached.
+    attached_ids: BTreeMap<ShardId, BTreeSet<PayloadId>>,
+    pub attachments: AttachmentAudit,
     /// The term of each applied index that has been seen, by the accepted losses before it.
     terms: BTreeMap<(ShardId, u64, u64), u64>,
     /// The copies whose bytes have been verified since the last deletion or disk fault.
@@ -105,7 +109,7 @@ impl Auditor {
                 let newest_position = self.newest.get(&shard).map(|(position, _)| *position);
                 if shard != ShardId::CONTROL && Some(applied.get_position()) > newest_position {
                     let payloads = list_live_payloads(&rows)?;
-                    check_inline_payloads(&rows, &payloads)?;
+                    self.attached_ids.insert(shard, list_attached_payloads(&rows, &payloads)?);
                     let payloads = payloads.into_iter();
                     let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
                     self.newest.insert(shard, (applied.get_position(), payloads));
@@ -121,6 +125,41 @@ impl Auditor {
         Ok(advanced)
     }
 
+    fn is_excused(&self, location: Location) -> bool {
+        let is_lost = location.holder().map(tiermem_shard::create_lost_location) == Some(location);
+        is_lost && self.is_loss_accepted
+            || self.excused_files.contains(&location.file)
+            || location.pack().is_some_and(|pack| self.excused_pack_boots.contains(&pack.boot))
+            || location.segment().is_some_and(|segment| self.excused_boots.contains(&segment.boot))
+    }
+
+    fn audit_attachments(
+        &mut self,
+        cluster: &Cluster,
+        machines: &[Arc<Machine>],
+        shard: ShardId,
+    ) -> Result<()> {
+        let ids =
+            self.attached_ids.get(&shard).filter(|ids| !ids.is_empty() && !self.is_loss_accepted);
+        let Some(ids) = ids else { return Ok(()) };
+        if !ids.iter().all(|id| self.attachments.has_all_copies(*id)) {
+            machines.iter().for_each(|machine| self.attachments.observe_machine(machine));
+        }
+        let mut verified = Vec::new();
+        for (_, payload) in self.newest[&shard].1.iter().filter(|(_, p)| ids.contains(&p.id)) {
+            self.attachments.check_copies(payload, |location| {
+                if self.verified.contains(&location) || self.is_excused(location) {
+                    return true;
+                }
+                is_intact(cluster, machines, payload, location)
+                    .then(|| verified.push(location))
+                    .is_some()
+            })?;
+        }
+        self.verified.extend(verified);
+        Ok(())
+    }
+
     fn audit(&mut self, cluster: &Cluster) -> Result<()> {
         let machines = cluster.list_machines();
         let mut shards = self.observe_replicas(&machines)?;
@@ -133,6 +172,7 @@ impl Auditor {
             shards.extend(self.newest.keys());
         }
         for shard in shards {
+            self.audit_attachments(cluster, &machines, shard)?;
             let mut missing_count = 0;
             for (group, payload) in self.newest[&shard].1.iter().filter(|(_, p)| !p.is_inline()) {
                 let describe = || format!("{payload:?} of {group:?}");
@@ -145,11 +185,7 @@ impl Auditor {
                         intact_count += 1;
                         continue;
                     }
-                    let is_excused = self.excused_files.contains(&location.file)
-                        || location
-                            .pack()
-                            .is_some_and(|p| self.excused_pack_boots.contains(&p.boot))
-                        || location.segment().is_some_and(|s| self.excused_boots.contains(&s.boot));
+                    let is_excused = self.is_excused(*location);
                     ensure!(is_excused, "the copy {location:?} is not durable: {}", describe());
                     missing_count += 1;
                 }
@@ -168,17 +204,22 @@ impl Auditor {
     }
 }
 
-/// The copies of an inline payload are the replicas, so each state must have its bytes.
-fn check_inline_payloads(
+/// Also checks the bytes of the inline payloads.
+fn list_attached_payloads(
     rows: &dyn IndexRead,
     payloads: &[(GroupKey, Slot, PayloadRecord)],
-) -> Result<()> {
+) -> Result<BTreeSet<PayloadId>> {
+    let mut ids = BTreeSet::new();
     for (group, slot, payload) in payloads.iter().filter(|(.., payload)| payload.is_inline()) {
-        let checksum =
-            get_inline_payload(rows, *slot)?.map(|row| codec::compute_checksum(&row.data));
-        ensure!(checksum == Some(payload.checksum), "no copy is left: {payload:?} of {group:?}");
+        match get_inline_data(rows, *slot)? {
+            Some(data) => ensure!(
+                codec::compute_checksum(&data) == payload.checksum,
+                "no copy is left: {payload:?} of {group:?}"
+            ),
+            None => drop(ids.insert(payload.id)),
+        }
     }
-    Ok(())
+    Ok(ids)
 }
 
 fn is_intact(

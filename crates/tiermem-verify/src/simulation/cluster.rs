@@ -316,6 +316,7 @@ impl Cluster {
     /// Cuts the power: unsynced writes are lost or torn.
     pub fn power_off(&self, index: usize) {
         let machine = self.get_machine(index);
+        self.auditor.lock().attachments.observe_machine(&machine);
         let Some(boot) = machine.boot.lock().take() else { return };
         tracing::info!(index, "power off");
         self.audit_step();

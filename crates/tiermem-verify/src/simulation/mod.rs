@@ -9,6 +9,7 @@
 
 mod archive;
 mod archive_audit;
+mod attachment_audit;
 mod auditor;
 mod client;
 mod clocks;
@@ -65,6 +66,7 @@ pub fn run_scenario<T>(
         .on_thread_park(move || audited.audit_step())
         .build()?;
     cluster::observe_panics();
+    fault::emulate_inline_commits();
     let result = runtime.block_on(async {
         let run = async {
             cluster.start().await?;

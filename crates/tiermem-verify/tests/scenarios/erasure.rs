@@ -119,6 +119,18 @@ fn group_that_is_deleted_during_its_write_back_is_erased() -> Result<()> {
         run_script_once(create_options(), async |scenario| {
             let hit = scenario.suspend_write_back(step).await?;
             scenario.delete_group(0).await?;
+            // The attached payloads of the other groups pin its segments.
+            poll_erasure(scenario).await;
+            sleep_seconds(30).await;
+            let pending = poll_erasure(scenario).await.join("; ");
+            ensure!(pending.contains("has located its payloads"), "pending: {pending}");
+            drop(hit);
+            erase_group(scenario, 0).await
+        })?;
+        let initial_version = tiermem_proto::codec::version::ClusterVersion::V5;
+        run_script_once(ClusterOptions { initial_version, ..create_options() }, async |scenario| {
+            let hit = scenario.suspend_write_back(step).await?;
+            scenario.delete_group(0).await?;
             erase_group(scenario, 0).await?;
             drop(hit);
             scenario.wait_for_write_back().await?;

@@ -1,4 +1,4 @@
-//! Payloads that travel in their entry, with faults and other work before their write-back.
+//! Attached and inline payloads, with faults and other work before they have their locations.
 
 use std::time::Duration;
 
@@ -6,15 +6,27 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::TryStreamExt;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::breakpoint::Hit;
 use crate::fixture::{Scenario, run_script_once, sleep_seconds, wait_until};
 
+/// The simulation proposes inline payloads at that version, as its builds do.
+fn create_inline_options() -> ClusterOptions {
+    ClusterOptions { initial_version: ClusterVersion::V5, ..ClusterOptions::new(0) }
+}
+
 /// Runs `script` on five nodes whose small commits are inline.
 pub fn run_inline_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
-    run_script_once(ClusterOptions::new(0), script)
+    run_script_once(create_inline_options(), script)
+}
+
+/// Runs `script` with inline payloads, and with attached ones.
+fn run_unlocated_script(mut script: impl AsyncFnMut(&Scenario) -> Result<()>) -> Result<()> {
+    run_inline_script(&mut script).context("inline")?;
+    run_script_once(ClusterOptions::new(0), script).context("attached")
 }
 
 impl Scenario {
@@ -34,17 +46,25 @@ impl Scenario {
         breakpoint.wait_for_hit().await
     }
 
-    fn sum_segment_bytes(&self) -> u64 {
+    pub fn sum_segment_bytes(&self) -> u64 {
         self.cluster.collect_statuses().iter().map(|status| status.nvme_bytes).sum()
     }
 
-    fn measure_log(&self, machine: usize) -> Result<usize> {
+    pub fn measure_log(&self, machine: usize) -> Result<usize> {
         let logs = self.cluster.get_machine(machine).get_storage().get_log().load()?;
-        Ok(logs.into_values().flat_map(|log| log.entries).map(|entry| entry.data.len()).sum())
+        Ok(logs
+            .into_values()
+            .flat_map(|log| log.entries)
+            .map(|entry| entry.data.len() + entry.context.len())
+            .sum())
     }
 
     /// Writes an object that the history does not cover.
-    async fn put_object(&self, name: &str, data: impl Into<Bytes>) -> tiermem_proto::Result<()> {
+    pub async fn put_object(
+        &self,
+        name: &str,
+        data: impl Into<Bytes>,
+    ) -> tiermem_proto::Result<()> {
         let puts = vec![api::Put { name: name.into(), data: data.into(), ..Default::default() }];
         let (namespace, group) = ("inline".into(), "group".into());
         let request = api::CommitRequest { namespace, group, puts, ..Default::default() };
@@ -92,7 +112,7 @@ fn inline_payloads_survive_two_lost_disks_and_a_power_cut_at_each_step() -> Resu
 /// Every replica ends with a state that it has downloaded, and no log has the commits any more.
 #[test]
 fn snapshots_carry_inline_payloads() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
+    let mut options = create_inline_options();
     options.config.cluster.log_retention = ByteSize(0);
     run_script_once(options, async |scenario| {
         let _breakpoints: Vec<_> =
@@ -156,6 +176,7 @@ pub async fn overwrite_during_stream(scenario: &Scenario) -> Result<()> {
     let service = scenario.get_service(scenario.find_leader()?)?;
     let stream = service.read_stream(DEFAULT_TENANT, &request).await?.1;
     scenario.put_object("small", "new").await?;
+    sleep_seconds(20).await;
     let parts: Vec<_> = stream.context("the read is not streamed")?.try_collect().await?;
     ensure!(parts.last().is_some_and(|part| part == "old"), "the stream has another value");
     Ok(())
@@ -163,7 +184,12 @@ pub async fn overwrite_during_stream(scenario: &Scenario) -> Result<()> {
 
 #[test]
 fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
+    [create_inline_options(), ClusterOptions::new(0)]
+        .into_iter()
+        .try_for_each(fill_tier_before_write_back)
+}
+
+fn fill_tier_before_write_back(mut options: ClusterOptions) -> Result<()> {
     options.config.nvme.capacity = ByteSize::mib(4);
     options.config.archive.durable = Some(false);
     run_script_once(options, async |scenario| {
@@ -188,33 +214,10 @@ fn acknowledged_payloads_are_written_back_to_a_full_tier() -> Result<()> {
     })
 }
 
-#[test]
-fn logs_retain_inline_bytes_only_for_an_absent_member_and_within_a_limit() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
-    options.config.cluster.log_retention = ByteSize::mib(1);
-    run_script_once(options, async |scenario| {
-        scenario.cluster.power_off(scenario.list_followers()?[0]);
-        for _ in 0..40 {
-            scenario.put_object("value", vec![1; 50_000]).await?;
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-        sleep_seconds(12).await;
-        let log_bytes = scenario.measure_log(scenario.list_followers()?[1])?;
-        ensure!((400_000..800_000).contains(&log_bytes), "log_bytes={log_bytes}");
-        scenario.wait_until_healthy().await?;
-        sleep_seconds(12).await;
-        for machine in 0..5 {
-            let log_bytes = scenario.measure_log(machine)?;
-            ensure!(log_bytes < 200_000, "machine {machine} retains log_bytes={log_bytes}");
-        }
-        Ok(())
-    })
-}
-
 /// The devices report free space, so only the first failed write shows that they are full.
 #[test]
 fn full_devices_refuse_small_commits_once_the_nodes_have_noticed() -> Result<()> {
-    run_inline_script(async |scenario| {
+    run_unlocated_script(async |scenario| {
         scenario.write_turns().await?;
         scenario.cluster.list_machines().iter().for_each(|m| m.get_storage().set_full(true));
         let first_commit =
@@ -231,7 +234,7 @@ fn full_devices_refuse_small_commits_once_the_nodes_have_noticed() -> Result<()>
 
 #[test]
 fn writer_that_overwrites_inline_values_does_not_fail_a_move() -> Result<()> {
-    run_inline_script(async |scenario| {
+    run_unlocated_script(async |scenario| {
         scenario.write_turn(0).await?;
         let (client, workload) =
             (scenario.connect_directly(scenario.find_leader()?)?, scenario.workload.clone());

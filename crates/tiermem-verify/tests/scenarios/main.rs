@@ -9,6 +9,7 @@
 mod admission;
 mod archive_durability;
 mod archive_verification;
+mod attached_commits;
 mod backups;
 mod breakpoint;
 mod clocks;

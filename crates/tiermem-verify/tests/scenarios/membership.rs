@@ -24,7 +24,7 @@ use crate::fixture::{
 
 const CONTROL_SHARD: u32 = 0;
 
-async fn declare_lost(
+pub async fn declare_lost(
     scenario: &Scenario,
     via: usize,
     machines: &[usize],

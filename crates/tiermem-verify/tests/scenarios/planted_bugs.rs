@@ -31,7 +31,7 @@ fn check_script(
 }
 
 /// As [`check_script`], for a whole simulation.
-fn check_run(bug: Bug, expected: &str, run: impl Fn() -> Result<()>) -> Result<()> {
+pub fn check_run(bug: Bug, expected: &str, run: impl Fn() -> Result<()>) -> Result<()> {
     run().context("the script fails without the bug")?;
     let message = run_with_bug(bug, run);
     let message = message.with_context(|| format!("{bug:?} was not caught"))?;

@@ -18,7 +18,7 @@ mod values;
 
 use std::sync::Arc;
 
-use tiermem_holder::InlineReservation;
+use tiermem_holder::AttachmentReservation;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
@@ -53,7 +53,7 @@ struct RequestIdentity {
 }
 
 /// What a commit holds from the write of its last payload until its outcome.
-type Reservations = (Option<QuotaReservation>, Option<InlineReservation>);
+type Reservations = (Option<QuotaReservation>, Option<AttachmentReservation>);
 
 /// A commit that has not been proposed. Dropping it has no effect.
 pub(crate) struct PendingCommit {
@@ -226,11 +226,11 @@ impl PendingCommit {
         if !is_exempt && row_bytes > values.as_slice().iter().map(|value| value.size).sum() {
             store.wait_for_row_space(shard, row_bytes, || permit.release_call()).await?;
         }
-        let inline_reservation = match staging.is_empty() {
-            true => store.reserve_inline_bytes(shard, last.size_bytes as u64)?,
+        let attachment = match staging.is_empty() {
+            true => store.reserve_attachment(shard, last.size_bytes as u64, row_bytes)?,
             false => None,
         };
-        let locations = match inline_reservation.is_some() || last.writes.is_empty() {
+        let locations = match attachment.is_some() || last.writes.is_empty() {
             true => Ok(vec![Vec::new(); last.writes.len()]),
             false => {
                 Box::pin(store.write_copies(shard, &last.writes, || permit.release_call())).await
@@ -238,7 +238,7 @@ impl PendingCommit {
         };
         staging.complete_batches(0, values).await?;
         values.record_batch(last, locations?);
-        Ok((quota_reservation, inline_reservation))
+        Ok((quota_reservation, attachment))
     }
 
     /// The most that the commit, as received so far, can add to the stored bytes of its tenant.

@@ -1,12 +1,14 @@
-//! Proposes a commit whose payloads are durable or inline, and answers from the applied outcome.
+//! Proposes a commit whose payloads are durable or attached, and answers from the applied outcome.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count};
-use tiermem_proto::codec::version::ClusterVersion;
-use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{AgingTime, Error, Result, SegmentId, api};
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
+use tiermem_proto::fault::{is_emulating_inline_commits, reach_failpoint};
+use tiermem_proto::{AgingTime, Error, ErrorKind, Result, SegmentId, api};
+use tiermem_replica::{split_attachment, take_attachment};
 use tiermem_shard::{
     Command, NewPayload, ObjectKind, Operation, PayloadRecord, WriteOutcome, query,
 };
@@ -32,6 +34,7 @@ pub(super) struct PreparedCommit<'a> {
     /// The cluster version of the shard.
     version: ClusterVersion,
     command: Command,
+    attachment: Bytes,
     needs_long_scan: bool,
     dram_update: DramUpdate,
 }
@@ -48,13 +51,16 @@ impl<'a> PreparedCommit<'a> {
         let (deletes_group, is_import) = (header.delete_group, header.imported.is_some());
         let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
         let (values, cached) = values.into_parts();
-        let (commit, now) = create_commit(target, identity, version, header, values)?;
+        let (mut commit, now) = create_commit(target, identity, version, header, values)?;
         let needs_long_scan = has_ranges
             && member.check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
+        let is_inline =
+            is_emulating_inline_commits() && !version.supports(Feature::ATTACHED_PAYLOADS);
         Ok(Self {
             target,
             request_id: identity.id,
             version,
+            attachment: if is_inline { Bytes::new() } else { take_attachment(&mut commit) },
             command: Command::Commit(commit),
             needs_long_scan,
             dram_update: DramUpdate { deletes_group, is_import, cached, now },
@@ -63,7 +69,7 @@ impl<'a> PreparedCommit<'a> {
 
     /// Proposes the entry again with new copies while the shard refuses some of its locations.
     pub async fn propose(mut self) -> Result<api::CommitResponse> {
-        let CommitTarget { node, shard, .. } = self.target;
+        let CommitTarget { node, shard, group, .. } = self.target;
         let (version, request_id, mut pin) = (self.version, self.request_id, None);
         for _ in 0..MAX_COPY_ROUNDS {
             let ttl_start =
@@ -72,6 +78,13 @@ impl<'a> PreparedCommit<'a> {
                 Some(ttl_start) => Box::pin(ttl_start.run_proposal(self.propose_once())).await,
                 None => self.propose_once().await,
             };
+            let has_moved = |error: &Error| {
+                error.kind() == ErrorKind::NotLeader && !shard.owns(group.as_bytes())
+            };
+            if !self.attachment.is_empty() && outcome.as_ref().is_err_and(has_moved) {
+                Box::pin(self.replace_attachment()).await?;
+                continue;
+            }
             match outcome? {
                 WriteOutcome::Applied { receipt, .. } => {
                     reach_failpoint(node.member.id, "Commit.before_reply").await;
@@ -95,6 +108,18 @@ impl<'a> PreparedCommit<'a> {
         Err(Error::unavailable(format!("the holders of shard {} keep changing", shard.id)))
     }
 
+    /// Writes copies of the attached payloads, with which the commit can follow its group to a child.
+    async fn replace_attachment(&mut self) -> Result<()> {
+        let CommitTarget { node, shard, .. } = self.target;
+        let Command::Commit(commit) = &self.command else { return Ok(()) };
+        let writes = split_attachment(commit, std::mem::take(&mut self.attachment))?;
+        let copies = node.store.write_copies(shard, &writes, || ()).await?;
+        for (payload, locations) in list_payloads(&mut self.command).into_iter().zip(copies) {
+            payload.locations = locations;
+        }
+        Ok(())
+    }
+
     async fn propose_once(&mut self) -> Result<WriteOutcome> {
         let outcome = match self.needs_long_scan {
             true => Box::pin(self.propose_long_scan()).await,
@@ -109,7 +134,16 @@ impl<'a> PreparedCommit<'a> {
 
     async fn propose_entry(&self) -> Result<WriteOutcome> {
         let CommitTarget { node, shard, scope, .. } = self.target;
-        propose_write(node, shard, self.version, *scope, self.request_id, &self.command).await
+        propose_write(
+            node,
+            shard,
+            self.version,
+            *scope,
+            self.request_id,
+            &self.command,
+            self.attachment.clone(),
+        )
+        .await
     }
 
     /// Proposes one such entry at a time, so that other entries are applied between them.

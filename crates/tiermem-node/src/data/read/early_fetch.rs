@@ -81,7 +81,7 @@ impl Reader {
             return Ok(None);
         }
         permits.charge_call(payload_bytes);
-        let plan = self.inject_faults(plan).await;
+        let plan = self.finish_plan(plan).await;
         let parts = self.fetch(plan.slices.clone(), &inline_source).await;
         Ok(Some(EarlyFetch { plan, parts, applied_index }))
     }

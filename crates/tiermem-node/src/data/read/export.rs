@@ -87,6 +87,8 @@ impl PageSource {
 struct Pager {
     reader: Arc<Reader>,
     snapshot: ShardSnapshot,
+    /// The local copies of the payloads that have no location in `snapshot`.
+    attached_copies: tiermem_replica::AttachedCopies,
     record: GroupRecord,
     /// Listed objects that no page has completed.
     pending: VecDeque<api::Object>,
@@ -130,6 +132,7 @@ pub(crate) async fn export_group(
     let pager = Pager {
         reader: reader.clone(),
         snapshot,
+        attached_copies: reader.shard.attachments.copies.lock().clone(),
         record,
         pending: VecDeque::new(),
         exported_record_count: 0,
@@ -205,7 +208,8 @@ impl Pager {
         let mut start = Slot { version: self.record.created_version, ordinal: 0 };
         loop {
             let rows = query::list_payloads(&self.snapshot.rows, group, start, PIN_BATCH_LENGTH);
-            let rows = node.member.check_index(rows)?;
+            let mut rows = node.member.check_index(rows)?;
+            rows.iter_mut().for_each(|(_, payload)| self.attached_copies.add_location(payload));
             pin.add(rows.iter().flat_map(|(_, payload)| &payload.locations));
             let Some((slot, _)) = rows.get(PIN_BATCH_LENGTH - 1) else { return Ok(pin) };
             start = *slot;
@@ -272,6 +276,7 @@ impl Pager {
         self.is_finished = self.pending.is_empty();
         let page = api::ExportPage { entries, is_last: self.is_finished };
         let mut steps = vec![Step::Describe(page)];
+        slices.iter_mut().for_each(|slice| self.attached_copies.add_location(&mut slice.payload));
         for window in split_windows(slices, WINDOW_BYTES) {
             let payloads = InlineSource::new(&self.snapshot.rows, &window).copy_payloads(&window);
             steps.push(Step::Fetch(window, self.reader.node.member.check_index(payloads)?));

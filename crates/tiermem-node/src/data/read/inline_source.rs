@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tiermem_proto::Result;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_shard::query::Slice;
-use tiermem_shard::{Slot, get_inline_payload};
+use tiermem_shard::{Slot, get_inline_data};
 use tiermem_storage::index::Keyspace;
 
 use super::Reader;
@@ -51,7 +51,7 @@ impl InlineSource {
 
     fn read_payload(&self, slot: Slot) -> tiermem_storage::Result<Option<Bytes>> {
         Ok(match self {
-            Self::Snapshot(rows) => get_inline_payload(rows, slot)?.map(|payload| payload.data),
+            Self::Snapshot(rows) => get_inline_data(rows, slot)?,
             Self::Copies(copies) => copies.get(&slot).cloned(),
         })
     }

@@ -75,7 +75,7 @@ fn ttl_counts_from_the_apply_if_the_response_is_delayed() -> Result<()> {
     })
 }
 
-/// Stalls all Raft logs for 8 s during a commit to a group with a TTL of `ttl_seconds`.
+/// Stalls all writes of entries for 8 s during a commit to a group with a TTL of `ttl_seconds`.
 fn commit_with_stalled_logs(
     options: ClusterOptions,
     ttl_seconds: u64,
@@ -84,10 +84,11 @@ fn commit_with_stalled_logs(
     run_script_once(options, async |scenario| {
         set_namespace_ttl(scenario, ttl_seconds as i64 * SECOND_US).await?;
         let (leader, request) = (scenario.find_leader()?, build_identified_put(scenario, "a")?);
-        let breakpoints = Vec::from_iter(
-            (0..5)
-                .map(|index| scenario.breakpoints.set_on_machine("Log.before_write", Some(index))),
-        );
+        let breakpoints = ["Log.before_write", "Attachment.before_write"].map(|name| {
+            Vec::from_iter(
+                (0..5).map(|index| scenario.breakpoints.set_on_machine(name, Some(index))),
+            )
+        });
         let resume_logs = async {
             sleep_seconds(8).await;
             drop(breakpoints);

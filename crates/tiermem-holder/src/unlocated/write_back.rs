@@ -1,7 +1,8 @@
-//! Writes inline payloads from the rows of a local replica to the segments of this node.
+//! Writes unlocated payloads to the segments of this node, from the rows of its replica or from the
+//! copies of any member.
 //!
-//! The bytes do not cross the network a second time. For the same reason, a delayed call cannot
-//! bring back a payload that this node has deleted and erased.
+//! It copies only what the local replica has a row for, so a delayed call cannot bring back a payload
+//! that this node has deleted and erased.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,20 +11,31 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Location, PayloadId, Result, ShardId};
 use tiermem_replica::Shard;
-use tiermem_shard::{InlinePayload, Slot, get_inline_payload, query};
+use tiermem_shard::{Slot, get_inline_payload, query};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_storage::{Payload, StorageError};
 use tiermem_transport::{Lane, PeerCall};
+use tokio::sync::RwLock;
 use tokio::time::{Instant, timeout_at};
 
-use crate::payloads::select_lifetime;
 use crate::store::PayloadStore;
 
 /// A follower learns of a commit with the next heartbeat, and applies it within a further tick.
 const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Yields the fsynced location of each payload, or `None` if the payload is no longer inline.
+/// Shared by each write-back from its read of the rows until its segment write has ended.
+#[derive(Default)]
+pub(crate) struct RunningWriteBacks(RwLock<()>);
+
+impl RunningWriteBacks {
+    /// Returns once this node can no longer write a payload back whose row it has deleted.
+    pub async fn wait_for_completion(&self) {
+        drop(self.0.write().await);
+    }
+}
+
+/// Yields the fsynced location of each payload, or `None` if the payload has locations or no readable copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct WriteBack {
     pub shard: ShardId,
@@ -41,7 +53,7 @@ impl PeerCall for WriteBack {
     }
 }
 
-pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+pub(super) fn register_calls(store: &Arc<PayloadStore>) {
     store.member.calls.register(store, |store, call: WriteBack| async move {
         let locations = write_copies(&store, call).await?;
         reach_failpoint(store.member.id, "Holder.after_write_back").await;
@@ -49,18 +61,11 @@ pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
     });
 }
 
-pub(super) fn create_write(
-    InlinePayload { group, record, data, .. }: InlinePayload,
-) -> SegmentWrite {
-    let payload = Payload { id: record.id, checksum: record.checksum, data };
-    SegmentWrite { group, lifetime: select_lifetime(record.kind), payload }
-}
-
 async fn write_copies(store: &PayloadStore, call: WriteBack) -> Result<Vec<Option<Location>>> {
     let version = call.payloads.last().map_or(0, |(slot, ..)| slot.version);
     let shard = wait_for_version(store, call.shard, version).await?;
-    let _guard = store.inline.copy_lock.read().await;
-    let writes = load_writes(store, &shard, call)?;
+    let _guard = store.write_backs.0.read().await;
+    let writes = load_writes(store, &shard, call).await?;
     let write_with =
         |priority| store.segments.write(writes.iter().flatten().cloned().collect(), priority);
     let locations = match write_with(Priority::Foreground).await {
@@ -77,7 +82,7 @@ async fn write_copies(store: &PayloadStore, call: WriteBack) -> Result<Vec<Optio
 async fn wait_for_version(store: &PayloadStore, id: ShardId, version: u64) -> Result<Arc<Shard>> {
     let (member, deadline) = (&store.member, Instant::now() + APPLY_TIMEOUT);
     while let Some(shard) = store.replicas.get_shard(id) {
-        let next_apply = shard.inline.apply_signal.notified();
+        let next_apply = shard.attachments.apply_signal.notified();
         if shard.get_view().applied.index == 0 {
             break;
         }
@@ -92,16 +97,26 @@ async fn wait_for_version(store: &PayloadStore, id: ShardId, version: u64) -> Re
     Err(Error::unavailable(format!("node {node} has not applied version={version} of shard {id}")))
 }
 
-fn load_writes(
+async fn load_writes(
     store: &PayloadStore,
     shard: &Shard,
     call: WriteBack,
 ) -> Result<Vec<Option<SegmentWrite>>> {
-    let (member, rows) = (&store.member, shard.take_snapshot().rows);
-    let writes = call.payloads.into_iter().map(|(slot, id, lifetime)| {
-        let payload = member.check_index(get_inline_payload(&rows, slot))?;
-        let payload = payload.filter(|payload| payload.record.id == id);
-        Ok(payload.map(|payload| SegmentWrite { lifetime, ..create_write(payload) }))
+    let rows = shard.take_snapshot().rows;
+    let mut payloads = Vec::with_capacity(call.payloads.len());
+    for (slot, id, lifetime) in call.payloads {
+        let payload = store.member.check_index(get_inline_payload(&rows, slot))?;
+        payloads.push(payload.filter(|payload| payload.record.id == id).map(|p| (p, lifetime)));
+    }
+    drop(rows);
+    let attached = payloads.iter().flatten().filter(|(payload, _)| payload.inline_data.is_none());
+    let reads = Vec::from_iter(attached.map(|(payload, _)| (&payload.group, &payload.record)));
+    let mut values = store.fetch_payloads(&reads, Priority::Foreground).await.into_iter();
+    let writes = payloads.into_iter().map(|payload| {
+        let (payload, lifetime) = payload?;
+        let data = payload.inline_data.or_else(|| values.next()?.ok())?;
+        let copy = Payload { id: payload.record.id, checksum: payload.record.checksum, data };
+        Some(SegmentWrite { group: payload.group, lifetime, payload: copy })
     });
-    writes.collect()
+    Ok(writes.collect())
 }

@@ -1,0 +1,240 @@
+//! Writes the attachments of one replica, and keeps them until nothing depends on them.
+//!
+//! Invariant: the segments of an entry stay pinned until its payloads have their locations or are
+//! deleted, and the log has a commit index that covers the entry. If their write has failed, the log
+//! keeps the entry instead, until a repetition succeeds.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tiermem_consensus::{AppliedState, AttachmentWrite, Replica};
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
+use tiermem_proto::{Location, PayloadId, ShardId};
+use tiermem_shard::{Slot, find_unlocated_slot, query};
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::segment::{SegmentPin, SegmentWrite};
+use tiermem_storage::{Result, StorageError};
+
+use super::format::create_writes;
+use super::{AttachedCopy, recovery};
+use crate::host::ReplicaHost;
+use crate::input::Input;
+use crate::log_writer::report_stall;
+use crate::shard::Shard;
+
+/// The ticks between two repetitions of a failed write, and between two requests for a log write.
+const RETRY_TICKS: u64 = 10;
+/// After this many ticks of a write, the log takes its attachments, so that a backlog of large writes
+/// delays neither later entries nor votes.
+const WRITE_TIMEOUT_TICKS: u64 = 20;
+
+/// The end of a segment write.
+pub(crate) struct WriteCompletion {
+    token: (u64, u64),
+    result: Result<(Vec<Location>, Vec<SegmentPin>)>,
+}
+
+/// The attachments of one write, or all that a boot has recovered.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub token: (u64, u64),
+    pub first_index: u64,
+    pub last_index: u64,
+    /// The term of the last entry.
+    pub term: u64,
+    pub ids: Vec<PayloadId>,
+    /// The payloads that no segment has yet.
+    pub unwritten: Vec<SegmentWrite>,
+    pub is_writing: bool,
+    age_ticks: u64,
+    pub pins: Vec<SegmentPin>,
+}
+
+#[derive(Default)]
+pub(crate) struct AttachmentTracker {
+    pub(super) batches: VecDeque<Batch>,
+    /// The payloads of the entries up to this index have their locations, or are deleted.
+    located_index: u64,
+    /// A later applied index, with the latest group version at it.
+    checkpoint: Option<(u64, u64)>,
+    /// No earlier payload is unlocated. A scan starts here, past the tombstones of their rows.
+    first_slot: Slot,
+    next_retry_tick: u64,
+}
+
+impl AttachmentTracker {
+    pub fn start_write(
+        &mut self,
+        host: &Arc<ReplicaHost>,
+        shard: ShardId,
+        is_leader: bool,
+        AttachmentWrite { token, entries }: AttachmentWrite,
+    ) -> Result<()> {
+        let mut batch = Batch { token, first_index: entries[0].index, ..Batch::default() };
+        let mut records = Vec::with_capacity(entries.len());
+        for entry in &entries {
+            let (writes, record) = create_writes(shard, entry, is_leader)?;
+            batch.ids.extend(writes.iter().map(|write| write.payload.id));
+            batch.unwritten.extend(writes);
+            records.push(record);
+            (batch.last_index, batch.term) = (entry.index, entry.term);
+        }
+        batch.spawn_write(host, shard, records, Priority::Foreground);
+        self.batches.push_back(batch);
+        Ok(())
+    }
+
+    pub fn finish_write(
+        &mut self,
+        shard: &Shard,
+        replica: &mut Replica,
+        WriteCompletion { token, result }: WriteCompletion,
+    ) -> Result<()> {
+        let batch = self.batches.iter_mut().rfind(|batch| batch.token == token);
+        let Some(batch) = batch else { return Ok(()) };
+        batch.is_writing = false;
+        let copies = &mut shard.attachments.copies.lock().0;
+        match result {
+            Ok((locations, pins)) => {
+                let ids = std::mem::take(&mut batch.unwritten).into_iter().map(|w| w.payload.id);
+                copies.extend(ids.zip(locations.into_iter().map(AttachedCopy::Segment)));
+                batch.pins.extend(pins);
+            }
+            Err(
+                StorageError::Full(_) | StorageError::Unavailable(_) | StorageError::NotFound(_),
+            ) => {
+                copies.extend(batch.list_log_copies());
+            }
+            // The attachment does not match the checksums in its entry.
+            Err(StorageError::Corrupt(message)) => return Err(StorageError::Invariant(message)),
+            Err(error) => return Err(error),
+        }
+        replica.finish_attachment_write(token, batch.unwritten.is_empty());
+        Ok(())
+    }
+
+    /// The first entry whose attachment may be only in the log.
+    pub fn find_first_unwritten_index(&self) -> Option<u64> {
+        let unwritten = self.batches.iter().filter(|batch| !batch.unwritten.is_empty());
+        unwritten.map(|batch| batch.first_index).min()
+    }
+
+    /// Releases the attachments that are no longer needed, and repeats failed writes.
+    pub fn run_tick(
+        &mut self,
+        host: &Arc<ReplicaHost>,
+        shard: &Shard,
+        replica: &mut Replica,
+        applied: &AppliedState,
+        tick_count: u64,
+    ) {
+        if self.located_index < applied.index {
+            let _ = host.member.check_index(self.advance_located_index(shard, applied.index));
+        }
+        replica.set_located_index(self.located_index);
+        let located_index =
+            if is_planted(Bug::UnpinnedAttachment) { applied.index } else { self.located_index };
+        let is_retry_due = tick_count >= self.next_retry_tick;
+        let (mut released_index, mut has_retried) = (located_index, false);
+        self.batches.retain_mut(|batch| {
+            if batch.term < applied.term {
+                // The entries above the applied index have been replaced.
+                batch.first_index = batch.first_index.min(applied.index);
+                batch.last_index = batch.last_index.min(applied.index);
+            }
+            batch.age_ticks += 1;
+            if batch.is_writing && batch.age_ticks == WRITE_TIMEOUT_TICKS {
+                shard.attachments.copies.lock().0.extend(batch.list_log_copies());
+                replica.finish_attachment_write(batch.token, false);
+            }
+            let is_located = batch.last_index <= located_index;
+            if is_located
+                && !batch.is_writing
+                && batch.last_index <= replica.get_logged_commit_index()
+            {
+                let mut copies = shard.attachments.copies.lock();
+                batch.ids.iter().for_each(|id| drop(copies.0.remove(id)));
+                return false;
+            }
+            released_index = released_index.min(batch.first_index.saturating_sub(1));
+            if is_retry_due && !batch.is_writing && (is_located || !batch.unwritten.is_empty()) {
+                has_retried = true;
+                match is_located {
+                    true => replica.request_log_write(),
+                    // The payloads may have been acknowledged, so they may use the reserve.
+                    false => batch.spawn_write(host, shard.id, Vec::new(), Priority::Repair),
+                }
+            }
+            true
+        });
+        if has_retried {
+            self.next_retry_tick = tick_count + RETRY_TICKS;
+        }
+        shard.attachments.released_index.store(released_index, Ordering::Release);
+    }
+
+    fn advance_located_index(&mut self, shard: &Shard, applied_index: u64) -> Result<()> {
+        let rows = shard.take_snapshot().rows;
+        let (extension, version) =
+            (query::get_shard_extension(&rows)?, query::get_shard(&rows)?.counter);
+        let may_have_attachments = extension.inline_bytes > 0
+            && extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS);
+        let first_slot = may_have_attachments.then(|| find_unlocated_slot(&rows, self.first_slot));
+        let Some(first_slot) = first_slot.transpose()?.flatten() else {
+            self.first_slot = Slot { version, ordinal: 0 };
+            (self.located_index, self.checkpoint) = (applied_index, None);
+            return Ok(());
+        };
+        self.first_slot = first_slot;
+        if let Some((index, _)) = self.checkpoint.take_if(|(_, v)| *v < first_slot.version) {
+            self.located_index = index;
+        }
+        self.checkpoint.get_or_insert((applied_index, version));
+        Ok(())
+    }
+}
+
+impl Batch {
+    fn list_log_copies(&self) -> impl Iterator<Item = (PayloadId, AttachedCopy)> {
+        let payloads = self.unwritten.iter().map(|write| &write.payload);
+        payloads.map(|payload| (payload.id, AttachedCopy::Log(payload.data.clone())))
+    }
+
+    fn spawn_write(
+        &mut self,
+        host: &Arc<ReplicaHost>,
+        shard: ShardId,
+        records: Vec<SegmentWrite>,
+        priority: Priority,
+    ) {
+        self.is_writing = true;
+        let (token, writes) = (self.token, self.unwritten.iter().cloned().chain(records).collect());
+        let task_host = host.clone();
+        host.member.tasks.spawn(async move {
+            let result = write_to_segments(&task_host, writes, priority).await;
+            let completion = WriteCompletion { token, result };
+            task_host.inbox.send(shard, Input::AttachmentsWritten(completion));
+        });
+    }
+}
+
+async fn write_to_segments(
+    host: &ReplicaHost,
+    writes: Vec<SegmentWrite>,
+    priority: Priority,
+) -> Result<(Vec<Location>, Vec<SegmentPin>)> {
+    recovery::enable_pin_checkpoints(host).await?;
+    reach_failpoint(host.member.id, "Attachment.before_write").await;
+    let write = host.segments.write_and_pin(writes, priority);
+    let result = match priority {
+        // It takes the place of a log write.
+        Priority::Foreground => {
+            report_stall(host, host.member.slowness.measure_log_sync(write)).await
+        }
+        _ => write.await,
+    };
+    reach_failpoint(host.member.id, "Attachment.after_write").await;
+    result
+}
