@@ -95,14 +95,6 @@ pub(super) fn create_writes(
             write.lifetime = Lifetime::UntilUpload;
         }
     }
-    if tiermem_storage::segment::has_switch("merge")
-        && writes.iter().any(|w| w.lifetime == Lifetime::Short)
-    {
-        writes
-            .iter_mut()
-            .filter(|w| w.payload.data.len() < MIN_SEPARATED_BYTES)
-            .for_each(|w| w.lifetime = Lifetime::Short);
-    }
     // The record shares the disk write of a payload.
     let lifetime = writes.iter().map(|write| write.lifetime).min().unwrap_or(Lifetime::Short);
     let (id, data) = (create_record_id(shard, entry.term, entry.index), entry.data.clone());

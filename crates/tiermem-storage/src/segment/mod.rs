@@ -441,10 +441,3 @@ fn create_extent_error(segment: SegmentId, extent: &Extent, problem: &str) -> St
         "the payload at offset={offset}, size={size} of {name} {problem}"
     ))
 }
-
-/// Whether the environment variable `COMMIT_SWITCHES` contains `name`.
-pub fn has_switch(name: &str) -> bool {
-    static SWITCHES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("COMMIT_SWITCHES").unwrap_or_default());
-    SWITCHES.contains(name)
-}

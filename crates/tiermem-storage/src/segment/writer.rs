@@ -208,7 +208,7 @@ impl Writer {
         {
             let mut catalog = self.files.catalog.lock();
             // The batch is still reserved, so the padding takes only unreserved space.
-            if is_foreground && !is_overwrite && !super::has_switch("nopad") {
+            if is_foreground && !is_overwrite {
                 let available_bytes = catalog.get_available_bytes(priority);
                 let batch_range = header.offset..segment.end_offset;
                 padding = create_padding(batch_range, self.segment_bytes, available_bytes);
@@ -220,9 +220,6 @@ impl Writer {
         let is_small = is_foreground && batch_bytes < MIN_PIPELINED_BYTES;
         self.in_flight_limit = if is_small || !padding.is_empty() { 1 } else { PIPELINE_DEPTH };
 
-        if is_overwrite && is_foreground && super::has_switch("overlap") {
-            self.in_flight_limit = 3;
-        }
         let mut buffers = vec![descriptor];
         let mut replies = Vec::with_capacity(requests.len());
         let mut offset = header.get_payload_offset();
