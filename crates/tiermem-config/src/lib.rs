@@ -86,8 +86,8 @@ pub struct NvmeConfig {
     /// more disk bandwidth.
     #[serde(with = "humantime_serde")]
     pub scrub_interval: Duration,
-    /// A commit with at most this much data carries it in its Raft entry, and takes one round
-    /// instead of two. Its data is then written to five logs as well as to three segments.
+    /// A commit with at most this much data attaches it to its Raft entry, and takes one round
+    /// instead of two. Later commits of its shard wait for that data.
     #[serde(serialize_with = "file::serialize_size")]
     pub max_inline_commit_size: ByteSize,
 }

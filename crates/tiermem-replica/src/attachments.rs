@@ -59,6 +59,8 @@ pub struct AttachmentState {
     pub released_index: AtomicU64,
     /// The attached bytes of the commits that wait for their outcome.
     pub proposed_bytes: AtomicU64,
+    /// A recent write of attachments was slow. Further ones would delay the log, and be hedged.
+    pub has_write_backlog: AtomicBool,
     /// The latest attempt of this leader to commit locations has failed.
     pub is_locating_stalled: AtomicBool,
     /// Notified when the replica has applied entries. A `watch` channel would wake its receivers in a

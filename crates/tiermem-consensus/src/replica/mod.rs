@@ -1,7 +1,7 @@
 //! The replica: its inputs from the driver, and its queries.
 
-mod core_quorum;
 mod attachments;
+mod core_quorum;
 mod floor;
 mod flow;
 mod idle;

@@ -73,6 +73,7 @@ impl PayloadStore {
         if !(1..=member.config.nvme.max_inline_commit_size.as_u64()).contains(&payload_bytes)
             || header_bytes > MAX_HEADER_BYTES
             || shard.attachments.is_locating_stalled.load(Ordering::Relaxed)
+            || shard.attachments.has_write_backlog.load(Ordering::Relaxed)
             // A split waits until all payloads have their locations.
             || member.get_map().split_requests.contains_key(&shard.id)
         {

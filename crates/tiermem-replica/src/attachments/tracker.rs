@@ -29,6 +29,9 @@ const RETRY_TICKS: u64 = 10;
 /// After this many ticks of a write, the log takes its attachments, so that a backlog of large writes
 /// delays neither later entries nor votes.
 const WRITE_TIMEOUT_TICKS: u64 = 20;
+/// A write of this many ticks shows a backlog, which is then assumed to last for `BACKLOG_TICKS`.
+const SLOW_WRITE_TICKS: u64 = WRITE_TIMEOUT_TICKS / 2;
+const BACKLOG_TICKS: u64 = 100;
 
 /// The end of a segment write.
 pub(crate) struct WriteCompletion {
@@ -62,6 +65,7 @@ pub(crate) struct AttachmentTracker {
     /// No earlier payload is unlocated. A scan starts here, past the tombstones of their rows.
     first_slot: Slot,
     next_retry_tick: u64,
+    backlog_end_tick: u64,
 }
 
 impl AttachmentTracker {
@@ -145,6 +149,9 @@ impl AttachmentTracker {
                 batch.last_index = batch.last_index.min(applied.index);
             }
             batch.age_ticks += 1;
+            if batch.is_writing && batch.age_ticks >= SLOW_WRITE_TICKS {
+                self.backlog_end_tick = tick_count + BACKLOG_TICKS;
+            }
             if batch.is_writing && batch.age_ticks == WRITE_TIMEOUT_TICKS {
                 shard.attachments.copies.lock().0.extend(batch.list_log_copies());
                 replica.finish_attachment_write(batch.token, false);
@@ -172,6 +179,8 @@ impl AttachmentTracker {
         if has_retried {
             self.next_retry_tick = tick_count + RETRY_TICKS;
         }
+        let has_backlog = tick_count < self.backlog_end_tick;
+        shard.attachments.has_write_backlog.store(has_backlog, Ordering::Relaxed);
         shard.attachments.released_index.store(released_index, Ordering::Release);
     }
 
