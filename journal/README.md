@@ -73,6 +73,7 @@ The journal records how each decision was reached, with the options that failed.
 - [A trial from the docs alone](design/new-user-trial.md)
 - [The commit in one round](design/one-round-commit.md)
 - [A model of the commit in one round](design/one-round-model.md)
+- [Attached payloads: one round and one write of each byte](design/attached-payloads.md)
 - [The cost of single operations](design/operation-costs.md)
 - [Oscillation, scans and capacity pressure](design/oscillation.md)
 - [Overload, tenants and the slowest calls](design/overload.md)
