@@ -57,7 +57,7 @@ async fn check_shard(
     // An earlier boot may have had a copy of any payload without locations.
     let rejoin_index = snapshot.applied.membership.members[&store.member.id].index;
     if shard.attachments.released_index.load(Ordering::Acquire) < rejoin_index
-        && store.member.check_index(query::get_shard_extension(&snapshot.rows))?.inline_bytes > 0
+        && store.member.check_index(query::get_shard_extension(&snapshot.rows))?.unlocated_bytes > 0
     {
         return Err(Error::unavailable("payloads from before the restart have no locations yet"));
     }

@@ -87,7 +87,7 @@ impl PayloadStore {
         payloads: &[(&GroupKey, &PayloadRecord)],
         priority: Priority,
     ) -> Vec<Result<Bytes>> {
-        match payloads.iter().any(|(_, payload)| payload.is_inline()) {
+        match payloads.iter().any(|(_, payload)| payload.is_unlocated()) {
             true => self.fetch_unlocated_payloads(payloads, priority).await,
             false => self.fetch_located_payloads(payloads, priority).await,
         }

@@ -17,5 +17,5 @@ pub fn is_cached_on_read(payload: &PayloadRecord) -> bool {
 
 /// Whether `payload` has no local copy.
 pub fn is_only_in_archive(payload: &PayloadRecord) -> bool {
-    !payload.is_inline() && payload.locations.iter().all(|location| location.pack().is_some())
+    !payload.is_unlocated() && payload.locations.iter().all(|location| location.pack().is_some())
 }

@@ -72,7 +72,7 @@ impl Topology {
     pub fn is_endangered(&self, payload: &PayloadRecord) -> bool {
         let intact = payload.locations.iter().filter(|copy| !self.damaged.contains(&copy.file));
         let readable = intact.filter_map(Location::holder).filter(|node| self.is_readable(*node));
-        !payload.is_inline() && !self.is_backed(payload) && readable.count() <= 1
+        !payload.is_unlocated() && !self.is_backed(payload) && readable.count() <= 1
     }
 
     /// Whether a new copy of `payload` replaces one on another node, and can wait for space.
@@ -282,7 +282,7 @@ pub fn plan_additions(
         missing_count => missing_count.max(usize::from(lacks_zone)),
     };
     // The write-back makes the local copies of an inline payload.
-    if missing_count == 0 || payload.is_inline() || (needs_restore && !goal.restore) {
+    if missing_count == 0 || payload.is_unlocated() || (needs_restore && !goal.restore) {
         return Additions { upload, ..Additions::default() };
     }
     let can_defer = !topology.exhausted.is_empty() && topology.can_defer_copy(payload);

@@ -41,7 +41,7 @@ pub struct AttachedCopies(pub BTreeMap<PayloadId, AttachedCopy>);
 impl AttachedCopies {
     /// Gives an unlocated `payload` the location of its local copy, if there is one.
     pub fn add_location(&self, payload: &mut PayloadRecord) {
-        if payload.is_inline()
+        if payload.is_unlocated()
             && let Some(AttachedCopy::Segment(location)) = self.0.get(&payload.id)
         {
             payload.locations.push(*location);

@@ -448,8 +448,13 @@ impl GroupEditor<'_, '_> {
                 locations,
                 extension: extension.into(),
             };
-            if payload.is_inline() {
-                self.writer.add_inline_row(self.group, slot, size, inline_data.unwrap_or_default());
+            if payload.is_unlocated() {
+                self.writer.add_unlocated_row(
+                    self.group,
+                    slot,
+                    size,
+                    inline_data.unwrap_or_default(),
+                );
             }
             self.record.logical_bytes += u64::from(size);
             self.writer.add_payload(self.group, &mut self.record, slot, &payload)?;

@@ -105,11 +105,11 @@ impl Writer<'_> {
         for location in &payload.locations {
             self.remove_reference(location, payload.size)?;
         }
-        if payload.is_inline() && !is_planted(Bug::LeakedInlineRow) {
+        if payload.is_unlocated() && !is_planted(Bug::LeakedInlineRow) {
             let key = bytes::Bytes::copy_from_slice(key);
             let mut reader = keys::KeyReader::new(&key);
             reader.read_group()?;
-            self.remove_inline_row(reader.read_slot()?, payload.size)?;
+            self.remove_unlocated_row(reader.read_slot()?, payload.size)?;
         }
         self.shard.usage.decrease(payload.usage())?;
         self.dropped_payloads.push(payload.id);

@@ -28,7 +28,7 @@
 //! | `TagMarkerCounts` | namespace | the number of groups with the empty tag |
 //! | `Backups` | | `BackupRecord` |
 //! | `TenantFences` | hash of a deleted tenant | `TenantFence` |
-//! | `InlinePayloads` | version, ordinal | the group and the bytes of an inline payload |
+//! | `UnlocatedPayloads` | version, ordinal | the group of a payload without a location, and its inline bytes |
 //!
 //! The rows of a group carry its full key, so they are neighbors in each
 //! table. They also carry a version, so the rows of a deleted group never mix with those of its
@@ -75,7 +75,7 @@ pub(crate) enum Table {
     TenantFences = 30,
     Tags = 40,
     TagMarkerCounts = 41,
-    InlinePayloads = 70,
+    UnlocatedPayloads = 70,
     Backups = 80,
     SearchPages = 90,
 }

@@ -29,7 +29,6 @@ mod file_cache;
 mod files;
 mod future_times;
 mod garbage;
-mod inline_payloads;
 mod keys;
 mod migration;
 mod overrides;
@@ -52,6 +51,7 @@ mod tenant_deletion;
 mod trace_trimming;
 pub mod trimmed_payloads;
 mod ttl_stamps;
+mod unlocated_payloads;
 pub mod uploads;
 mod verify;
 mod version_4_cleanup;
@@ -62,10 +62,6 @@ pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use dram_entries::DramEntries;
 pub use entry::{decode_entry, encode_entry};
 pub use files::is_pack_released;
-pub use inline_payloads::{
-    InlinePayload, PayloadLocations, create_lost_location, find_unlocated_slot, get_inline_data,
-    get_inline_payload, scan_inline_payloads, select_referenceable_segments,
-};
 pub use range_deletion::RangeDeletion;
 pub use record::*;
 pub use requirement::*;
@@ -75,6 +71,10 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{KeyRange, Membership};
 use tiermem_storage::{Result, index::Transaction};
 pub use trace_trimming::TrimBound;
+pub use unlocated_payloads::{
+    PayloadLocations, UnlocatedPayload, create_lost_location, find_unlocated_slot, get_inline_data,
+    get_unlocated_payload, scan_unlocated_payloads, select_referenceable_segments,
+};
 pub use verify::rebuild::{RepairRules, list_damaged_groups, rebuild_derived_rows};
 pub use verify::{Audit, list_live_payloads, verify_invariants};
 

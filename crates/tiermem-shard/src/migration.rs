@@ -134,7 +134,7 @@ impl Writer<'_> {
             let payload = query::get_payload(&self.rows, group, change.slot)?;
             let Some(payload) = payload.filter(|payload| payload.id == change.id) else { continue };
             // The write-back owns an inline payload, and an attempt copies it only afterwards.
-            if payload.is_inline() && !is_planted(Bug::MigratedInlinePayload) {
+            if payload.is_unlocated() && !is_planted(Bug::MigratedInlinePayload) {
                 continue;
             }
             let replacement = replacements

@@ -25,9 +25,9 @@ pub struct ShardExtension {
     /// The `resume_term` up to which the dropped writes have been recorded as a deletion.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub recorded_loss_term: u64,
-    /// The total size of the inline payloads.
+    /// The total size of the payloads without a location.
     #[serde(rename = "i", skip_serializing_if = "tiermem_proto::codec::is_default")]
-    pub inline_bytes: u64,
+    pub unlocated_bytes: u64,
     /// A commit that ends a hold makes its group due, an import that is older than its group gets
     /// due times, and each change of a shared target ends a hold.
     #[serde(rename = "p", skip_serializing_if = "tiermem_proto::codec::is_default")]

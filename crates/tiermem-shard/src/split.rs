@@ -47,7 +47,7 @@ pub struct Lineage {
 /// because only the replicas of this shard know their copies.
 pub fn can_split(index: &dyn IndexRead, membership: &Membership, key: &[u8]) -> Result<bool> {
     let row = rows::get_shard_row(index)?;
-    let may_have_attachments = row.extension.inline_bytes > 0
+    let may_have_attachments = row.extension.unlocated_bytes > 0
         && row.extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS)
         && !is_planted(Bug::SplitBeforeLocations);
     Ok(row.record.range.can_split_at(key)

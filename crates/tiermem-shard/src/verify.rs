@@ -71,7 +71,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
             });
             audit.live_payload_count += 1;
             audit.degraded_payload_count +=
-                u64::from(!payload.is_inline() && measure_redundancy(intact) < LOCAL_COPY_COUNT);
+                u64::from(!payload.is_unlocated() && measure_redundancy(intact) < LOCAL_COPY_COUNT);
         }
     }
     audit.garbage_payload_count = payload_count - audit.live_payload_count;
@@ -368,11 +368,11 @@ fn verify_references(
         let mut reader = KeyReader::new(&key);
         let (group, slot) = (reader.read_group()?, reader.read_slot()?);
         let payload: PayloadRecord = codec::decode(&value)?;
-        if payload.is_inline() {
+        if payload.is_unlocated() {
             inline_payloads.insert(slot, (group.clone(), payload.size, payload.checksum));
         }
         check(
-            payload.is_inline()
+            payload.is_unlocated()
                 || has_distinct_holders(&payload.locations)
                     && measure_redundancy(&payload.locations) == LOCAL_COPY_COUNT,
             format_args!("{payload:?} of {group:?} breaks the copy rule"),
@@ -410,20 +410,24 @@ fn verify_references(
         (shard.usage, shard.pack_bytes, shard.damaged_file_count),
         (usage, pack_bytes, damaged_file_count),
     )?;
-    verify_inline_payloads(index, inline_payloads)?;
+    verify_unlocated_payloads(index, inline_payloads)?;
     Ok(payload_count)
 }
 
 /// Compares the inline rows with the group, size and checksum of each payload without a location.
-fn verify_inline_payloads(
+fn verify_unlocated_payloads(
     index: &dyn IndexRead,
     expected: BTreeMap<Slot, (GroupKey, u32, u32)>,
 ) -> Result<()> {
     let expected_bytes = expected.values().map(|(_, size, _)| u64::from(*size)).sum();
-    check_equal("inline_bytes", query::get_shard_extension(index)?.inline_bytes, expected_bytes)?;
+    check_equal(
+        "unlocated_bytes",
+        query::get_shard_extension(index)?.unlocated_bytes,
+        expected_bytes,
+    )?;
     let mut stored = BTreeMap::new();
-    for payload in crate::scan_inline_payloads(index, Slot::default()) {
-        let crate::InlinePayload { group, slot, record, inline_data } = payload?;
+    for payload in crate::scan_unlocated_payloads(index, Slot::default()) {
+        let crate::UnlocatedPayload { group, slot, record, inline_data } = payload?;
         let (size, checksum) = match inline_data {
             Some(data) => (data.len() as u32, codec::compute_checksum(&data)),
             None => (record.size, record.checksum),

@@ -18,7 +18,7 @@ impl Writer<'_> {
             return Ok(());
         }
         // A repair at version 4 has kept the inline payloads of the groups that it has deleted.
-        self.remove_orphaned_inline_rows()?;
+        self.remove_orphaned_unlocated_rows()?;
         if !previous.supports(Feature::FOREIGN_WRITE_ERASURE) {
             // No row shows whether an accepted loss or a forgotten copy has left writes in the archive.
             self.apply_erasure_step(ErasureStep::RecordForeignWrites)?;

@@ -343,7 +343,7 @@ impl<'a> PayloadCopier<'a> {
         let current = rows.get(key)?;
         let current =
             current.map(|value| decode_fresh_payload(&rows, key, &value)).transpose()?.flatten();
-        Ok(current.is_some_and(|(_, current)| current == *payload && !current.is_inline()))
+        Ok(current.is_some_and(|(_, current)| current == *payload && !current.is_unlocated()))
     }
 
     /// Copies the lost payloads of `rows` from earlier backups, and returns the number of those that remain

@@ -97,7 +97,7 @@ impl PayloadStore {
         let reservation = AttachmentReservation { shard: shard.clone(), size_bytes };
         let usage = AttachmentUsage {
             proposed_bytes: earlier_bytes + size_bytes,
-            unlocated_bytes: applied.inline_bytes,
+            unlocated_bytes: applied.unlocated_bytes,
             available_bytes: spaces.min().unwrap_or(0),
             shard_count: self.replicas.count_shards() as u64,
         };

@@ -12,8 +12,8 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Location, NodeId, Result};
 use tiermem_replica::{AttachedCopy, Shard, select_lifetime};
 use tiermem_shard::{
-    Command, InlinePayload, PayloadLocations, Slot, create_lost_location, query,
-    scan_inline_payloads, select_referenceable_segments,
+    Command, PayloadLocations, Slot, UnlocatedPayload, create_lost_location, query,
+    scan_unlocated_payloads, select_referenceable_segments,
 };
 use tiermem_storage::StorageError;
 use tiermem_storage::scheduler::Priority;
@@ -76,7 +76,7 @@ pub async fn request_locations(shard: &Shard) {
 
 /// A payload, and the copies of it that the shard would accept.
 struct Candidate {
-    payload: InlinePayload,
+    payload: UnlocatedPayload,
     locations: Vec<Location>,
 }
 
@@ -102,7 +102,7 @@ impl Locator<'_> {
     fn observe_shard(&self) -> Result<(u64, u64)> {
         let (member, rows) = (&self.store.member, self.shard.take_snapshot().rows);
         let version = member.check_index(query::get_shard(&rows))?.counter;
-        Ok((version, member.check_index(query::get_shard_extension(&rows))?.inline_bytes))
+        Ok((version, member.check_index(query::get_shard_extension(&rows))?.unlocated_bytes))
     }
 
     async fn locate_through(&mut self, version: u64) -> Result<()> {
@@ -130,7 +130,7 @@ impl Locator<'_> {
     fn load_batch(&self, start: Slot, version: u64) -> Result<Vec<Candidate>> {
         let rows = self.shard.take_snapshot().rows;
         let (mut batch, mut size_bytes) = (Vec::new(), 0);
-        for payload in scan_inline_payloads(&rows, start).take(MAX_BATCH_LENGTH) {
+        for payload in scan_unlocated_payloads(&rows, start).take(MAX_BATCH_LENGTH) {
             let payload = self.store.member.check_index(payload)?;
             if payload.slot.version > version || size_bytes >= MAX_BATCH_BYTES {
                 break;
@@ -212,7 +212,7 @@ impl Locator<'_> {
     fn remove_deleted_payloads(&self, batch: &mut Vec<Candidate>) -> Result<()> {
         let rows = self.shard.take_snapshot().rows;
         for candidate in std::mem::take(batch) {
-            let InlinePayload { group, slot, .. } = &candidate.payload;
+            let UnlocatedPayload { group, slot, .. } = &candidate.payload;
             if candidate.is_complete()
                 || self.store.member.check_index(query::get_payload(&rows, group, *slot))?.is_some()
             {
@@ -227,7 +227,7 @@ impl Locator<'_> {
     async fn mark_lost_copies(&self, batch: &mut [Candidate]) {
         let survivors = self.store.list_surviving_members(self.shard);
         for candidate in batch {
-            let InlinePayload { group, record, inline_data, .. } = &candidate.payload;
+            let UnlocatedPayload { group, record, inline_data, .. } = &candidate.payload;
             if candidate.is_complete() || inline_data.is_some() {
                 continue;
             }

@@ -95,7 +95,7 @@ impl PayloadStore {
     ) {
         let indexes = Vec::from_iter((0..payloads.len()).filter(|&index| {
             let (group, payload) = payloads[index];
-            results[index].is_err() && payload.is_inline() && shard.owns(group.as_bytes())
+            results[index].is_err() && payload.is_unlocated() && shard.owns(group.as_bytes())
         }));
         let ids = Vec::from_iter(indexes.iter().map(|index| payloads[*index].1.id));
         let mut replies = self.find_attached_copies(shard.id, &ids, nodes);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Location, PayloadId, Result, ShardId};
 use tiermem_replica::Shard;
-use tiermem_shard::{Slot, get_inline_payload, query};
+use tiermem_shard::{Slot, get_unlocated_payload, query};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_storage::{Payload, StorageError};
@@ -105,7 +105,7 @@ async fn load_writes(
     let rows = shard.take_snapshot().rows;
     let mut payloads = Vec::with_capacity(call.payloads.len());
     for (slot, id, lifetime) in call.payloads {
-        let payload = store.member.check_index(get_inline_payload(&rows, slot))?;
+        let payload = store.member.check_index(get_unlocated_payload(&rows, slot))?;
         payloads.push(payload.filter(|payload| payload.record.id == id).map(|p| (p, lifetime)));
     }
     drop(rows);

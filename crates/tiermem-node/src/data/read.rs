@@ -235,7 +235,7 @@ impl Reader {
     /// Adds the local locations of attached payloads, which the replica forgets soon after an overwrite.
     /// Then it runs the planted bugs and the failpoint that follow the planning of a read.
     async fn finish_plan(&self, mut plan: ReadPlan) -> ReadPlan {
-        for slice in plan.slices.iter_mut().filter(|slice| slice.payload.is_inline()) {
+        for slice in plan.slices.iter_mut().filter(|slice| slice.payload.is_unlocated()) {
             self.shard.attachments.copies.lock().add_location(&mut slice.payload);
         }
         if is_planted(Bug::DramKeyedByName) {

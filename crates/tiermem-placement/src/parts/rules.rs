@@ -248,7 +248,7 @@ impl<'a> PartRules<'a> {
             && self.record.placement.hold_time.is_none()
             && self.get_rule(payload) != Rule::Local(Reason::Pinned)
             && (is_on_probation || !lacks_budget)
-            && !(payload.is_cold() || payload.is_inline() || state.is_requested);
+            && !(payload.is_cold() || payload.is_unlocated() || state.is_requested);
         let class = if is_on_probation { EvictionClass::Probation } else { EvictionClass::Regular };
         is_evictable
             .then_some(EvictionRank { class, access_time: payload.write_time.max(read_time) })

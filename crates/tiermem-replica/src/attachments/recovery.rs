@@ -12,7 +12,7 @@ use tiermem_member::node_rows::{PIN_CHECKPOINT_KEY, encode_row, load_row};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{FileId, Location, PayloadId, ShardId};
-use tiermem_shard::{Commit, Slot, scan_inline_payloads};
+use tiermem_shard::{Commit, Slot, scan_unlocated_payloads};
 use tiermem_storage::log::StoredLog;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::SegmentPin;
@@ -109,7 +109,7 @@ impl<'a> PinnedPayloads<'a> {
         let mut ids = self.load_attachments(shard, row.applied.index, log).await?;
         recovered.unlogged_entries = log.entries.iter().skip(logged_count).cloned().collect();
         let rows = row.layers.open(self.host.member.environment.index.snapshot());
-        for payload in scan_inline_payloads(&rows, Slot::default()) {
+        for payload in scan_unlocated_payloads(&rows, Slot::default()) {
             match payload {
                 Ok(payload) => drop(ids.insert(payload.record.id)),
                 // A damaged row must not keep the node from starting.

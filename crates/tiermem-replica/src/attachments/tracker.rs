@@ -188,7 +188,7 @@ impl AttachmentTracker {
         let rows = shard.take_snapshot().rows;
         let (extension, version) =
             (query::get_shard_extension(&rows)?, query::get_shard(&rows)?.counter);
-        let may_have_attachments = extension.inline_bytes > 0
+        let may_have_attachments = extension.unlocated_bytes > 0
             && extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS);
         let first_slot = may_have_attachments.then(|| find_unlocated_slot(&rows, self.first_slot));
         let Some(first_slot) = first_slot.transpose()?.flatten() else {

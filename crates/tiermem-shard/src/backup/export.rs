@@ -9,9 +9,9 @@ use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
 use crate::PayloadRecord;
-use crate::inline_payloads::{InlineRow, get_inline_data};
 use crate::keys::{self, KeyReader, REQUEST_BUCKET_US, RowRange, Table};
 use crate::rows::{TimeCursor, get_shard_row};
+use crate::unlocated_payloads::{UnlocatedRow, get_inline_data};
 
 /// The bounds of the keys of all rows.
 pub const ALL_KEYS: [&[u8]; 2] = [&[], &[0xFF]];
@@ -44,7 +44,7 @@ pub fn is_exported(key: &[u8]) -> bool {
 
 /// Whether `index` has the bytes of `payload`, whose row is `key`.
 fn has_inline_data(index: &dyn IndexRead, key: &[u8], payload: &PayloadRecord) -> Result<bool> {
-    if !payload.is_inline() {
+    if !payload.is_unlocated() {
         return Ok(false);
     }
     let key = Bytes::copy_from_slice(key);
@@ -70,10 +70,10 @@ pub fn decode_fresh_payload(
 
 /// If the row `key` has the bytes of an inline payload, returns the key of its payload row and them.
 pub fn decode_inline_row(key: &Bytes, value: &[u8]) -> Result<Option<(Bytes, Bytes)>> {
-    if !is_in_table(key, Table::InlinePayloads) {
+    if !is_in_table(key, Table::UnlocatedPayloads) {
         return Ok(None);
     }
-    let InlineRow { group, data } = codec::decode(value)?;
+    let UnlocatedRow { group, data } = codec::decode(value)?;
     let payload_key = keys::encode_payload(&group, KeyReader::new(key).read_slot()?);
     Ok((!data.is_empty()).then(|| (Bytes::copy_from_slice(&payload_key), data)))
 }
@@ -87,8 +87,8 @@ pub fn export_row(
     find_copy: impl FnOnce() -> Option<Location>,
 ) -> Result<Option<Bytes>> {
     // In the backup, an attached payload has a location.
-    if is_in_table(key, Table::InlinePayloads)
-        && codec::decode::<InlineRow>(&value)?.data.is_empty()
+    if is_in_table(key, Table::UnlocatedPayloads)
+        && codec::decode::<UnlocatedRow>(&value)?.data.is_empty()
     {
         return Ok(None);
     }

@@ -18,8 +18,8 @@ use crate::rows::{get_group_row, get_row, get_shard_row};
 use crate::uploads::encode_inventory_flag;
 use crate::writer::{Writer, put_row};
 use crate::{
-    FileRecord, GroupRecord, InlinePayload, Lineage, PayloadRecord, Slot, Usage, query,
-    scan_inline_payloads,
+    FileRecord, GroupRecord, Lineage, PayloadRecord, Slot, UnlocatedPayload, Usage, query,
+    scan_unlocated_payloads,
 };
 
 /// A restored payload has only its archive copy, unless it is inline.
@@ -80,7 +80,7 @@ impl BackupPackReferences {
         // A repair at cluster version 4 leaves such rows.
         let membership = Membership::default();
         let mut writer = Writer::open(transaction.lend_changes(), &membership)?;
-        writer.remove_orphaned_inline_rows()?;
+        writer.remove_orphaned_unlocated_rows()?;
         transaction.restore_changes(writer.finish());
 
         let mut row = get_shard_row(transaction)?;
@@ -90,7 +90,7 @@ impl BackupPackReferences {
         row.record.pack_bytes = packs.iter().map(|(_, file)| file.length).sum();
         row.record.usage = convert_to_cold(row.record.usage);
         count_inline_payloads(transaction, &mut row.record.usage)?;
-        row.extension.inline_bytes = row.record.usage.fresh_bytes;
+        row.extension.unlocated_bytes = row.record.usage.fresh_bytes;
         put_row(transaction, &Key::new(Table::Shard), &row);
         Ok(())
     }
@@ -99,8 +99,8 @@ impl BackupPackReferences {
 /// Counts the inline payloads as fresh again, in their groups and in `shard_usage`.
 fn count_inline_payloads(transaction: &mut Transaction<'_>, shard_usage: &mut Usage) -> Result<()> {
     let payloads: Vec<_> =
-        scan_inline_payloads(transaction, Slot::default()).collect::<Result<_>>()?;
-    for InlinePayload { group, slot, record: payload, .. } in payloads {
+        scan_unlocated_payloads(transaction, Slot::default()).collect::<Result<_>>()?;
+    for UnlocatedPayload { group, slot, record: payload, .. } in payloads {
         let record = get_group_row(transaction, &group)?;
         let mut record = record.filter(|record| record.created_version <= slot.version);
         for usage in record.iter_mut().map(|record| &mut record.usage).chain([&mut *shard_usage]) {

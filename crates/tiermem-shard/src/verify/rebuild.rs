@@ -89,7 +89,7 @@ pub fn rebuild_derived_rows(
     run_step(&|writer| writer.rebuild_groups())?;
     if rules != RepairRules::Version4 {
         run_step(&|writer| writer.rebuild_tags())?;
-        run_step(&|writer| writer.rebuild_inline_payloads())?;
+        run_step(&|writer| writer.rebuild_unlocated_payloads())?;
     }
     run_step(&|writer| {
         writer.rebuild_files(rules)?;
@@ -223,13 +223,13 @@ impl Writer<'_> {
         self.index_all_tags()
     }
 
-    fn rebuild_inline_payloads(&mut self) -> Result<()> {
-        self.remove_orphaned_inline_rows()?;
-        self.extension.inline_bytes = 0;
+    fn rebuild_unlocated_payloads(&mut self) -> Result<()> {
+        self.remove_orphaned_unlocated_rows()?;
+        self.extension.unlocated_bytes = 0;
         for row in RowRange::of_table(Table::Payloads).scan(&self.rows) {
             let payload: PayloadRecord = codec::decode(&row?.1)?;
-            if payload.is_inline() {
-                self.extension.inline_bytes += u64::from(payload.size);
+            if payload.is_unlocated() {
+                self.extension.unlocated_bytes += u64::from(payload.size);
             }
         }
         Ok(())

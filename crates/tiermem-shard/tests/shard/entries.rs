@@ -10,7 +10,7 @@ use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::tags::TAG_PREFIX;
 
 use crate::fixture::*;
-use crate::inline_payloads::create_inline_payload;
+use crate::unlocated_payloads::create_inline_payload;
 
 /// Random entries that the release f5579644 has encoded and applied to a new shard, each with its
 /// encoded outcome and the checksum of all rows after it. Never regenerate the file.

@@ -8,7 +8,7 @@ use tiermem_storage::index::{Direction, IndexRead, Transaction};
 
 use crate::backups::{create_archived_group, create_backup, get_state, is_pinned};
 use crate::fixture::*;
-use crate::inline_payloads::{commit_inline, list_inline_data};
+use crate::unlocated_payloads::{commit_inline, list_inline_data};
 
 const SHARD_TABLE: u8 = 1;
 const GARBAGE_TABLE: u8 = 11;

@@ -174,7 +174,8 @@ impl Auditor {
         for shard in shards {
             self.audit_attachments(cluster, &machines, shard)?;
             let mut missing_count = 0;
-            for (group, payload) in self.newest[&shard].1.iter().filter(|(_, p)| !p.is_inline()) {
+            for (group, payload) in self.newest[&shard].1.iter().filter(|(_, p)| !p.is_unlocated())
+            {
                 let describe = || format!("{payload:?} of {group:?}");
                 let mut intact_count = 0;
                 for location in &payload.locations {
@@ -210,7 +211,7 @@ fn list_attached_payloads(
     payloads: &[(GroupKey, Slot, PayloadRecord)],
 ) -> Result<BTreeSet<PayloadId>> {
     let mut ids = BTreeSet::new();
-    for (group, slot, payload) in payloads.iter().filter(|(.., payload)| payload.is_inline()) {
+    for (group, slot, payload) in payloads.iter().filter(|(.., payload)| payload.is_unlocated()) {
         match get_inline_data(rows, *slot)? {
             Some(data) => ensure!(
                 codec::compute_checksum(&data) == payload.checksum,

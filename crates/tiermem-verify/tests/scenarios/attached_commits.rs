@@ -81,8 +81,8 @@ fn each_byte_is_written_once_on_three_nodes() -> Result<()> {
         for index in 0..200 {
             scenario.put_object(&index.to_string(), vec![1; 100_000]).await?;
         }
-        ensure!(scenario.count_inline_payloads() > 0, "the payloads were not attached");
-        scenario.wait_for_write_back().await?;
+        ensure!(scenario.count_unlocated_payloads() > 0, "the payloads were not attached");
+        scenario.wait_for_locations().await?;
         let segment_bytes = scenario.sum_segment_bytes();
         ensure!((60_000_000..70_000_000).contains(&segment_bytes), "segment_bytes={segment_bytes}");
         for machine in 0..5 {
@@ -90,7 +90,7 @@ fn each_byte_is_written_once_on_three_nodes() -> Result<()> {
             ensure!(log_bytes < 100_000, "machine {machine} has log_bytes={log_bytes}");
         }
         scenario.put_object("large", vec![1; 300 << 10]).await?;
-        ensure!(scenario.count_inline_payloads() == 0, "a large value is attached");
+        ensure!(scenario.count_unlocated_payloads() == 0, "a large value is attached");
         scenario.wait_for_released_attachments().await
     })
 }
@@ -199,7 +199,7 @@ fn leader_without_a_copy_reads_by_payload_id() -> Result<()> {
             let locators = scenario.suspend_locators();
             scenario.cluster.power_off(scenario.find_leader()?);
             scenario.read(0).await?;
-            ensure!(scenario.count_inline_payloads() > 0, "the payloads have locations");
+            ensure!(scenario.count_unlocated_payloads() > 0, "the payloads have locations");
             if !holders.contains(&scenario.find_leader()?) {
                 return Ok(());
             }
@@ -240,7 +240,7 @@ fn split_waits_until_all_payloads_have_locations() -> Result<()> {
             drop(locators);
         };
         tokio::join!(service.split_shard(&request), resume_locators).0?;
-        scenario.wait_for_write_back().await
+        scenario.wait_for_locations().await
     })
 }
 
@@ -263,7 +263,7 @@ fn logs_take_the_attachments_while_all_segment_writes_fail() -> Result<()> {
         cluster.heal();
         fill_disks();
         sleep_seconds(20).await;
-        ensure!(scenario.count_inline_payloads() > 0, "a full disk has stored a payload");
+        ensure!(scenario.count_unlocated_payloads() > 0, "a full disk has stored a payload");
         ensure!(scenario.read(0).await?.records.len() == 1, "the record is missing");
         cluster.power_off_all();
         scenario.wait_until_healthy().await?;
@@ -282,7 +282,7 @@ fn payloads_without_any_copy_block_no_replacement_after_an_accepted_loss() -> Re
         declare_lost(scenario, survivor, &holders, true).await?;
         holders.iter().for_each(|_| drop(cluster.add_machine()));
         scenario.write_turn(2).await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         let client = scenario.connect_directly(scenario.find_leader()?)?;
         let result = scenario.workload.read(&client, 0, None, false).await;
         let error = result.err().context("a group without copies was read")?;

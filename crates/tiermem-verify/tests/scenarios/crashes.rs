@@ -211,7 +211,7 @@ fn compaction_of_a_large_group_has_no_release_step() -> Result<()> {
         run_script_with_options(ClusterOptions::new(0), async |scenario| {
             scenario.write_fillers(0).await?;
             prepare_operation(scenario, operation).await?;
-            scenario.wait_for_write_back().await?;
+            scenario.wait_for_locations().await?;
             let release = scenario.breakpoints.set(&format!("{operation:?}.before_release"));
             drop(run_to_step(scenario, operation, &format!("{operation:?}.after_staging")).await?);
             ensure!(release.wait_for_hit().await.is_err(), "{operation:?} has a release step");

@@ -39,7 +39,7 @@ async fn wait_for_repair(scenario: &Scenario, damaged: Location) -> Result<()> {
 fn scrub_repairs_a_bit_flip_without_a_read() -> Result<()> {
     run_script(async |scenario| {
         scenario.write_turns().await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         for index in 0..3 {
             let location = scenario.list_locations(0)[index];
             let holder = location.holder().and_then(|node| scenario.cluster.find_machine(node));
@@ -78,7 +78,7 @@ fn bit_flip_in_an_open_segment_blocks_neither_commits_nor_repair() -> Result<()>
     run_script(async |scenario| {
         let leader = scenario.find_leader()?;
         scenario.commit(0, scenario.build_append()).await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         scenario.move_group(0, Tier::Nvme).await?;
         let is_on_leader = |copy: &Location| copy.holder() == Some(NodeId(leader as u32 + 1));
         let location = scenario.list_locations(0).into_iter().find(is_on_leader);
@@ -158,10 +158,10 @@ fn failed_fsync_stops_the_node() -> Result<()> {
     run_script(async |scenario| {
         let leader = scenario.cluster.get_machine(scenario.find_leader()?);
         scenario.write_turns().await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         leader.get_storage().disk.fail_next_sync();
         scenario.write_turn(0).await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         ensure!(leader.get_service().is_none(), "the node runs after a failed fsync");
         scenario.write_turns().await
     })

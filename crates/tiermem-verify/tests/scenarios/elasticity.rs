@@ -164,7 +164,7 @@ fn restarted_node_deletes_its_segments_without_unrelated_shards() -> Result<()> 
     run_script_with_options(options, async |scenario| {
         let cluster = &scenario.cluster;
         scenario.write_turn(0).await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         let segments = scenario.list_locations(0).into_iter().filter_map(|copy| copy.segment());
         let segment = segments.min().context("the group has no local copy")?;
         let holder = cluster.find_machine(segment.node).context("no holder")?;

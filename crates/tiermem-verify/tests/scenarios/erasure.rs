@@ -133,7 +133,7 @@ fn group_that_is_deleted_during_its_write_back_is_erased() -> Result<()> {
             scenario.delete_group(0).await?;
             erase_group(scenario, 0).await?;
             drop(hit);
-            scenario.wait_for_write_back().await?;
+            scenario.wait_for_locations().await?;
             let kinds = find_group(scenario, 0).await?;
             ensure!(kinds.is_empty(), "the late write-back has stored the group in {kinds:?}");
             Ok(())

@@ -30,13 +30,17 @@ fn run_unlocated_script(mut script: impl AsyncFnMut(&Scenario) -> Result<()>) ->
 }
 
 impl Scenario {
-    pub fn count_inline_payloads(&self) -> usize {
-        self.cluster.list_live_payloads().iter().filter(|(_, payload)| payload.is_inline()).count()
+    pub fn count_unlocated_payloads(&self) -> usize {
+        self.cluster
+            .list_live_payloads()
+            .iter()
+            .filter(|(_, payload)| payload.is_unlocated())
+            .count()
     }
 
     /// Afterwards, every live payload has its locations.
-    pub async fn wait_for_write_back(&self) -> Result<()> {
-        wait_until("no payload is inline", 30, async || self.count_inline_payloads() == 0).await
+    pub async fn wait_for_locations(&self) -> Result<()> {
+        wait_until("no payload is inline", 30, async || self.count_unlocated_payloads() == 0).await
     }
 
     /// Writes turns to four groups, and suspends their write-back at `step`.
@@ -78,10 +82,10 @@ fn small_commit_is_answered_before_any_segment_write() -> Result<()> {
     run_inline_script(async |scenario| {
         scenario.write_turns().await?;
         ensure!(scenario.sum_segment_bytes() == 0, "a small commit has written a segment");
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         ensure!(scenario.list_holders(0).len() == 3, "one write-back did not cover the group");
         scenario.put_object("large", vec![1; 300 << 10]).await?;
-        ensure!(scenario.count_inline_payloads() == 0, "a large value is inline");
+        ensure!(scenario.count_unlocated_payloads() == 0, "a large value is inline");
         Ok(())
     })
 }
@@ -102,7 +106,7 @@ fn inline_payloads_survive_two_lost_disks_and_a_power_cut_at_each_step() -> Resu
             lost.into_iter().for_each(|machine| scenario.cluster.wipe(machine));
             drop(hit);
             scenario.wait_until_healthy().await?;
-            scenario.wait_for_write_back().await
+            scenario.wait_for_locations().await
         })
         .with_context(|| format!("step={step}, follower_index={follower_index}"))?;
     }
@@ -118,13 +122,13 @@ fn snapshots_carry_inline_payloads() -> Result<()> {
         let _breakpoints: Vec<_> =
             (0..50).map(|_| scenario.breakpoints.set("WriteBack.before_copies")).collect();
         scenario.write_turns().await?;
-        let count = scenario.count_inline_payloads();
+        let count = scenario.count_unlocated_payloads();
         sleep_seconds(12).await;
         for machine in 0..5 {
             scenario.cluster.wipe(machine);
             scenario.wait_until_healthy().await?;
         }
-        ensure!(count > 0 && scenario.count_inline_payloads() == count, "a write-back has run");
+        ensure!(count > 0 && scenario.count_unlocated_payloads() == count, "a write-back has run");
         ensure!(scenario.read(0).await?.records.len() == 3, "records are missing");
         Ok(())
     })
@@ -140,7 +144,7 @@ fn both_halves_of_a_split_write_their_payloads_back() -> Result<()> {
             scenario.get_service(hit.machine)?.split_shard(&request).await?;
             drop(hit);
             scenario.read(1).await?;
-            scenario.wait_for_write_back().await
+            scenario.wait_for_locations().await
         })
         .with_context(|| format!("step={step}"))?;
     }
@@ -152,12 +156,12 @@ pub async fn delay_locations(scenario: &Scenario) -> Result<()> {
     let hit = scenario.suspend_write_back("WriteBack.after_copies").await?;
     wait_until("the segments are deleted", 30, async || scenario.sum_segment_bytes() == 0).await?;
     drop(hit);
-    scenario.wait_for_write_back().await
+    scenario.wait_for_locations().await
 }
 
 pub async fn archive_inline_payloads(scenario: &Scenario) -> Result<()> {
     scenario.write_turn(0).await?;
-    ensure!(scenario.count_inline_payloads() > 0, "the commit was not inline");
+    ensure!(scenario.count_unlocated_payloads() > 0, "the commit was not inline");
     scenario.move_group(0, Tier::Archive).await?;
     let stat = scenario.stat_group(0).await?;
     ensure!(stat.cold_bytes == stat.logical_bytes, "the group is not cold: {stat:?}");
@@ -204,7 +208,7 @@ fn fill_tier_before_write_back(mut options: ClusterOptions) -> Result<()> {
             }
         }
         drop(hit);
-        wait_until("no payload is inline", 3, async || scenario.count_inline_payloads() == 0)
+        wait_until("no payload is inline", 3, async || scenario.count_unlocated_payloads() == 0)
             .await?;
         let (namespace, group) = ("inline".into(), "group".into());
         let request =
@@ -228,7 +232,7 @@ fn full_devices_refuse_small_commits_once_the_nodes_have_noticed() -> Result<()>
         scenario.read(0).await?;
         sleep_seconds(10).await;
         scenario.wait_until_healthy().await?;
-        scenario.wait_for_write_back().await
+        scenario.wait_for_locations().await
     })
 }
 

@@ -94,7 +94,7 @@ fn interrupted_move_that_runs_again_keeps_a_copy() -> Result<()> {
 /// Fails the upload of a move, and then delays its cutover for longer than any grace period.
 pub async fn delay_replacement(scenario: &Scenario) -> Result<()> {
     scenario.write_turn(0).await?;
-    scenario.wait_for_write_back().await?;
+    scenario.wait_for_locations().await?;
     let expected = scenario.list_locations(0);
     scenario.cluster.archive.set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
     let client = scenario.connect_directly(scenario.find_leader()?)?;
@@ -234,7 +234,7 @@ fn bit_errors_on_one_node_lose_no_acknowledged_write() -> Result<()> {
         run_script(async |scenario| {
             let (cluster, leader) = (&scenario.cluster, scenario.find_leader()?);
             scenario.write_turns().await?;
-            scenario.wait_for_write_back().await?;
+            scenario.wait_for_locations().await?;
             let locations = (0..4).flat_map(|group| scenario.list_locations(group));
             let is_on_leader =
                 |copy: &Location| copy.holder().is_some_and(|id| id.0 as usize == leader + 1);

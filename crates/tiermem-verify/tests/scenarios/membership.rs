@@ -110,7 +110,7 @@ fn run_deposed_leader(is_leader_kept: bool) -> Result<()> {
         cluster.get_machine(old_leader).set_paused(true);
         cluster.partition(&[old_leader]);
         scenario.write_turn(1).await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         // Three of the four machines hold the payloads of the second turn. One of them is kept.
         let (new_leader, holders) = (scenario.find_leader()?, scenario.list_holders(1));
         ensure!(holders.len() == 3 && !holders.contains(&old_leader), "holders={holders:?}");
@@ -149,7 +149,7 @@ fn three_destroyed_machines_need_accept_data_loss() -> Result<()> {
             scenario.write_turn(1).await?;
             scenario.move_group(1, Tier::Archive).await?;
             scenario.write_turn(0).await?;
-            scenario.wait_for_write_back().await?;
+            scenario.wait_for_locations().await?;
             sleep_seconds(1).await;
             let destroyed = Vec::from_iter(scenario.list_holders(0));
             let survivors: Vec<_> = (0..5).filter(|index| !destroyed.contains(index)).collect();

@@ -132,13 +132,13 @@ fn script_catches_unfenced_write_back() -> Result<()> {
 
 #[test]
 fn script_catches_leaked_inline_row() -> Result<()> {
-    check_run(Bug::LeakedInlineRow, "inline_bytes", || run_inline_script(Scenario::write_turns))
+    check_run(Bug::LeakedInlineRow, "unlocated_bytes", || run_inline_script(Scenario::write_turns))
 }
 
 #[test]
 fn script_catches_migrated_inline_payload() -> Result<()> {
     let run = || run_inline_script(inline_commits::archive_inline_payloads);
-    check_run(Bug::MigratedInlinePayload, "inline_bytes", run)
+    check_run(Bug::MigratedInlinePayload, "unlocated_bytes", run)
 }
 
 #[test]

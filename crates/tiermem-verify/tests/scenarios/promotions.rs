@@ -39,7 +39,7 @@ pub async fn change_during_promotion(
     scenario.write_turn(0).await?;
     if step == "Read.after_fetch" {
         // A read fetches no inline payload.
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
     }
     scenario.move_group(0, source).await?;
     let breakpoint = scenario.breakpoints.set(step);

@@ -24,7 +24,7 @@ pub(super) enum InlineSource {
 impl InlineSource {
     /// `slices` must have been planned in `rows`.
     pub fn new(rows: &Keyspace, slices: &[Slice]) -> Self {
-        match slices.iter().any(|slice| slice.payload.is_inline()) {
+        match slices.iter().any(|slice| slice.payload.is_unlocated()) {
             true => Self::Snapshot(rows.clone()),
             false => Self::Copies(BTreeMap::new()),
         }
@@ -41,7 +41,7 @@ impl InlineSource {
         &self,
         slices: &[Slice],
     ) -> tiermem_storage::Result<BTreeMap<Slot, Bytes>> {
-        let inline = slices.iter().filter(|slice| slice.payload.is_inline());
+        let inline = slices.iter().filter(|slice| slice.payload.is_unlocated());
         let mut copies = BTreeMap::new();
         for slot in BTreeSet::from_iter(inline.map(|slice| slice.slot)) {
             copies.extend(self.read_payload(slot)?.map(|data| (slot, data)));
@@ -69,7 +69,7 @@ impl Reader {
             .then(|| InlineSource::Snapshot(self.shard.take_snapshot().rows));
         let source = current.as_ref().unwrap_or(source);
         for (slice, value) in slices.iter().zip(values) {
-            if value.is_none() && slice.payload.is_inline() {
+            if value.is_none() && slice.payload.is_unlocated() {
                 *value = self.node.member.check_index(source.read_payload(slice.slot))?;
             }
         }

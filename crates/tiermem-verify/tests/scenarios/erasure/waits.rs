@@ -106,7 +106,7 @@ fn blocked_replica_move_does_not_stop_the_erasure_of_segments() -> Result<()> {
         scenario.move_group(1, Tier::Archive).await?;
         scenario.move_group(1, Tier::Nvme).await?;
         tokio::try_join!(biased; scenario.write_turn(0), scenario.write_turn(2))?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         cluster.archive.set_faults(ArchiveFaults { error_rate: 1.0, ..Default::default() });
         let lost = scenario.list_holders(1).pop_first().context("group 1 has no warm copy")?;
         let names = vec![cluster.get_machine(lost).name()];

@@ -113,7 +113,7 @@ fn last_holder_of_a_payload_is_not_declared_lost_after_its_replacement_as_a_vote
     run_with_spares(10, async |scenario, _| {
         let cluster = &scenario.cluster;
         scenario.write_turn(0).await?;
-        scenario.wait_for_write_back().await?;
+        scenario.wait_for_locations().await?;
         let holders = Vec::from_iter(scenario.list_holders(0));
         cluster.list_machines().iter().for_each(|m| m.get_storage().disk.set_out_of_space(true));
         for holder in &holders {

@@ -32,18 +32,18 @@ pub fn commit_inline(shard: &mut Shard, group: &GroupKey, puts: &[(&str, &'stati
     assert!(matches!(shard.write(&commit), WriteOutcome::Applied { .. }));
 }
 
-fn list_inline_payloads(shard: &Shard) -> Vec<InlinePayload> {
-    scan_inline_payloads(&*shard.snapshot(), Slot::default()).map(Result::unwrap).collect()
+fn list_unlocated_payloads(shard: &Shard) -> Vec<UnlocatedPayload> {
+    scan_unlocated_payloads(&*shard.snapshot(), Slot::default()).map(Result::unwrap).collect()
 }
 
 pub fn list_inline_data(shard: &Shard) -> Vec<Bytes> {
-    list_inline_payloads(shard).into_iter().filter_map(|payload| payload.inline_data).collect()
+    list_unlocated_payloads(shard).into_iter().filter_map(|payload| payload.inline_data).collect()
 }
 
 /// Gives every inline payload the same `locations`.
 fn build_write_back(shard: &Shard, locations: &[Location]) -> Command {
-    let payloads = list_inline_payloads(shard).into_iter().map(|payload| {
-        let InlinePayload { slot, record, .. } = payload;
+    let payloads = list_unlocated_payloads(shard).into_iter().map(|payload| {
+        let UnlocatedPayload { slot, record, .. } = payload;
         PayloadLocations { slot, id: record.id, locations: locations.to_vec() }
     });
     Command::LocatePayloads(payloads.collect())
@@ -90,7 +90,7 @@ fn payload_stays_inline_unless_three_segments_accept_it() {
     }
     let relocate = shard.build_relocation(epoch, &group, &[locate_in_pack(epoch)], &[]);
     assert_eq!(shard.relocate(&relocate), Ok(()));
-    assert!(shard.list_payloads(&group)[0].1.is_inline());
+    assert!(shard.list_payloads(&group)[0].1.is_unlocated());
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn deletions_remove_the_bytes() {
     let deletion = shard.build_namespace_deletion("other");
     shard.apply(deletion);
     shard.collect_garbage();
-    assert_eq!(list_inline_payloads(&shard), []);
+    assert_eq!(list_unlocated_payloads(&shard), []);
     shard.apply(write_back);
     assert_eq!(shard.get_file(locate_on_node(1)), None);
 }

@@ -11,10 +11,10 @@ use tokio::time::Instant;
 
 use crate::engine::Engine;
 
-const WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Engine {
-    /// Gives the inline payloads of `tasks` their locations, and drops those that have been deleted
+    /// Gives the unlocated payloads of `tasks` their locations, and drops those that have been deleted
     /// meanwhile, so that a busy writer cannot make an attempt fail.
     pub(crate) async fn locate_tasks(&self, tasks: Vec<CopyTask>) -> Result<Vec<CopyTask>> {
         if is_planted(Bug::MigratedInlinePayload) {
@@ -30,7 +30,7 @@ impl Engine {
         Ok(located)
     }
 
-    /// Waits for the write-back of `payload` if it is inline. Returns `None` if it is deleted first.
+    /// Waits until `payload` has locations. Returns `None` if it is deleted first.
     pub(crate) async fn locate_payload(
         &self,
         group: &GroupKey,
@@ -38,18 +38,18 @@ impl Engine {
         mut payload: PayloadRecord,
     ) -> Result<Option<PayloadRecord>> {
         let mut deadline = None;
-        while payload.is_inline() {
+        while payload.is_unlocated() {
             if let Some(deadline) = deadline {
                 if Instant::now() >= deadline {
                     return Err(Error::unavailable(format!(
-                        "shard {} has not written its inline payloads to three nodes within \
-                         {WRITE_BACK_TIMEOUT:?}",
+                        "shard {} has not committed the locations of its new payloads within \
+                         {LOCATION_TIMEOUT:?}",
                         self.shard.id
                     )));
                 }
                 request_locations(&self.shard).await;
             }
-            deadline.get_or_insert_with(|| Instant::now() + WRITE_BACK_TIMEOUT);
+            deadline.get_or_insert_with(|| Instant::now() + LOCATION_TIMEOUT);
             let current = query::get_payload(&self.shard.take_snapshot().rows, group, slot);
             let Some(current) = self.member.check_index(current)? else { return Ok(None) };
             payload = current;

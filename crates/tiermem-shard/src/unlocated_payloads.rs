@@ -27,9 +27,9 @@ use crate::rows::{get_group_row, get_referenced_payload, get_row};
 use crate::writer::Writer;
 use crate::{PayloadRecord, Slot};
 
-/// The value in `Table::InlinePayloads`.
+/// The value in `Table::UnlocatedPayloads`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct InlineRow {
+pub(crate) struct UnlocatedRow {
     pub group: GroupKey,
     /// Empty if the payload is attached.
     pub data: Bytes,
@@ -38,7 +38,7 @@ pub(crate) struct InlineRow {
 /// A payload without a location. Its object may have been deleted and await collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
-pub struct InlinePayload {
+pub struct UnlocatedPayload {
     pub group: GroupKey,
     pub slot: Slot,
     pub record: PayloadRecord,
@@ -79,7 +79,7 @@ pub fn select_referenceable_segments(
 
 impl PayloadRecord {
     /// Whether the payload is attached or inline, and has no location yet.
-    pub fn is_inline(&self) -> bool {
+    pub fn is_unlocated(&self) -> bool {
         self.locations.is_empty()
     }
 }
@@ -87,12 +87,12 @@ impl PayloadRecord {
 /// All groups of a shard take their versions from one counter, so a slot is unique in the shard,
 /// and the table is in commit order.
 fn encode_key(slot: Slot) -> Key {
-    Key::new(Table::InlinePayloads).with_integer(slot.version).with_integer(slot.ordinal.into())
+    Key::new(Table::UnlocatedPayloads).with_integer(slot.version).with_integer(slot.ordinal.into())
 }
 
-fn join_record(index: &dyn IndexRead, slot: Slot, row: InlineRow) -> Result<InlinePayload> {
+fn join_record(index: &dyn IndexRead, slot: Slot, row: UnlocatedRow) -> Result<UnlocatedPayload> {
     let record = get_referenced_payload(index, &keys::encode_payload(&row.group, slot))?;
-    Ok(InlinePayload {
+    Ok(UnlocatedPayload {
         group: row.group,
         slot,
         record,
@@ -101,28 +101,32 @@ fn join_record(index: &dyn IndexRead, slot: Slot, row: InlineRow) -> Result<Inli
 }
 
 /// Reads the payload in `slot`, if it has no location in `index`.
-pub fn get_inline_payload(index: &dyn IndexRead, slot: Slot) -> Result<Option<InlinePayload>> {
+pub fn get_unlocated_payload(
+    index: &dyn IndexRead,
+    slot: Slot,
+) -> Result<Option<UnlocatedPayload>> {
     get_row(index, &encode_key(slot))?.map(|row| join_record(index, slot, row)).transpose()
 }
 
 /// Reads the bytes of the payload in `slot`, if it is inline in `index`.
 pub fn get_inline_data(index: &dyn IndexRead, slot: Slot) -> Result<Option<Bytes>> {
-    let row: Option<InlineRow> = get_row(index, &encode_key(slot))?;
+    let row: Option<UnlocatedRow> = get_row(index, &encode_key(slot))?;
     Ok(row.map(|row| row.data).filter(|data| !data.is_empty()))
 }
 
 /// The first slot from `start` on whose payload has no location.
 pub fn find_unlocated_slot(index: &dyn IndexRead, start: Slot) -> Result<Option<Slot>> {
-    let rows = RowRange::of_table(Table::InlinePayloads).starting_at(encode_key(start));
+    let rows = RowRange::of_table(Table::UnlocatedPayloads).starting_at(encode_key(start));
     rows.scan(index).next().map(|row| KeyReader::new(&row?.0).read_slot()).transpose()
 }
 
 /// Lazily reads the unlocated payloads from the slot `start` on, in commit order.
-pub fn scan_inline_payloads(
+pub fn scan_unlocated_payloads(
     index: &dyn IndexRead,
     start: Slot,
-) -> impl Iterator<Item = Result<InlinePayload>> {
-    let rows = RowRange::of_table(Table::InlinePayloads).starting_at(encode_key(start)).scan(index);
+) -> impl Iterator<Item = Result<UnlocatedPayload>> {
+    let rows =
+        RowRange::of_table(Table::UnlocatedPayloads).starting_at(encode_key(start)).scan(index);
     rows.map(move |row| {
         let (key, value) = row?;
         join_record(index, KeyReader::new(&key).read_slot()?, codec::decode(&value)?)
@@ -130,29 +134,35 @@ pub fn scan_inline_payloads(
 }
 
 impl Writer<'_> {
-    pub(crate) fn add_inline_row(&mut self, group: &GroupKey, slot: Slot, size: u32, data: Bytes) {
-        self.extension.inline_bytes += u64::from(size);
-        self.create(&encode_key(slot), &InlineRow { group: group.clone(), data });
+    pub(crate) fn add_unlocated_row(
+        &mut self,
+        group: &GroupKey,
+        slot: Slot,
+        size: u32,
+        data: Bytes,
+    ) {
+        self.extension.unlocated_bytes += u64::from(size);
+        self.create(&encode_key(slot), &UnlocatedRow { group: group.clone(), data });
     }
 
-    pub(crate) fn remove_inline_row(&mut self, slot: Slot, size: u32) -> Result<()> {
+    pub(crate) fn remove_unlocated_row(&mut self, slot: Slot, size: u32) -> Result<()> {
         self.delete(&encode_key(slot));
-        self.extension.inline_bytes.decrease(size.into())
+        self.extension.unlocated_bytes.decrease(size.into())
     }
 
     /// Deletes the inline rows of the groups that a repair has deleted with their payload rows.
-    pub(crate) fn remove_orphaned_inline_rows(&mut self) -> Result<()> {
-        let rows = RowRange::of_table(Table::InlinePayloads);
+    pub(crate) fn remove_orphaned_unlocated_rows(&mut self) -> Result<()> {
+        let rows = RowRange::of_table(Table::UnlocatedPayloads);
         for (key, value) in self.read_rows(&rows, usize::MAX)? {
-            let Ok(InlineRow { group, data }) = codec::decode(&value) else { continue };
+            let Ok(UnlocatedRow { group, data }) = codec::decode(&value) else { continue };
             let slot = KeyReader::new(&key).read_slot()?;
             if self.rows.get(&keys::encode_payload(&group, slot))?.is_none()
                 && get_group_row(&self.rows, &group)?
                     .is_none_or(|record| record.created_version > slot.version)
             {
                 self.delete(&key);
-                let inline_bytes = &mut self.extension.inline_bytes;
-                *inline_bytes = inline_bytes.saturating_sub(data.len() as u64);
+                let unlocated_bytes = &mut self.extension.unlocated_bytes;
+                *unlocated_bytes = unlocated_bytes.saturating_sub(data.len() as u64);
                 // After a split, both halves have the row, so the group may be outside the range.
                 self.record_deletion(group.as_bytes())?;
             }
@@ -184,7 +194,7 @@ impl Writer<'_> {
                 self.add_reference(location, slot, record.size)?;
             }
             lost_locations.iter().try_for_each(|location| self.mark_damaged(location.file))?;
-            self.remove_inline_row(slot, record.size)?;
+            self.remove_unlocated_row(slot, record.size)?;
             self.put(&key, &PayloadRecord { locations, ..record });
         }
         Ok(())
