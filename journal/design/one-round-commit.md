@@ -1,5 +1,7 @@
 # The commit in one round
 
+[Attached payloads](attached-payloads.md) have replaced this design in cluster version 6.
+
 ## Problem
 
 A commit took two rounds: three nodes fsynced its payloads, and then Raft committed an entry with their locations.

@@ -128,7 +128,7 @@ impl MessageKind {
 pub(crate) struct RaftEntry {
     term: u64,
     is_configuration: bool,
-    context: Bytes,
+    pub context: Bytes,
     data: Bytes,
 }
 

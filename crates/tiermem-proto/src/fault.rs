@@ -49,6 +49,14 @@ pub enum Bug {
     UntruncatedEntry,
     /// The segment of an attachment is released once its entry is applied.
     UnpinnedAttachment,
+    /// The segment of an attachment is released before the log has its entry.
+    UnpinnedRecord,
+    /// The log is truncated although it has the only local copy of an attachment.
+    TruncatedLogCopy,
+    /// An erasure pass does not wait for the running writes of attachments.
+    ErasureBeforeAttachments,
+    /// A child that resumes after an accepted loss does not know the attached copies of its parent.
+    UninheritedAttachments,
     /// A voter is removed while payloads have no location.
     RemovalBeforeLocations,
     /// A shard splits while payloads have no location.
@@ -81,7 +89,7 @@ pub enum Bug {
 
 impl Bug {
     /// The bugs of the protocols, with their names on the command line.
-    pub const ALL: [(Self, &str); 29] = [
+    pub const ALL: [(Self, &str); 33] = [
         (Self::TwoCopies, "two-copies"),
         (Self::SkippedFsync, "skipped-fsync"),
         (Self::UncheckedEpoch, "unchecked-epoch"),
@@ -100,6 +108,10 @@ impl Bug {
         (Self::IgnoredEntryRecords, "ignored-entry-records"),
         (Self::UntruncatedEntry, "untruncated-entry"),
         (Self::UnpinnedAttachment, "unpinned-attachment"),
+        (Self::UnpinnedRecord, "unpinned-record"),
+        (Self::TruncatedLogCopy, "truncated-log-copy"),
+        (Self::ErasureBeforeAttachments, "erasure-before-attachments"),
+        (Self::UninheritedAttachments, "uninherited-attachments"),
         (Self::RemovalBeforeLocations, "removal-before-locations"),
         (Self::SplitBeforeLocations, "split-before-locations"),
         (Self::ReversedBatchReplies, "reversed-batch-replies"),

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, HardState};
 use tiermem_proto::{BootId, NodeId};
 
-use crate::message::Body;
-use crate::{AppliedState, Envelope, Replica, ReplicaOptions, Tombstone};
+use crate::message::{Body, RaftMessage};
+use crate::{AppliedState, Envelope, Proposal, Replica, ReplicaOptions, Tombstone, has_attachment};
 
 pub const NODES: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
 
@@ -21,6 +21,8 @@ struct Disk {
 struct Member {
     replica: Replica,
     disk: Disk,
+    /// The tokens of the running writes of attachments.
+    attachment_writes: Vec<(u64, u64)>,
 }
 
 impl Member {
@@ -28,7 +30,8 @@ impl Member {
         let (boot, seed) = (BootId([boot_number; 16]), u64::from(boot_number) << 8 | node.0 as u64);
         let options = ReplicaOptions { node, boot, seed, tombstone: Tombstone::default() };
         let Disk { applied, hard_state, entries } = disk.clone();
-        Self { replica: Replica::new(options, applied, hard_state, entries), disk }
+        let replica = Replica::new(options, applied, hard_state, entries);
+        Self { replica, disk, attachment_writes: Vec::new() }
     }
 }
 
@@ -60,10 +63,28 @@ impl Group {
         &mut self.get_member(node).replica
     }
 
-    pub fn propose_command(&mut self, node: NodeId) {
-        if self.get_replica(node).propose([Bytes::from_static(b"command").into()]).is_none() {
+    pub fn propose_command(&mut self, node: NodeId, attachment: &'static [u8]) {
+        let proposal =
+            Proposal { data: Bytes::from_static(b"command"), attachment: attachment.into() };
+        if self.get_replica(node).propose([proposal]).is_none() {
             self.lines.push(format!("n{node} refuses the proposal"));
         }
+    }
+
+    pub fn finish_attachment_writes(&mut self, node: NodeId, is_stored: bool) {
+        let Member { replica, attachment_writes, .. } = self.get_member(node);
+        for token in attachment_writes.drain(..) {
+            replica.finish_attachment_write(token, is_stored);
+        }
+    }
+
+    pub fn print_log(&mut self, node: NodeId) {
+        let Disk { entries, hard_state, .. } = &self.members[&node].disk;
+        let (last, commit) = (entries.last().map_or(0, |entry| entry.index), hard_state.commit);
+        let attached =
+            Vec::from_iter(entries.iter().filter(|e| has_attachment(e)).map(|e| e.index));
+        self.lines
+            .push(format!("n{node} log last={last} commit={commit} attachments={attached:?}"));
     }
 
     pub fn begin_read(&mut self, node: NodeId) {
@@ -118,7 +139,14 @@ impl Group {
         if self.is_tracing {
             let content = match &envelope.body {
                 Body::Raft(message) if message.entries.is_empty() => format!("{:?}", message.kind),
-                Body::Raft(message) => format!("Append entry_count={}", message.entries.len()),
+                Body::Raft(RaftMessage { entries, .. }) => {
+                    let attached = entries.iter().filter(|entry| entry.context == "attachment");
+                    format!(
+                        "Append entry_count={}{}",
+                        entries.len(),
+                        " +attachment".repeat(attached.count())
+                    )
+                }
                 other => format!("{other:?}"),
             };
             let suffix = if is_lost { " (lost)" } else { "" };
@@ -133,9 +161,10 @@ impl Group {
     fn poll_replica(&mut self, node: NodeId) -> Vec<(NodeId, Envelope)> {
         let mut messages = Vec::new();
         loop {
-            let Member { replica, disk } = self.members.get_mut(&node).unwrap();
+            let Member { replica, disk, attachment_writes } = self.members.get_mut(&node).unwrap();
             let output = replica.poll().unwrap();
             messages.extend(output.messages);
+            attachment_writes.extend(output.attachment_write.map(|write| write.token));
             disk.applied = replica.applied().clone();
             for command in output.commands.iter().filter(|_| replica.is_leader()) {
                 self.lines.push(format!("n{node} commits entry {}", command.index));

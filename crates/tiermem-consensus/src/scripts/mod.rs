@@ -4,6 +4,10 @@
 //! |---|---|
 //! | `campaign NODE` | Starts an election |
 //! | `propose NODE` | Proposes a command |
+//! | `attach NODE` | Proposes a command with an attachment |
+//! | `store NODE...` | Completes the running writes of attachments |
+//! | `fail NODE...` | Makes those writes fail |
+//! | `log NODE...` | Describes the stored logs |
 //! | `read NODE` | Begins a linearizable read |
 //! | `prefer NODE` | Makes the node prefer the voters with the lowest IDs |
 //! | `narrow NODE` | Makes the node confirm reads with three peers |
@@ -43,7 +47,11 @@ impl Runner for Group {
             for &node in &nodes {
                 match command.name.as_str() {
                     "campaign" => self.get_replica(node).campaign(),
-                    "propose" => self.propose_command(node),
+                    "propose" => self.propose_command(node, b""),
+                    "attach" => self.propose_command(node, b"attachment"),
+                    "store" => self.finish_attachment_writes(node, true),
+                    "fail" => self.finish_attachment_writes(node, false),
+                    "log" => self.print_log(node),
                     "read" => self.begin_read(node),
                     "prefer" => self
                         .get_replica(node)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
+use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{GroupKey, KeyRange, Result, ShardId};
 use tiermem_shard::erasure::{self, ErasureStep, get_erasure, get_garbage_queue};
 use tiermem_shard::{Command, query};
@@ -94,6 +95,7 @@ pub(super) async fn wait_for_attachments(store: &PayloadStore) -> Result<()> {
         shards.retain(|shard| {
             let end = *ends.entry(shard.id).or_insert(shard.get_view().applied.index);
             shard.attachments.released_index.load(Ordering::Acquire) < end
+                && !is_planted(Bug::ErasureBeforeAttachments)
         });
         Ok(shards.first().map(|s| format!("waits until shard {} has located its payloads", s.id)))
     };

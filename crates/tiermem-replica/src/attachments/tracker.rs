@@ -4,7 +4,7 @@
 //! deleted, and the log has a commit index that covers the entry. If their write has failed, the log
 //! keeps the entry instead, until a repetition succeeds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -12,13 +12,14 @@ use tiermem_consensus::{AppliedState, AttachmentWrite, Replica};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Location, PayloadId, ShardId};
-use tiermem_shard::{Slot, find_unlocated_slot, query};
+use tiermem_shard::{Slot, find_unlocated_slot, query, scan_unlocated_payloads};
+use tiermem_storage::index::IndexRead;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{SegmentPin, SegmentWrite};
 use tiermem_storage::{Result, StorageError};
 
 use super::format::create_writes;
-use super::{AttachedCopy, recovery};
+use super::{AttachedCopies, AttachedCopy, recovery};
 use crate::host::ReplicaHost;
 use crate::input::Input;
 use crate::log_writer::report_stall;
@@ -39,7 +40,13 @@ pub(crate) struct WriteCompletion {
     result: Result<(Vec<Location>, Vec<SegmentPin>)>,
 }
 
-/// The attachments of one write, or all that a boot has recovered.
+/// The copies of a parent, with their pins.
+pub(crate) struct InheritedCopies {
+    copies: AttachedCopies,
+    batch: Batch,
+}
+
+/// The attachments of one write, or all that a boot has recovered or a child has inherited.
 #[derive(Default)]
 pub(super) struct Batch {
     pub token: (u64, u64),
@@ -122,7 +129,59 @@ impl AttachmentTracker {
     /// The first entry whose attachment may be only in the log.
     pub fn find_first_unwritten_index(&self) -> Option<u64> {
         let unwritten = self.batches.iter().filter(|batch| !batch.unwritten.is_empty());
-        unwritten.map(|batch| batch.first_index).min()
+        let index = unwritten.map(|batch| batch.first_index).min();
+        index.filter(|_| !is_planted(Bug::TruncatedLogCopy))
+    }
+
+    /// Whether the log has the only local copy of a payload that may lack its locations after the
+    /// snapshot with `state` and `rows`.
+    pub fn needs_log_after(&self, state: &AppliedState, rows: &dyn IndexRead) -> Result<bool> {
+        let mut ids = BTreeSet::new();
+        for batch in self.batches.iter().filter(|batch| !batch.unwritten.is_empty()) {
+            if batch.term >= state.term && batch.last_index > state.index {
+                return Ok(true);
+            }
+            ids.extend(batch.unwritten.iter().map(|write| write.payload.id));
+        }
+        if !ids.is_empty() {
+            for payload in scan_unlocated_payloads(rows, self.first_slot) {
+                if ids.contains(&payload?.record.id) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Shares the copies of this replica of `shard` with a child that has got its first state.
+    pub fn share_copies(&self, shard: &Shard) -> InheritedCopies {
+        let copies = shard.attachments.copies.lock().clone();
+        let mut batch = Batch { ids: copies.0.keys().copied().collect(), ..Batch::default() };
+        for Batch { pins, unwritten, .. } in &self.batches {
+            batch.pins.extend_from_slice(pins);
+            let listed = unwritten.iter().filter(|write| copies.0.contains_key(&write.payload.id));
+            batch.unwritten.extend(listed.cloned());
+        }
+        InheritedCopies { copies, batch }
+    }
+
+    /// Keeps the copies of a parent while this child may have unlocated rows of them. Until it has applied
+    /// an entry above `resume_term`, the first state of another survivor may replace `applied`.
+    pub fn inherit_copies(
+        &mut self,
+        shard: &Shard,
+        applied: &AppliedState,
+        resume_term: u64,
+        InheritedCopies { copies, batch }: InheritedCopies,
+    ) {
+        let (term, last_index) = match applied.term > resume_term {
+            true => (applied.term, applied.index),
+            false => (resume_term, u64::MAX),
+        };
+        if !batch.ids.is_empty() && !is_planted(Bug::UninheritedAttachments) {
+            shard.attachments.copies.lock().0.extend(copies.0);
+            self.batches.push_back(Batch { term, first_index: applied.index, last_index, ..batch });
+        }
     }
 
     /// Releases the attachments that are no longer needed, and repeats failed writes.
@@ -157,10 +216,9 @@ impl AttachmentTracker {
                 replica.finish_attachment_write(batch.token, false);
             }
             let is_located = batch.last_index <= located_index;
-            if is_located
-                && !batch.is_writing
-                && batch.last_index <= replica.get_logged_commit_index()
-            {
+            let is_logged = batch.last_index <= replica.get_logged_commit_index()
+                || is_planted(Bug::UnpinnedRecord);
+            if is_located && is_logged && !batch.is_writing {
                 let mut copies = shard.attachments.copies.lock();
                 batch.ids.iter().for_each(|id| drop(copies.0.remove(id)));
                 return false;

@@ -14,6 +14,7 @@ use tiermem_shard::query;
 use tiermem_storage::Result;
 
 use super::Lifecycle;
+use crate::hosted::HostedReplica;
 use crate::keyspace::KeyspaceId;
 
 /// An empty replica waits for this many ticks for its parent to apply the split.
@@ -69,11 +70,11 @@ impl Lifecycle<'_> {
         let membership = &snapshot.state.membership;
         let is_member = membership.members.contains_key(&host.member.id);
         if is_member && self.get_replica(id).is_some_and(|hosted| hosted.has_data()) {
-            let record =
-                query::get_shard(&snapshot.keyspace.open(host.member.environment.index.snapshot()));
+            let rows = snapshot.keyspace.open(host.member.environment.index.snapshot());
             // The snapshot would clear the log, which may have the only local copy of an attachment.
-            let needs_log = self.replicas[&id].attachments.find_first_unwritten_index().is_some();
-            if let Some(record) = self.halt_on_violation(id, record)?
+            let needs_log = self.replicas[&id].attachments.needs_log_after(&snapshot.state, &rows);
+            let result = query::get_shard(&rows).and_then(|record| Ok((record, needs_log?)));
+            if let Some((record, needs_log)) = self.halt_on_violation(id, result)?
                 && (needs_log
                     || !self.fetch_successors(id, record.range.end, Some(snapshot.source))?)
             {
@@ -86,14 +87,33 @@ impl Lifecycle<'_> {
         if let Some(hosted) = self.get_replica(id) {
             hosted.is_downloading = false;
             if is_member {
+                let was_empty = !hosted.has_data();
                 let result = hosted.install_snapshot(&host, unused, snapshot.state);
                 unused = self.halt_on_violation(id, result)?.unwrap_or_default();
+                if was_empty {
+                    self.inherit_attachments(id);
+                }
             } else if self.has_local_parent(id) {
                 self.remove_replica(id, Tombstone::from_membership(membership));
             }
         }
         self.discard_layers(&unused);
         self.process_replica(id)
+    }
+
+    /// Gives `child`, which was empty, the attached copies of the local replica that still has its keys.
+    /// After an accepted loss, its first state may come from an outdated parent, with unlocated payloads.
+    fn inherit_attachments(&mut self, child: ShardId) {
+        let resume_term = self.host.member.cluster.get_quorum_inputs(child).1.get_resume_term();
+        let hosted = self.get_replica(child).filter(|hosted| hosted.has_data() && resume_term > 0);
+        let Some(key) = hosted.map(|hosted| hosted.shard.get_range().start) else { return };
+        let parent = (self.replicas.values())
+            .find(|other| other.shard.id != child && other.has_data() && other.shard.owns(&key));
+        if let Some(copies) = parent.map(|parent| parent.attachments.share_copies(&parent.shard))
+            && let Some(HostedReplica { attachments, shard, row, .. }) = self.get_replica(child)
+        {
+            attachments.inherit_copies(shard, &row.applied, resume_term, copies);
+        }
     }
 
     pub(super) fn retry_pending_snapshots(&mut self) -> Result<()> {
@@ -151,6 +171,7 @@ impl Lifecycle<'_> {
                 if self.halt_on_violation(id, result)?.is_none() {
                     return Ok(false);
                 }
+                self.inherit_attachments(child);
             }
             key = match self.replicas.get(&child) {
                 // A heartbeat will bring the map with the child.

@@ -43,11 +43,12 @@ impl Scenario {
 
     /// The founders with a copy of an attached payload.
     fn list_attachment_holders(&self) -> Vec<usize> {
-        (0..5).filter(|machine| !self.list_attached_copies(*machine).is_empty()).collect()
+        let founders = 0..self.cluster.options.node_count;
+        founders.filter(|machine| !self.list_attached_copies(*machine).is_empty()).collect()
     }
 
     /// No leader commits locations until the result is dropped.
-    fn suspend_locators(&self) -> Vec<Breakpoint> {
+    pub fn suspend_locators(&self) -> Vec<Breakpoint> {
         (0..50).map(|_| self.breakpoints.set("WriteBack.before_copies")).collect()
     }
 
@@ -57,7 +58,7 @@ impl Scenario {
     }
 
     /// Writes a turn to the group 0 that no hedge has brought to a fourth machine. Returns its holders.
-    async fn write_unhedged_turn(&self) -> Result<Vec<usize>> {
+    pub async fn write_unhedged_turn(&self) -> Result<Vec<usize>> {
         loop {
             self.wait_for_released_attachments().await?;
             self.write_turn(0).await?;
@@ -174,6 +175,49 @@ fn segments_stay_until_their_payloads_have_locations() -> Result<()> {
 }
 
 #[test]
+fn overwritten_payload_stays_pinned_until_the_log_has_its_entry() -> Result<()> {
+    check_rule(Bug::UnpinnedRecord, "copy_count=1", async |scenario| {
+        let leader = scenario.find_leader()?;
+        scenario.put_object("value", "first").await?;
+        scenario.wait_for_released_attachments().await?;
+        let _locators = scenario.suspend_locators();
+        let _log_write = scenario.breakpoints.set_on_machine("Log.before_write", Some(leader));
+        for data in ["second", "third"] {
+            scenario.put_object("value", data).await?;
+            sleep(Duration::from_millis(200)).await;
+        }
+        let copy_count = scenario.list_attached_copies(leader).len();
+        ensure!(copy_count == 2, "the leader pins copy_count={copy_count}");
+        Ok(())
+    })
+}
+
+#[test]
+fn voter_with_a_full_tier_installs_a_snapshot_that_has_the_locations_of_its_log_copies()
+-> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.cluster.log_retention = bytesize::ByteSize(0);
+    options.config.cluster.failure_timeout = Duration::from_secs(600);
+    run_script_once(options, async |scenario| {
+        let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+        let voter = followers[0];
+        cluster.partition(&followers[2..]);
+        cluster.get_machine(voter).get_storage().disk.set_out_of_space(true);
+        scenario.write_turn(0).await?;
+        cluster.network.lock().cuts.clear();
+        cluster.partition(&[voter]);
+        let copies = scenario.list_attached_copies(voter);
+        ensure!(matches!(copies[..], [AttachedCopy::Log(_), ..]), "copies={copies:?}");
+        sleep_seconds(30).await;
+        let index = scenario.get_data_shard(scenario.find_leader()?)?.get_view().applied.index;
+        cluster.network.lock().cuts.clear();
+        let shard = scenario.get_data_shard(voter)?;
+        wait_until("the voter catches up", 30, async || shard.get_view().applied.index >= index)
+            .await
+    })
+}
+
+#[test]
 fn uncommitted_entry_whose_only_copy_is_damaged_is_dropped() -> Result<()> {
     check_rule(Bug::UntruncatedEntry, "an attached payload has 1 copies", async |scenario| {
         let (cluster, leader) = (&scenario.cluster, scenario.find_leader()?);
@@ -246,7 +290,7 @@ fn split_waits_until_all_payloads_have_locations() -> Result<()> {
 
 #[test]
 fn logs_take_the_attachments_while_all_segment_writes_fail() -> Result<()> {
-    run_attached_script(async |scenario| {
+    check_rule(Bug::TruncatedLogCopy, "is not durable", async |scenario| {
         let cluster = &scenario.cluster;
         let fill_disks = || {
             cluster.list_machines().iter().for_each(|m| m.get_storage().disk.set_out_of_space(true))

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
+use tiermem_proto::fault::Bug;
 use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier, api};
 use tiermem_storage::disk::Disk;
 use tiermem_storage::index::Direction;
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 use crate::fixture::{
     Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds, wait_until,
 };
+use crate::planted_bugs::check_run;
 
 /// Lists the kinds of storage that have the key of `group`. Each payload is stored with it.
 async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static str>> {
@@ -39,7 +41,7 @@ pub async fn find_bytes(scenario: &Scenario, pattern: &[u8]) -> Result<Vec<&'sta
             contents.extend([("index", key), ("index", value)]);
         }
         let entries = storage.get_log().load()?.into_values().flat_map(|log| log.entries);
-        contents.extend(entries.map(|entry| ("log", entry.data)));
+        contents.extend(entries.flat_map(|entry| [("log", entry.data), ("log", entry.context)]));
     }
     let archive = &scenario.cluster.archive;
     for object in archive.list_objects() {
@@ -111,6 +113,26 @@ fn group_that_is_deleted_during_a_move_is_erased() -> Result<()> {
         .with_context(|| format!("step={step}"))?;
     }
     Ok(())
+}
+
+#[test]
+fn group_that_is_deleted_during_the_write_of_its_attachment_is_erased() -> Result<()> {
+    check_run(Bug::ErasureBeforeAttachments, "remains in [\"segments\"]", || {
+        run_script_once(create_options(), async |scenario| {
+            let follower = scenario.list_followers()?[0];
+            let write =
+                scenario.breakpoints.set_on_machine("Attachment.before_write", Some(follower));
+            scenario.cluster.partition(&scenario.list_followers()?[2..]);
+            scenario.write_turn(0).await?;
+            scenario.cluster.heal();
+            let hit = write.wait_for_hit().await?;
+            scenario.delete_group(0).await?;
+            poll_erasure(scenario).await;
+            sleep_seconds(30).await;
+            drop(hit);
+            erase_group(scenario, 0).await
+        })
+    })
 }
 
 #[test]

@@ -217,3 +217,17 @@ fn search_fields_are_refused_before_the_upgrade_is_finalized() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn new_leader_searches_payloads_without_locations() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (model, _locators) = (create_model(20), scenario.suspend_locators());
+        scenario.client.commit(build_commit(&model)).await?;
+        for _ in 0..2 {
+            scenario.cluster.power_off(scenario.find_leader()?);
+            check_search(&*scenario.client, &model, 5).await?;
+        }
+        ensure!(scenario.count_unlocated_payloads() == 20, "the payloads have locations");
+        Ok(())
+    })
+}

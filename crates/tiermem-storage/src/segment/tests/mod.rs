@@ -4,6 +4,7 @@ mod compactions;
 mod faults;
 mod operations;
 mod padding;
+mod pins;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};

@@ -4,21 +4,29 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use tiermem_proto::fault::Bug;
 use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier, api};
 use tiermem_verify::simulation::ClusterOptions;
 
 use super::declarations::list_voters;
 use super::declare_lost;
-use crate::fixture::{DATA_SHARD, Scenario, run_script_with_options, sleep_seconds};
+use crate::fixture::{
+    DATA_SHARD, Scenario, run_script_once, run_script_with_options, sleep_seconds,
+};
+use crate::planted_bugs::check_run;
 
-/// `script` gets three groups of different namespaces, in key order. The first two are cold.
-fn run_with_groups(script: impl AsyncFn(&Scenario, [usize; 3]) -> Result<()>) -> Result<()> {
+fn create_options() -> ClusterOptions {
     let mut options = ClusterOptions { node_count: 12, ..ClusterOptions::new(0) };
     options.config.scrub.metadata_interval = Duration::from_secs(20);
     let config = &mut options.config.cluster;
     (config.log_retention, config.failure_timeout) = (ByteSize(0), Duration::from_secs(600));
     config.max_moves_per_node = 0;
-    run_script_with_options(options, async |scenario| {
+    options
+}
+
+/// `script` gets three groups of different namespaces, in key order. The first two are cold.
+fn run_with_groups(script: impl AsyncFn(&Scenario, [usize; 3]) -> Result<()>) -> Result<()> {
+    run_script_with_options(create_options(), async |scenario| {
         let mut groups = [0, 2, 4];
         groups.sort_by_key(|group| {
             let (namespace, name) = scenario.workload.name_group(*group);
@@ -106,6 +114,29 @@ fn lost_child_resumes_from_a_parent_in_a_joint_configuration() -> Result<()> {
         };
         let survivors = isolate_two(scenario, &voters[1..], is_joint).await?;
         resume_lost_child(scenario, &survivors, groups[1]).await
+    })
+}
+
+#[test]
+fn lost_child_finds_the_attached_copies_of_its_outdated_parent() -> Result<()> {
+    check_run(Bug::UninheritedAttachments, "no copy of the data", || {
+        run_script_once(create_options(), async |scenario| {
+            let (mut survivors, leader) =
+                (scenario.write_unhedged_turn().await?, scenario.find_leader()?);
+            survivors.retain(|machine| *machine != leader);
+            scenario.cluster.partition(&survivors);
+            scenario.cluster.accept_payload_loss();
+            let lost = destroy_half(scenario, &survivors, 0, true).await?;
+            scenario.cluster.heal();
+            sleep_seconds(5).await;
+            declare_lost(scenario, survivors[0], &lost, true).await?;
+            sleep_seconds(30).await;
+            let leader = scenario.cluster.find_leader(2).context("the child has no leader")?;
+            let snapshot =
+                scenario.workload.read(&scenario.connect_directly(leader)?, 0, None, false).await?;
+            ensure!(!snapshot.records.is_empty(), "the records are missing");
+            Ok(())
+        })
     })
 }
 

@@ -1,0 +1,57 @@
+//! Pins, and their recovery at a boot.
+
+use super::*;
+
+async fn list_recovered_sequences(node: &TestNode, checkpoint: &PinCheckpoint) -> Vec<u64> {
+    let recovered = node.store.recover_pins(checkpoint).await.unwrap();
+    for (pin, _) in &recovered {
+        assert!(node.store.get_summary(pin.get_segment()).unwrap().is_pinned);
+    }
+    recovered.iter().flat_map(|(_, entries)| entries).map(|entry| entry.id.sequence).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoint_covers_the_pinned_the_open_and_all_later_segments() {
+    let (disk, node) = start_memory_node(64 * MIB).await;
+    node.write_one(1, 100).await.unwrap();
+    node.store.seal_open_segments().await.unwrap();
+    let write = node.store.write_and_pin(vec![create_write(2, 100)], Priority::Foreground);
+    let (_, pins) = write.await.unwrap();
+    node.store.seal_open_segments().await.unwrap();
+    node.write_one(3, 100).await.unwrap();
+    let checkpoint = node.store.create_pin_checkpoint();
+    node.store.seal_open_segments().await.unwrap();
+    node.write_one(4, 100).await.unwrap();
+    drop(pins);
+    assert!(node.store.list_segments().iter().all(|segment| !segment.is_pinned));
+    drop(node);
+
+    let node = TestNode::start(Arc::new(disk.copy_durable_state(0)), 2, 64 * MIB).await;
+    assert_eq!(list_recovered_sequences(&node, &checkpoint).await, [2, 3, 4]);
+    let next_checkpoint = node.store.create_pin_checkpoint();
+    assert!(list_recovered_sequences(&node, &next_checkpoint).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovery_omits_only_the_damaged_payloads_of_an_open_segment() {
+    // The distance of the damaged byte before the first payload of the second batch.
+    let cases: [(_, _, &[u64]); 2] = [("payload", 0, &[1, 3, 4]), ("entries", 1, &[1, 4])];
+    for (case_name, distance, expected) in cases {
+        let (disk, node) = start_memory_node(64 * MIB).await;
+        let checkpoint = node.store.create_pin_checkpoint();
+        node.write_one(1, 5000).await.unwrap();
+        let writes = vec![create_write(2, 5000), create_write(3, 5000)];
+        let location = node.write(writes, Priority::Foreground).await.unwrap()[0].location;
+        node.write_one(4, 5000).await.unwrap();
+        drop(node);
+
+        let disk = Arc::new(disk.copy_durable_state(0));
+        assert!(disk.flip_bit(Location { offset: location.offset - distance, ..location }));
+        let node = TestNode::start(disk, 2, 64 * MIB).await;
+        assert_eq!(
+            list_recovered_sequences(&node, &checkpoint).await,
+            expected,
+            "case: {case_name}"
+        );
+    }
+}
