@@ -9,3 +9,6 @@ Cluster version 6 proposes no inline payload. The simulation still does below th
 | `group_that_is_deleted_during_its_write_back_is_erased` | Unchanged at version 5. At version 6 it asserts that the erasure waits, and then erases. | A pass now waits for the locations, which the test suspends. |
 | `commit_with_stalled_logs` | It also stalls the write of attachments. | A stalled log no longer delays a small commit, so the TTL rightly began 8 s earlier. |
 | The two tests of the one-round model | They check the new model. | The earlier one described designs that were not built. |
+| `accepted_loss_of_an_archive_service_restores_earlier_backups`, the expected failure of BACKUP-54 | It writes turns after the first backup, tries up to eight seeds, and accepts the state of either backup. | The first backup now copies the payloads into a pack, which later backups reuse, so the bug no longer showed. It is still open. |
+| `failed_invariant_in_a_query_fails_only_that_query` | Its value has 300 KiB. | The locations of a small value were applied while the bug was planted, which rightly halts the shard. |
+| `slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group` | It closes the open segments between the two groups. | Their inline payloads shared no segment. An export delays the erasure of a segment that it holds, as before for located payloads. |

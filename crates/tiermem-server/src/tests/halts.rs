@@ -83,7 +83,9 @@ async fn panic_in_apply_halts_one_shard_until_a_fixed_build_starts() {
 async fn failed_invariant_in_a_query_fails_only_that_query() {
     let root = tempfile::tempdir().unwrap();
     let (nodes, client) = start_cluster(root.path()).await;
-    client.commit(create_commit("namespace", Bytes::from("data"))).await.unwrap();
+    // The entry with the locations of a smaller value could be applied with the bug.
+    let data = Bytes::from(vec![7; 300 << 10]);
+    client.commit(create_commit("namespace", data.clone())).await.unwrap();
     let group = client.group("namespace", "group");
 
     fault::plant(Some(Bug::MissedPayloadRow));
@@ -95,7 +97,7 @@ async fn failed_invariant_in_a_query_fails_only_that_query() {
     client.commit(create_commit("other", Bytes::from("data"))).await.unwrap();
 
     fault::plant(None);
-    assert_eq!(group.read().object("object").await.unwrap().data("object").unwrap(), "data");
+    assert_eq!(group.read().object("object").await.unwrap().data("object").unwrap()[..], data[..]);
     assert_no_quarantine(&nodes);
 }
 

@@ -320,6 +320,11 @@ async fn slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group() 
     let commit = client.group("agent", "group").commit().put("title", "inline");
     commit.append("trace", ["first", "second"]).await.unwrap();
     client.group("agent", "group").commit().put("video", vec![7; 9 << 20]).await.unwrap();
+    // An export holds its segments, so it would delay the erasure of a group that shares one.
+    for node in &fixture.nodes {
+        let service = node.gateway.get_service().unwrap();
+        service.get_node().unwrap().store.segments.seal_open_segments().await.unwrap();
+    }
     client.group("agent", "other").commit().put("state", "value").await.unwrap();
     let service = leader.gateway.get_service().unwrap();
     service.get_node().unwrap().member.environment.index.flush().await.unwrap();

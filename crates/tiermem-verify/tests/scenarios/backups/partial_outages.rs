@@ -218,15 +218,16 @@ fn restore_refuses_an_archive_without_one_of_its_unregistered_services() -> Resu
 #[test]
 #[should_panic(expected = "of its packs are damaged or missing")] // BACKUP-54
 fn accepted_loss_of_an_archive_service_restores_earlier_backups() {
-    restore_without_appended_service(0).unwrap();
+    // The seed decides which service gets the rows and the payloads of a backup.
+    (0..8).try_for_each(|seed| restore_without_appended_service(seed, true)).unwrap();
 }
 
 #[test]
 fn accepted_loss_of_an_archive_service_skips_backups_without_their_rows() -> Result<()> {
-    restore_without_appended_service(1)
+    restore_without_appended_service(1, false)
 }
 
-fn restore_without_appended_service(seed: u64) -> Result<()> {
+fn restore_without_appended_service(seed: u64, has_later_turns: bool) -> Result<()> {
     let options = ClusterOptions { shard_count: 12, ..ClusterOptions::new(seed) };
     run_script_once(options, async |scenario| {
         let source = &scenario.cluster;
@@ -236,6 +237,10 @@ fn restore_without_appended_service(seed: u64) -> Result<()> {
         *source.appended_archive.lock() = Some(Arc::new(InMemory::new()));
         source.power_off_all();
         scenario.wait_until_healthy().await?;
+        if has_later_turns {
+            scenario.write_turns().await?;
+        }
+        let later = read_groups(scenario, source).await?;
         for _ in 0..2 {
             source.create_backup().await?;
         }
@@ -259,7 +264,9 @@ fn restore_without_appended_service(seed: u64) -> Result<()> {
         sleep_seconds(10).await;
         get_leader_service(&target, 0)?.take_archive_ownership().await?;
         target.create_backup().await?;
-        ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+        for (group, actual) in read_groups(scenario, &target).await?.iter().enumerate() {
+            ensure!([&expected[group], &later[group]].contains(&actual), "group {group} differs");
+        }
         target.power_off_all();
         Ok(())
     })
