@@ -11,7 +11,7 @@ BACKUP-54 was not fixed by skipping each backup that lacks a payload pack: one o
 
 A model reviewer confirmed those two as weaker, and also these replacements of other changes:
 
-- `test_search_sees_whole_batches[1000]` uses one page, which hides ADAPTER-128.
+- `test_search_sees_whole_batches[1000]` used one page, which hid ADAPTER-128. It has several again.
 - `test_search_reads_no_vector` counts only reads, which a search bypasses.
 - No test tears the files of raft-engine, which a node writes until `upgrade finalize`.
 - `read_error_at_start_...` may hit a file without values, and the fsync shims exercise only the thread fallback.

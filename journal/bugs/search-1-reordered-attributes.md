@@ -4,3 +4,5 @@
 It is the counterpart of [CLIENT-16](client-16-retry-in-another-order.md) for search fields.
 
 **Test.** `clients/retry_with_reordered_attributes_is_refused.py`.
+
+**Fix.** The digest covers the parsed attributes with sorted keys. `test_retry_may_reorder_the_attributes`.

@@ -52,7 +52,7 @@ A graph index would need its own deletion, filter and page logic, and a scan of 
 
 | Library | Decision |
 |---|---|
-| `simsimd` | Used for the integer dot product and the Hamming distance. It selects the instructions at run time, which needs `unsafe` code that this workspace denies. Integer results are equal on all CPUs. |
+| `simsimd` | Used for the integer dot product; the other kernels use `multiversion`. It selects the instructions at run time, which needs `unsafe` code that this workspace denies. Integer results are equal on all CPUs. |
 | `tantivy` | Not used. It owns its files, threads and merges, and its statistics count deleted documents until a merge. Tokens come from `unicode-segmentation` and `unicode-normalization`. |
 | `roaring` | Not used. A page has at most 4,096 rows, which is one array container, and a posting also needs its term frequency. |
 
@@ -82,8 +82,20 @@ With 20,000 real sentence embeddings of 384 dimensions, an exact search had a p5
 
 From Python, `read_many` of 1,000 groups took 59 ms, and a loop 1,574 ms. A store of 20,000 items with 1,536 dimensions answered a query in 15.5 ms, and a filter in 6.9 ms.
 
+### Release builds
+
+The same command, one run each, without LTO and while other cores compiled. The second run had the higher load, so compare only the ratios.
+
+| Queries/s (p50 ms) | Exact | pgvector's scan | Approximate | pgvector's HNSW | Filter | Keywords |
+|---|---|---|---|---|---|---|
+| Before | 2,000 (4.7) | 255 (27) | 4,395 (2.4) | 5,697 (1.4) | 6,461 (1.5) | 5,447 (1.9) |
+| Own kernels, and embeddings that are decoded only for a score | 1,413 (7.8) | 167 (41) | 3,507 (1.9) | 3,746 (2.0) | 4,683 (2.0) | 3,957 (3.9) |
+
+The approximate rate went from 0.77 to 0.94 times that of HNSW. I had expected 1.3. In the profile, a call of `simsimd` and an estimate for each vector had 23% of the samples, the dot products in double precision 7.4%, and
+the decoding of floats 3.7%. These became 20%, 3.6% and under 1%. So the scan of the signs waits for memory, not for instructions. The rest is flat: a filter, which scans almost nothing, is only 1.3 times as fast.
+Twice the rate of HNSW therefore needs both partitions by centroid and a cheaper fetch of the ten hits, which are planned one by one.
+
 ## Remaining work
 
-- Measure a release build, and put its figures into the manual. If approximate search still trails HNSW, partition the pages of large groups by centroid.
 - Searches raise the p99 of other reads three to four times; the target is 1.5. Profile what a search still does on the request workers.
 - The schedule of page writes is only in memory. After a change of the leader, the next commit or search of a group schedules it again.

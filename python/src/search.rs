@@ -31,7 +31,7 @@ pub struct SearchArguments {
     vector: Vec<f32>,
     metric: i32,
     approximate: bool,
-    text: String,
+    text: Option<String>,
     filter_json: String,
     written_after_us: Option<u64>,
     written_before_us: Option<u64>,

@@ -26,8 +26,7 @@ def call_after_reads(monkeypatch, function):
 @pytest.mark.parametrize("options", [{"query": "0"}, {"filter": {"text": "0"}}])
 @pytest.mark.parametrize("batch_count", [1, 2, 1000])
 def test_search_sees_whole_batches(client, namespace, monkeypatch, options, batch_count):
-    if batch_count < 1000:
-        monkeypatch.setattr(_search, "MAX_COUNT", 2)
+    monkeypatch.setattr(_search, "MAX_COUNT", 2)
     index = {"dims": 2, "embed": lambda texts: [[1, int(t)] for t in texts], "fields": ["text"]}
     store = TiermemStore(client, namespace=namespace, index=index)
     store.batch([PutOp(("user",), f"m{n}", {"text": str(n)}) for n in range(1, 20)])

@@ -66,6 +66,22 @@ def test_hit_has_its_object_and_reads_omit_the_fields(cluster, group):
     assert [hit.name for hit in group.search(written_before=write_time).hits] == ["c", "d", "large"]
 
 
+def test_empty_text_has_no_hit(group):
+    group.commit(FACTS)
+    assert group.search(text="").hits == []
+
+
+def test_retry_may_reorder_the_attributes(client, group):
+    request_id = client.create_request_id()
+    results = [
+        group.commit({"a": Put(b"", attributes={"trip": attributes})}, request_id=request_id)
+        for attributes in ({"day": 2, "city": "Porto"}, {"city": "Porto", "day": 2})
+    ]
+    assert results[0] == results[1]
+    with pytest.raises(InvalidArgumentError, match="request ID"):
+        group.commit({"a": Put(b"", attributes={"trip": {"day": 3}})}, request_id=request_id)
+
+
 def test_invalid_input_is_refused_without_effect(group):
     version = group.commit(FACTS).version
     for options, error, message in [
@@ -77,7 +93,7 @@ def test_invalid_input_is_refused_without_effect(group):
         ({"metric": "manhattan"}, InvalidArgumentError, "metric"),
         ({"filter": {"a": {"$regex": "b"}}}, InvalidArgumentError, "regex"),
         ({"filter": {"a": math.nan}}, InvalidArgumentError, "valid JSON"),
-        ({"limit": 10_001}, LimitExceededError, "limit"),
+        ({"limit": 100_001}, LimitExceededError, "limit"),
     ]:
         with pytest.raises(error, match=message):
             group.search(**options)

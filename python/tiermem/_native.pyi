@@ -78,7 +78,7 @@ class SearchArguments(TypedDict):
     vector: list[float]
     metric: int
     approximate: bool
-    text: str
+    text: str | None
     filter_json: str
     written_after_us: int | None
     written_before_us: int | None

@@ -52,7 +52,7 @@ def create_request(
         "vector": [] if vector is None else arguments.convert_vector("vector", vector),
         "metric": METRICS.index(metric),
         "approximate": not exact,
-        "text": "" if text is None else arguments.check_string("text", text),
+        "text": None if text is None else arguments.check_string("text", text),
         "filter_json": "" if filter is None else arguments.convert_json("filter", filter),
         "written_after_us": convert_time("written_after", written_after, datetime),
         "written_before_us": convert_time("written_before", written_before, datetime),

@@ -147,7 +147,7 @@ export function convertRead(objects: unknown, options: unknown) {
 
 const SEARCH_FIELDS = {
   vector: optional(convertVector),
-  text: checkText,
+  text: optional(checkString),
   filter: optional(convertJson, ""),
   limit: optional(checkPositiveInteger, 0),
   offset: checkOffset,

@@ -74,7 +74,7 @@ impl SearchBuilder {
 
     /// Ranks by the BM25 score of `text`. With a vector, both rankings are fused.
     pub fn text(mut self, text: impl Into<String>) -> Self {
-        self.request.text = text.into();
+        self.request.text = Some(text.into());
         self
     }
 

@@ -3,7 +3,7 @@
 use prost::Message;
 
 use crate::api::{Metric, SearchFields, SearchRequest};
-use crate::limits::{self, MAX_PAGE_LENGTH, check_limit, validate_bound, validate_name};
+use crate::limits::{self, check_limit, validate_bound, validate_name};
 use crate::{Error, GroupKey, Result};
 
 /// The most dimensions of a vector.
@@ -14,6 +14,8 @@ pub const MAX_EMBEDDING_COUNT: u64 = 1024;
 pub const MAX_FIELD_BYTES: u64 = 1_000_000;
 /// The number of hits that `limit = 0` selects.
 pub const DEFAULT_HIT_COUNT: u32 = 10;
+/// The highest `limit` of a search.
+pub const MAX_HIT_COUNT: u64 = 100_000;
 /// The highest `offset` of a search.
 pub const MAX_OFFSET: u64 = 100_000;
 /// The longest text of a search.
@@ -75,10 +77,10 @@ pub fn validate_search(request: &SearchRequest) -> Result<()> {
             request.metric
         ))
     })?;
-    check_limit("the length of text in bytes", request.text.len() as u64, MAX_QUERY_TEXT_BYTES)?;
+    check_limit("the length of text in bytes", request.text().len() as u64, MAX_QUERY_TEXT_BYTES)?;
     let filter_bytes = request.filter_json.len() as u64;
     check_limit("the length of the filter in bytes", filter_bytes, MAX_FILTER_BYTES)?;
-    check_limit("the limit of the search", request.limit.into(), MAX_PAGE_LENGTH)?;
+    check_limit("the limit of the search", request.limit.into(), MAX_HIT_COUNT)?;
     check_limit("the offset of the search", request.offset.into(), MAX_OFFSET)
 }
 

@@ -1,5 +1,7 @@
 //! The stored form of search fields: a `SearchFields` message that precedes the value of its object.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use prost::Message;
 use tiermem_proto::{Error, Result, api};
@@ -27,6 +29,19 @@ pub fn encode_document(
     let dimension_count = fields.embeddings.first().map_or(0, |first| first.values.len() as u32);
     let shape = DocumentShape { size: data.len() as u32, dimension_count };
     Ok((data.into(), NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions }))
+}
+
+/// Returns `request` with one JSON text for equal attributes, whatever their key order and spacing.
+pub fn normalize_attributes(request: &api::CommitRequest) -> Cow<'_, api::CommitRequest> {
+    let mut normalized = Cow::Borrowed(request);
+    for (index, put) in request.puts.iter().enumerate() {
+        let Some(fields) = &put.search else { continue };
+        let Ok(mut value) = attributes::parse_attributes(&fields.attributes_json) else { continue };
+        value.sort_all_objects();
+        normalized.to_mut().puts[index].search.get_or_insert_default().attributes_json =
+            value.to_string();
+    }
+    normalized
 }
 
 /// A `SearchFields` message whose embeddings remain slices of the stored bytes.

@@ -21,7 +21,7 @@ mod tests;
 mod text;
 mod vector;
 
-pub use document::{Document, decode_document, encode_document};
+pub use document::{Document, decode_document, encode_document, normalize_attributes};
 pub use layout::{Layout, PageSpan, plan_stored_page};
 pub use page::{PageBuilder, has_documents};
 pub use query::Query;

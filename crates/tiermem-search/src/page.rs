@@ -15,7 +15,7 @@ use crate::text::split_tokens;
 use crate::vector::{QuantizedVector, VectorBlock};
 
 /// A page of another version is ignored, and built again from its documents.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// Row numbers have 16 bits. A larger page would take longer to build again after an overwrite.
 pub const MAX_ROW_COUNT: usize = 4096;
 /// The version and ordinal of the slot, the token count and the write time.

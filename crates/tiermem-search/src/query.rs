@@ -33,7 +33,7 @@ impl Query {
     pub fn compile(request: &api::SearchRequest) -> Result<Self> {
         validate_search(request)?;
         let api::SearchRequest { vector, text, filter_json, .. } = request;
-        let mut terms = split_tokens(text);
+        let mut terms = split_tokens(request.text());
         terms.sort_unstable();
         terms.dedup();
         check_limit("the count of distinct words in text", terms.len() as u64, MAX_TERM_COUNT)?;
@@ -46,13 +46,13 @@ impl Query {
         Ok(Self {
             vector: (!vector.is_empty())
                 .then(|| VectorQuery::new(vector, request.metric(), request.approximate)),
-            terms: (!text.is_empty()).then_some(terms),
+            terms: text.is_some().then_some(terms),
             filter: (!filter_json.is_empty()).then(|| Filter::parse(filter_json)).transpose()?,
             name_prefix: request.name_prefix.clone(),
             write_times_us: start_us
                 .or(end_us)
                 .map(|_| start_us.unwrap_or(0)..end_us.unwrap_or(u64::MAX)),
-            includes_unranked: request.include_unranked || vector.is_empty() && text.is_empty(),
+            includes_unranked: request.include_unranked || vector.is_empty() && text.is_none(),
             hit_indexes: request.offset as usize..(request.offset + limit) as usize,
         })
     }

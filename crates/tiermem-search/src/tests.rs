@@ -157,7 +157,7 @@ fn text_and_hybrid_scores_ignore_pages_and_removed_documents() {
     ];
     for (vector, expected) in cases {
         for page_length in [1, 2, 5] {
-            let (vector, text) = (vector.clone(), "may lisbon?".into());
+            let (vector, text) = (vector.clone(), Some("may lisbon?".into()));
             let request = SearchRequest { vector, text, ..Default::default() };
             let (hits, _) = Fixture::new(&fields, page_length, &[4]).search(request);
             let round = |hits: &[(usize, f64)]| {

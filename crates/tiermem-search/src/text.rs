@@ -1,6 +1,7 @@
 //! Tokens and BM25 scores. A change of the tokens needs a new `page::FORMAT_VERSION`.
 
 use tiermem_proto::api::TextStatistics;
+use unicase::UniCase;
 use unicode_normalization::UnicodeNormalization;
 use unicode_segmentation::UnicodeSegmentation;
 
@@ -9,13 +10,13 @@ const SATURATION: f64 = 1.2;
 /// The parameter b of BM25.
 const LENGTH_WEIGHT: f64 = 0.75;
 
-/// Splits `text` into lowercase words without accents. Punctuation always separates words.
+/// Splits `text` into case-folded words without accents. Punctuation always separates words.
 pub fn split_tokens(text: &str) -> Vec<String> {
     let is_accent = |character: &char| ('\u{300}'..='\u{36F}').contains(character);
     let characters = text.nfkd().filter(|character| !is_accent(character)).nfc();
     let separate = |c: char| if c.is_ascii_punctuation() || c == '’' { ' ' } else { c };
     let text: String = characters.map(separate).collect();
-    text.unicode_words().map(str::to_lowercase).collect()
+    text.unicode_words().map(|word| UniCase::new(word).to_folded_case()).collect()
 }
 
 /// The weights of one query.
@@ -54,6 +55,7 @@ mod tests {
             ("Bela’s CAFÉ, in São_Paulo!", "bela s cafe in sao paulo"),
             ("v1.2 ﬁle", "v1 2 file"),
             ("里斯本 서울", "里 斯 本 서울"),
+            ("Straße STRASSE ΟΔΟΣ οδος", "strasse strasse οδοσ οδοσ"),
             ("?! 🧠", ""),
         ];
         for (text, expected) in cases {

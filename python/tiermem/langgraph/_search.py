@@ -20,6 +20,7 @@ from .migration._ledger import GROUP_NAME as LEDGER_GROUP_NAME
 
 # A larger filter could exceed the limits of the cluster, so only the client evaluates it.
 _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT = 24, 900
+_MAX_HIT_COUNT = 100_000
 
 
 class ItemSearch:
@@ -36,7 +37,7 @@ class ItemSearch:
         if fields and items.is_exact_json(fields, _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT):
             self._conditions["$or"] = [{items.VALUE_KEY: fields}, {items.VALUE_KEY: None}]
         self._upgraded_groups = {LEDGER_GROUP_NAME}
-        self._page_length = MAX_COUNT
+        self._page_length, self._max_page_length = MAX_COUNT, _MAX_HIT_COUNT
 
     def find_items(
         self, query: bytes | None, result_count: int, now: TimeBounds | None
@@ -71,6 +72,8 @@ class ItemSearch:
     ) -> Operation[list[StoredItem]]:
         backoff = Backoff(self._namespace.get_group(self._prefix))
         while (hits := (yield from self._fetch_pages(request, hit_count))) is None:
+            # A single page cannot conflict, but the cluster reserves memory by its length.
+            self._page_length = self._max_page_length
             yield from backoff.wait()
         return [StoredItem.decode(hit[0], create_object(hit[2]), hit[3]) for hit in hits]
 
@@ -103,7 +106,7 @@ class ItemSearch:
             except LimitExceededError:
                 if request["limit"] < 4:
                     raise
-                self._page_length = request["limit"] // 2
+                self._page_length = self._max_page_length = request["limit"] // 2
                 continue
             if self._upgraded_groups.issuperset(partial_groups):
                 return hits

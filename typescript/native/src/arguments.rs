@@ -213,7 +213,7 @@ pub struct Search {
     pub vector: Option<Float32Array>,
     pub metric: i32,
     pub exact: bool,
-    pub text: String,
+    pub text: Option<String>,
     pub filter_json: String,
     pub written_after_us: Option<f64>,
     pub written_before_us: Option<f64>,

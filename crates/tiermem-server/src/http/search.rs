@@ -20,7 +20,7 @@ pub(super) struct SearchRequest {
     /// With `false`, the vector ranking may miss some of the best objects.
     exact: Option<bool>,
     /// Ranks by BM25. With `vector`, both rankings are merged by reciprocal rank fusion.
-    text: String,
+    text: Option<String>,
     /// A condition on the attributes, such as `{"year": {"$gte": 2025}}`.
     filter: Option<Attributes>,
     /// In a namespace, searches only the groups with this prefix.

@@ -28,7 +28,7 @@ fn identify_hit(request: &api::SearchRequest, hit: &api::SearchHit, hit_count: u
     let vector_score = request.vector.first().map(|_| fields.embeddings[0].values[0]);
     // All texts have the word once, and equal lengths, so only their count determines the score.
     let text_score = (0.5 / (hit_count as f64 + 0.5)).ln_1p() as f32;
-    let expected = [vector_score, (!request.text.is_empty()).then_some(text_score)];
+    let expected = [vector_score, request.text.is_some().then_some(text_score)];
     let is_intact = [hit.vector_score, hit.text_score].map(|s| s.map(|s| s as f32)) == expected
         && (&hit.text, &hit.attributes_json) == (&fields.text, &fields.attributes_json);
     if is_intact { id } else { CORRUPT }
@@ -62,7 +62,7 @@ impl Workload {
             group: Some(group.clone()),
             vector: if random.random() { vec![1.0, 0.0] } else { Vec::new() },
             metric: api::Metric::Dot.into(),
-            text: if random.random() { COMMON_WORD } else { "" }.into(),
+            text: random.random::<bool>().then(|| COMMON_WORD.into()),
             filter_json: if random.random() { r#"{"id":{"$gt":0}}"# } else { "" }.into(),
             no_touch: random.random_bool(0.3),
             ..Default::default()

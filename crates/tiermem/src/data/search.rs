@@ -99,7 +99,7 @@ impl SearchArguments {
             vector: self.vector.unwrap_or_default().values,
             metric: self.metric.into(),
             approximate: self.approximate,
-            text: self.text.unwrap_or_default(),
+            text: self.text,
             filter_json: self.filter.unwrap_or_default(),
             written_after_us: self.written_after,
             written_before_us: self.written_before,

@@ -38,6 +38,7 @@ pub struct SaveResult {
 #[serde(deny_unknown_fields)]
 pub struct SearchArguments {
     /// Keywords. A memory matches if it has any of them as a whole word, so add synonyms and plurals.
+    /// Leave it empty to search only by `filter` or `vector`.
     #[serde(default)]
     pub query: String,
     /// Conditions on the attributes, such as {"topic": "travel", "rank": {"$gte": 2}}. The operators

@@ -146,7 +146,8 @@ impl MemoryTools {
     ) -> Result<Json<SearchResult>, ToolError> {
         let SearchArguments { query, filter, vector, limit, offset } = arguments;
         let limit = check_limit(limit.unwrap_or(10), MAX_SEARCH_LIMIT)?;
-        let search = self.group.search().text(query).vector(vector.unwrap_or_default());
+        let search = self.group.search().vector(vector.unwrap_or_default());
+        let search = if query.is_empty() { search } else { search.text(query) };
         let search = filter.map(Value::Object).into_iter().fold(search, SearchBuilder::filter);
         let hits = search.limit(limit).offset(offset).metadata_only().await?.hits;
         let memories = hits.into_iter().map(|hit| {

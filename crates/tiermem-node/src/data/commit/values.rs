@@ -152,7 +152,7 @@ impl Values {
         if let Some(order) = order {
             order.sort_values(&mut self.hashers);
         }
-        ContentDigest::of_commit(header, &self.hashers)
+        ContentDigest::of_commit(&tiermem_search::normalize_attributes(header), &self.hashers)
     }
 
     /// All batches must have been recorded.
