@@ -66,3 +66,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The read p99 of the {{ $labels.tier }} tier exceeds its target.
+      - alert: TiermemCertificateExpiring
+        expr: tiermem_certificate_expiry_time_seconds - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: The certificate of the node expires within a week. Replace tls.crt and tls.key.

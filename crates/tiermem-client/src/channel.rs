@@ -8,13 +8,13 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
 use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, DEFAULT_TENANT, TENANT_METADATA_KEY};
-use tiermem_security::{ClientCredentials, SERVER_NAME, is_loopback_host};
+use tiermem_security::{ClientCredentials, SERVER_NAME, TrustStore, is_loopback_host};
 use tokio::time::Instant;
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{HeaderValue, Request, Response};
-use tonic::transport::{self, Certificate, ClientTlsConfig, Endpoint};
+use tonic::transport::{self, ClientTlsConfig, Endpoint};
 
 use crate::locks::Mutex;
 use crate::{Error, Result};
@@ -25,8 +25,7 @@ pub(crate) type ActivityTime = Arc<Mutex<Option<Instant>>>;
 /// Opens the channels of one client.
 #[derive(Clone)]
 pub(crate) struct ChannelFactory {
-    /// An error if the CA certificate is unusable.
-    tls: Option<Result<ClientTlsConfig>>,
+    trust_store: Option<TrustStore>,
     authorization: Option<HeaderValue>,
     /// The tenant of the token, or the default one.
     pub tenant: Arc<str>,
@@ -38,16 +37,6 @@ pub(crate) struct ChannelFactory {
 
 impl ChannelFactory {
     pub fn new(credentials: &ClientCredentials) -> Self {
-        let tls = credentials.ca_certificate.as_ref().map(|certificate| {
-            let certificate = Certificate::from_pem(certificate);
-            let tls = ClientTlsConfig::new().ca_certificate(certificate).domain_name(SERVER_NAME);
-            Endpoint::from_static("https://localhost").tls_config(tls.clone()).map_err(
-                |error| {
-                    Error::invalid_argument(format!("the CA certificate is unusable: {error:?}"))
-                },
-            )?;
-            Ok(tls)
-        });
         let token = credentials.token.as_ref();
         let authorization = token.map(|token| {
             let value = HeaderValue::try_from(format!("Bearer {}", token.expose()));
@@ -57,7 +46,7 @@ impl ChannelFactory {
         });
         let tenant = token.and_then(|token| token.get_parts().tenant).unwrap_or(DEFAULT_TENANT);
         Self {
-            tls,
+            trust_store: credentials.ca_certificate.clone(),
             authorization,
             tenant: tenant.into(),
             is_forwarding: false,
@@ -67,7 +56,7 @@ impl ChannelFactory {
 
     /// Validates `address`, and selects TLS if there is a CA certificate.
     pub fn create_endpoint(&self, address: &str) -> Result<Endpoint> {
-        let scheme = if self.tls.is_some() { "https://" } else { "http://" };
+        let scheme = if self.trust_store.is_some() { "https://" } else { "http://" };
         let authority = address.strip_prefix("http://").or(address.strip_prefix("https://"));
         let endpoint = Endpoint::from_shared(format!("{scheme}{}", authority.unwrap_or(address)))
             .ok()
@@ -79,8 +68,7 @@ impl ChannelFactory {
                 Error::invalid_argument(format!("endpoint {address:?} is not HOST:PORT"))
             })?;
         let is_remote = !endpoint.uri().host().is_some_and(is_loopback_host);
-        match &self.tls {
-            Some(Err(error)) => Err(error.clone()),
+        match &self.trust_store {
             None if address.starts_with("https://")
                 || is_remote && self.authorization.is_some() =>
             {
@@ -97,8 +85,10 @@ impl ChannelFactory {
     /// client has an endpoint for every node and connects to few of them.
     pub fn connect_lazily(&self, endpoint: &Endpoint, activity_time: ActivityTime) -> Channel {
         let mut endpoint = endpoint.clone();
-        if let Some(Ok(tls)) = &self.tls {
-            endpoint = endpoint.tls_config(tls.clone()).expect("`new` has validated `tls`");
+        if let Some(trust_store) = self.trust_store.clone() {
+            let tls = ClientTlsConfig::new().domain_name(SERVER_NAME);
+            let result = endpoint.tls_config_with_verifier(tls, Arc::new(trust_store));
+            endpoint = result.expect("`tls` has nothing but a valid name");
         }
         let authorization = self.authorization.clone();
         Channel {
@@ -112,7 +102,7 @@ impl ChannelFactory {
 
     /// What to check if a connection fails after it was opened.
     pub fn get_handshake_advice(&self) -> &'static str {
-        match self.tls {
+        match self.trust_store {
             Some(_) => "the client uses TLS, which needs a node with the same credentials",
             None => "if the node has credentials, set TIERMEM_CA_CERTIFICATE and TIERMEM_TOKEN",
         }

@@ -68,5 +68,5 @@ pub use tiermem_proto::api::{
     Target, Trace,
 };
 pub use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api, limits};
-pub use tiermem_security::{ClientCredentials, SecurityError, Token};
+pub use tiermem_security::{ClientCredentials, SecurityError, Token, TrustStore};
 pub use upload::REPLAY_LIMIT_BYTES;

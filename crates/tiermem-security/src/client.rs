@@ -2,11 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-
-use crate::credentials::{ADMIN_TOKEN_FILE, CA_CERTIFICATE_FILE, read_file};
-use crate::{SecurityError, Token};
+use crate::credentials::{ADMIN_TOKEN_FILE, CA_CERTIFICATE_FILE};
+use crate::files::read_file;
+use crate::{SecurityError, Token, TrustStore};
 
 const TOKEN_VARIABLE: &str = "TIERMEM_TOKEN";
 const TOKEN_FILE_VARIABLE: &str = "TIERMEM_TOKEN_FILE";
@@ -19,8 +17,8 @@ pub const DIRECTORY_VARIABLE: &str = "TIERMEM_CREDENTIALS";
 pub struct ClientCredentials {
     /// Sent with every call.
     pub token: Option<Token>,
-    /// In PEM format. It turns on TLS.
-    pub ca_certificate: Option<String>,
+    /// It turns on TLS.
+    pub ca_certificate: Option<TrustStore>,
 }
 
 impl ClientCredentials {
@@ -47,7 +45,7 @@ impl ClientCredentials {
         };
         let path = ca_certificate_path.map(Path::to_owned);
         let path = path.or_else(|| find_file(CA_CERTIFICATE_VARIABLE, CA_CERTIFICATE_FILE));
-        Ok(Self { token, ca_certificate: path.as_deref().map(read_certificate).transpose()? })
+        Ok(Self { token, ca_certificate: path.as_deref().map(TrustStore::watch).transpose()? })
     }
 }
 
@@ -55,15 +53,5 @@ impl Token {
     /// Reads a file that holds one token.
     pub fn read(path: &Path) -> Result<Self, SecurityError> {
         Self::parse(&read_file(path)?, path.display())
-    }
-}
-
-pub(crate) fn read_certificate(path: &Path) -> Result<String, SecurityError> {
-    let text = read_file(path)?;
-    match CertificateDer::from_pem_slice(text.as_bytes()) {
-        Ok(_) => Ok(text),
-        Err(_) => {
-            Err(SecurityError::invalid(path.display(), "does not hold a certificate in PEM format"))
-        }
     }
 }

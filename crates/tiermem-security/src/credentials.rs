@@ -1,12 +1,14 @@
 //! The credentials directory of a cluster.
 //!
-//! `ca.key` is the root secret of the servers. Each process issues its own certificate from it and
-//! derives the other server secrets, so a copy of the directory works on any host.
+//! With `ca.key`, each process issues its own certificate, so a copy of the directory works on any
+//! host. With `tls.crt` and `tls.key`, it presents the certificate of the operator instead.
+//! The other server secrets derive from `ca.key`, or from `cluster.key`, which may be that file
+//! under another name.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::fs::{File, OpenOptions};
+use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rcgen::{
@@ -14,13 +16,18 @@ use rcgen::{
     Issuer, KeyPair, KeyUsagePurpose,
 };
 use ring::hmac;
+use rustls::pki_types::ServerName;
 
-use crate::client::read_certificate;
-use crate::{ClientCredentials, Identity, SERVER_NAME, Secret, SecurityError, Token};
+use crate::files::{create_io_error, read_private_file};
+use crate::{ClientCredentials, Identity, SERVER_NAME, Secret, SecurityError, Token, TrustStore};
 
 pub(crate) const CA_CERTIFICATE_FILE: &str = "ca.pem";
 pub(crate) const ADMIN_TOKEN_FILE: &str = "admin.token";
 const CA_KEY_FILE: &str = "ca.key";
+const CLUSTER_KEY_FILE: &str = "cluster.key";
+const MIN_CLUSTER_KEY_LENGTH: usize = 32;
+const CERTIFICATE_FILE: &str = "tls.crt";
+const KEY_FILE: &str = "tls.key";
 /// For stock S3 clients, in the format of `AWS_SHARED_CREDENTIALS_FILE`. No server reads it.
 const ARCHIVE_KEYS_FILE: &str = "archive.credentials";
 const CA_NAME: &str = "tiermem cluster CA";
@@ -28,15 +35,24 @@ const CA_NAME: &str = "tiermem cluster CA";
 /// What a node or the archive service needs to listen beyond loopback.
 #[derive(Clone, Debug)]
 pub struct Credentials {
-    ca_certificate: String,
-    ca_key: Secret,
+    trust_store: TrustStore,
+    /// Without `operator_identity`, it is also the key of the CA.
+    root_secret: Secret,
+    operator_identity: Option<Identity>,
+    extra_names: Vec<String>,
     admin_token: Option<Token>,
 }
 
 impl Credentials {
     /// Whether `directory` holds any credentials file.
     pub fn exist_in(directory: &Path) -> bool {
-        let names = [CA_KEY_FILE, CA_CERTIFICATE_FILE, ADMIN_TOKEN_FILE, ARCHIVE_KEYS_FILE];
+        let names = [
+            CA_KEY_FILE,
+            CLUSTER_KEY_FILE,
+            CA_CERTIFICATE_FILE,
+            ADMIN_TOKEN_FILE,
+            ARCHIVE_KEYS_FILE,
+        ];
         names.iter().any(|name| directory.join(name).exists())
     }
 
@@ -47,19 +63,14 @@ impl Credentials {
         }
         let key = KeyPair::generate()?;
         let admin_token = Token::new(None, 0, &Secret::generate());
-        let credentials = Self {
-            ca_certificate: describe_ca().self_signed(&key)?.pem(),
-            ca_key: key.serialize_pem().into(),
-            admin_token: Some(admin_token.clone()),
-        };
-        let (key_id, secret) = credentials.derive_archive_keys();
+        let (key_id, secret) = derive_archive_keys(&key.serialize_pem().into());
         let archive_keys = format!(
             "[default]\naws_access_key_id = {key_id}\naws_secret_access_key = {}\n",
             secret.expose()
         );
         let files = [
             (CA_KEY_FILE, key.serialize_pem()),
-            (CA_CERTIFICATE_FILE, credentials.ca_certificate.clone()),
+            (CA_CERTIFICATE_FILE, describe_ca().self_signed(&key)?.pem()),
             (ADMIN_TOKEN_FILE, format!("{}\n", admin_token.expose())),
             (ARCHIVE_KEYS_FILE, archive_keys),
         ];
@@ -75,34 +86,61 @@ impl Credentials {
             File::open(directory)?.sync_all()
         };
         write_files().map_err(|cause| create_io_error(directory, cause))?;
-        Ok(credentials)
+        Self::load(directory)
     }
 
     /// Reads `directory`. `admin.token` may be absent. Secrets that all users can read are refused.
     pub fn load(directory: &Path) -> Result<Self, SecurityError> {
-        let key_path = directory.join(CA_KEY_FILE);
-        let key = KeyPair::from_pem(&read_private_file(&key_path)?).map_err(|_| {
-            SecurityError::invalid(key_path.display(), "does not hold a private key in PEM format")
-        })?;
+        let [ca_key_path, cluster_key_path, certificate_path, key_path] =
+            [CA_KEY_FILE, CLUSTER_KEY_FILE, CERTIFICATE_FILE, KEY_FILE]
+                .map(|name| directory.join(name));
+        let has_cluster_key =
+            cluster_key_path.exists() || certificate_path.exists() && !ca_key_path.exists();
+        let root_secret = match has_cluster_key {
+            true => read_cluster_key(&cluster_key_path)?,
+            false => read_ca_key(&ca_key_path)?,
+        };
+        let trust_store = TrustStore::watch(&directory.join(CA_CERTIFICATE_FILE))?;
+        let operator_identity = (has_cluster_key || certificate_path.exists())
+            .then(|| Identity::watch(trust_store.clone(), certificate_path, key_path))
+            .transpose()?;
         let token_path = directory.join(ADMIN_TOKEN_FILE);
         let read_token = || Token::parse(&read_private_file(&token_path)?, token_path.display());
+        let admin_token = token_path.exists().then(read_token).transpose()?;
         let credentials = Self {
-            ca_certificate: read_certificate(&directory.join(CA_CERTIFICATE_FILE))?,
-            ca_key: key.serialize_pem().into(),
-            admin_token: token_path.exists().then(read_token).transpose()?,
+            trust_store,
+            root_secret,
+            operator_identity,
+            extra_names: Vec::new(),
+            admin_token,
         };
-        credentials.issue_identity(([127, 0, 0, 1], 0).into(), None)?.verify().map_err(
-            |error| {
-                let problem = format!("is not the key of {CA_CERTIFICATE_FILE}: {error}");
-                SecurityError::invalid(key_path.display(), problem)
-            },
-        )?;
+        credentials.issue_identity(([127, 0, 0, 1], 0).into(), None).map_err(|error| {
+            let problem = format!("is not the key of {CA_CERTIFICATE_FILE}: {error}");
+            SecurityError::invalid(ca_key_path.display(), problem)
+        })?;
         Ok(credentials)
     }
 
-    /// The certificate of the CA, in PEM format.
-    pub fn get_ca_certificate(&self) -> &str {
-        &self.ca_certificate
+    /// Adds `names` to the certificates of [`Self::issue_identity`].
+    pub fn with_extra_names(self, names: &[String]) -> Result<Self, SecurityError> {
+        if let (Some(name), Some(_)) = (names.first(), &self.operator_identity) {
+            let problem = format!("cannot be added to {CERTIFICATE_FILE}; have your CA add it");
+            return Err(SecurityError::invalid(format!("the name {name:?}"), problem));
+        }
+        let is_invalid =
+            |name: &&String| ServerName::try_from(name.strip_prefix("*.").unwrap_or(name)).is_err();
+        match names.iter().find(is_invalid) {
+            Some(name) => Err(SecurityError::invalid(
+                format!("{name:?}"),
+                "is neither a DNS name nor an IP address",
+            )),
+            None => Ok(Self { extra_names: names.to_vec(), ..self }),
+        }
+    }
+
+    /// The CAs in `ca.pem`.
+    pub fn get_trust_store(&self) -> &TrustStore {
+        &self.trust_store
     }
 
     /// The content of `admin.token`.
@@ -112,12 +150,12 @@ impl Credentials {
 
     /// The token with which one node calls the gRPC API of another.
     pub fn derive_node_token(&self) -> Token {
-        Token::new(None, 0, &self.derive_secret("node token"))
+        Token::new(None, 0, &derive_secret(&self.root_secret, "node token"))
     }
 
     /// What a node uses as a client of other nodes.
     pub fn derive_node_client_credentials(&self) -> ClientCredentials {
-        let ca_certificate = Some(self.ca_certificate.clone());
+        let ca_certificate = Some(self.trust_store.clone());
         ClientCredentials { token: Some(self.derive_node_token()), ca_certificate }
     }
 
@@ -129,25 +167,25 @@ impl Credentials {
 
     /// The access key ID and the secret access key of the bundled archive service.
     pub fn derive_archive_keys(&self) -> (&'static str, Secret) {
-        ("tiermem", self.derive_secret("archive secret access key"))
+        derive_archive_keys(&self.root_secret)
     }
 
-    fn derive_secret(&self, purpose: &str) -> Secret {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, self.ca_key.expose().as_bytes());
-        hex::encode(hmac::sign(&key, purpose.as_bytes())).into()
-    }
-
-    /// Issues a certificate for [`SERVER_NAME`], loopback, `listen_address` and `advertise_host`.
-    /// Its key exists only in memory.
+    /// Returns the certificate of the operator, or else issues one for [`SERVER_NAME`], loopback,
+    /// `listen_address` and `advertise_host`, whose key exists only in memory.
     pub fn issue_identity(
         &self,
         listen_address: SocketAddr,
         advertise_host: Option<&str>,
     ) -> Result<Identity, SecurityError> {
+        if let Some(identity) = &self.operator_identity {
+            return Ok(identity.clone());
+        }
+        let server_name = self.trust_store.server_name.to_str();
         let listen_host = listen_address.ip().to_string();
-        let names = [SERVER_NAME, "localhost", "127.0.0.1", "::1", &listen_host]
+        let names = [&*server_name, "localhost", "127.0.0.1", "::1", &listen_host]
             .into_iter()
-            .chain(advertise_host);
+            .chain(advertise_host)
+            .chain(self.extra_names.iter().map(String::as_str));
         let names: Vec<_> = names.map(|name| name.trim_matches(['[', ']']).to_owned()).collect();
         let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name = create_name(SERVER_NAME);
@@ -155,14 +193,37 @@ impl Credentials {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let issuer = Issuer::new(describe_ca(), KeyPair::from_pem(self.ca_key.expose())?);
+        let issuer = Issuer::new(describe_ca(), KeyPair::from_pem(self.root_secret.expose())?);
         let key = KeyPair::generate()?;
-        Ok(Identity {
-            certificate: parameters.signed_by(&key, &issuer)?.pem(),
-            key: key.serialize_pem().into(),
-            ca_certificate: self.ca_certificate.clone(),
-        })
+        let certificate = parameters.signed_by(&key, &issuer)?.pem();
+        Identity::from_pem(self.trust_store.clone(), certificate, key.serialize_pem().into())
     }
+}
+
+fn read_ca_key(path: &Path) -> Result<Secret, SecurityError> {
+    let key = KeyPair::from_pem(&read_private_file(path)?).map_err(|_| {
+        SecurityError::invalid(path.display(), "does not hold a private key in PEM format")
+    })?;
+    Ok(key.serialize_pem().into())
+}
+
+/// For a file that `generate` has written, the result equals that of [`read_ca_key`].
+fn read_cluster_key(path: &Path) -> Result<Secret, SecurityError> {
+    let text = read_private_file(path)?;
+    if text.trim().len() < MIN_CLUSTER_KEY_LENGTH {
+        let problem = format!("must hold at least {MIN_CLUSTER_KEY_LENGTH} random characters");
+        return Err(SecurityError::invalid(path.display(), problem));
+    }
+    Ok(String::from_iter(text.trim().lines().flat_map(|line| [line, "\n"])).into())
+}
+
+fn derive_secret(root_secret: &Secret, purpose: &str) -> Secret {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, root_secret.expose().as_bytes());
+    hex::encode(hmac::sign(&key, purpose.as_bytes())).into()
+}
+
+fn derive_archive_keys(root_secret: &Secret) -> (&'static str, Secret) {
+    ("tiermem", derive_secret(root_secret, "archive secret access key"))
 }
 
 /// Refuses a listener beyond loopback that has no credentials.
@@ -190,31 +251,11 @@ fn create_name(common_name: &str) -> DistinguishedName {
     name
 }
 
-fn create_io_error(path: &Path, cause: io::Error) -> SecurityError {
-    // A token that was given instead of a path must stay out of the error.
-    if path.iter().any(|part| Token::parse(&part.to_string_lossy(), "").is_ok()) {
-        return SecurityError::invalid("a token", "was given where a path is expected");
-    }
-    SecurityError::Io { path: path.to_owned(), cause }
-}
-
-pub(crate) fn read_file(path: &Path) -> Result<String, SecurityError> {
-    let text = fs::read_to_string(path).map_err(|cause| create_io_error(path, cause))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
-}
-
-fn read_private_file(path: &Path) -> Result<String, SecurityError> {
-    let metadata = fs::metadata(path).map_err(|cause| create_io_error(path, cause))?;
-    let mode = metadata.permissions().mode() & 0o777;
-    if mode & 0o007 != 0 {
-        let problem = format!("has mode {mode:04o}, which admits all users; run `chmod 600` on it");
-        return Err(SecurityError::invalid(path.display(), problem));
-    }
-    read_file(path)
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
     use super::*;
 
     #[test]
@@ -243,6 +284,29 @@ mod tests {
         let actual = Credentials::load(directory.path()).unwrap();
         assert_eq!(actual.derive_node_token(), expected.derive_node_token());
         assert_eq!(actual.get_admin_token(), expected.get_admin_token());
+    }
+
+    #[test]
+    fn ca_key_gives_the_same_secret_as_a_cluster_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let credentials = Credentials::generate(directory.path()).unwrap();
+        assert_eq!(
+            read_cluster_key(&directory.path().join(CA_KEY_FILE)).unwrap(),
+            credentials.root_secret
+        );
+    }
+
+    #[test]
+    fn extra_names_are_validated() {
+        let directory = tempfile::tempdir().unwrap();
+        let credentials = Credentials::generate(directory.path()).unwrap();
+        for (name, expected) in [("*.a.test", true), ("::1", true), ("a.test:7400", false)] {
+            assert_eq!(
+                credentials.clone().with_extra_names(&[name.into()]).is_ok(),
+                expected,
+                "{name}"
+            );
+        }
     }
 
     #[test]

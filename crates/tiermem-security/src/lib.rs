@@ -9,12 +9,16 @@ mod browser;
 mod client;
 mod credentials;
 mod error;
+mod files;
 #[cfg(test)]
 mod fuzzing;
+mod identity;
 mod listener;
 mod socket;
 mod tls;
 mod token;
+mod trust;
+mod watched;
 
 #[cfg(feature = "clap")]
 pub use arguments::CredentialArguments;
@@ -22,9 +26,11 @@ pub use browser::{check_browser_request, is_loopback_host};
 pub use client::{ClientCredentials, DIRECTORY_VARIABLE};
 pub use credentials::{Credentials, check_listen_address};
 pub use error::SecurityError;
+pub use identity::Identity;
 pub use listener::{
     CallGuard, ConnectionHandle, ConnectionPermit, LimitedListener, get_descriptor_limit,
 };
 pub use socket::Socket;
-pub use tls::{Acceptor, Connector, Identity, SERVER_NAME, Stream};
+pub use tls::{Acceptor, Connector, Stream};
 pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256};
+pub use trust::{SERVER_NAME, TrustStore};

@@ -101,7 +101,7 @@ impl ServerOptions {
                 let service = PrivateService {
                     address,
                     server_name: SERVER_NAME,
-                    ca_certificate: credentials.get_ca_certificate(),
+                    tls_config: credentials.get_trust_store().create_client_config(),
                     key_id,
                     secret_key: secret.expose(),
                 };

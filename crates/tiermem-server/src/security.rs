@@ -1,7 +1,8 @@
 //! What the listeners and connections of a node process derive from its credentials.
 
 use tiermem_security::{
-    Acceptor, ClientCredentials, Connector, Credentials, SecurityError, check_listen_address,
+    Acceptor, ClientCredentials, Connector, Credentials, Identity, SecurityError,
+    check_listen_address,
 };
 
 use crate::ServerOptions;
@@ -10,6 +11,7 @@ use crate::ServerOptions;
 #[derive(Default)]
 pub(crate) struct Security {
     pub credentials: Option<Credentials>,
+    pub identity: Option<Identity>,
     pub grpc_acceptor: Acceptor,
     pub http_acceptor: Acceptor,
     /// Requires the certificate of a node.
@@ -33,6 +35,7 @@ impl Security {
             peer_acceptor: identity.create_mutual_acceptor()?,
             peer_connector: identity.create_connector()?,
             client_credentials: credentials.derive_node_client_credentials(),
+            identity: Some(identity),
         })
     }
 }

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use futures::future::join_all;
 use tiermem_client::api::{DeclareLostRequest, DrainRequest, InitRequest, NodeStatus};
+use tiermem_client::{ClientCredentials, ErrorKind, probe_node_status};
 use tiermem_launcher::MIN_NODE_COUNT;
 use tiermem_security::{Credentials, DIRECTORY_VARIABLE};
 
@@ -26,8 +28,8 @@ pub struct InitArguments {
 }
 
 impl InitArguments {
-    /// Generates the credentials if their directory has none. Otherwise it creates the cluster and
-    /// prints its ID.
+    /// Generates the credentials if their directory has none. Otherwise it creates the cluster,
+    /// unless all endpoints already belong to one, and prints its ID.
     pub async fn run(self) -> Result<()> {
         let endpoints = self.connection.list_endpoints();
         let variable = std::env::var_os(DIRECTORY_VARIABLE).filter(|value| !value.is_empty());
@@ -53,9 +55,30 @@ impl InitArguments {
             "--endpoints lists {} nodes, but a cluster needs at least {MIN_NODE_COUNT}",
             endpoints.len()
         );
-        let request = InitRequest { endpoints, shard_count: self.shards.unwrap_or(0) };
-        print_line(client.init(request).await?.cluster_id)
+        let request =
+            InitRequest { endpoints: endpoints.clone(), shard_count: self.shards.unwrap_or(0) };
+        let error = match client.init(request).await {
+            Err(error) if error.kind() == ErrorKind::InvalidArgument => error,
+            result => return print_line(result?.cluster_id),
+        };
+        let credentials = self.connection.access.resolve()?;
+        let search = find_common_cluster(&endpoints, &credentials);
+        let cluster_id = tokio::time::timeout(self.connection.timeout, search).await;
+        let cluster_id = cluster_id.ok().flatten().ok_or(error)?;
+        print_diagnostic("the cluster already exists, so nothing was changed");
+        print_line(cluster_id)
     }
+}
+
+/// Returns the ID of the cluster to which the nodes at all `endpoints` belong.
+async fn find_common_cluster(
+    endpoints: &[String],
+    credentials: &ClientCredentials,
+) -> Option<String> {
+    let probes = endpoints.iter().map(|endpoint| probe_node_status(endpoint, credentials));
+    let mut ids = join_all(probes).await.into_iter().map(|status| Some(status?.cluster_id));
+    let first_id = ids.next()?.filter(|id| !id.is_empty());
+    ids.all(|id| id == first_id).then_some(first_id)?
 }
 
 /// The arguments of `node drain`.

@@ -14,6 +14,7 @@ mod erase;
 mod fuzzing;
 mod logging;
 mod mcp;
+mod memory_limit;
 mod output;
 mod planned_stop;
 mod policy;

@@ -15,6 +15,7 @@ use tiermem_server::{NodeServer, ServerOptions, Workers};
 
 use crate::connection::DEFAULT_NODE_ADDRESS;
 use crate::logging::{FORMAT_VARIABLE, LogFormat};
+use crate::memory_limit::fit_dram_capacity;
 use crate::output::print_line;
 use crate::signal::listen_for_signals;
 
@@ -36,6 +37,9 @@ pub struct ServerArguments {
     /// Host at which others reach this process [default: that of --listen]
     #[arg(long, value_name = "HOST")]
     advertise_host: Option<String>,
+    /// Further names or IP addresses for the certificate, such as those of a load balancer
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', requires = "credentials")]
+    tls_name: Vec<String>,
     /// Worker threads; a node uses them only while one is too busy [default: one for each CPU, at most 8]
     #[arg(long, value_name = "COUNT")]
     worker_threads: Option<NonZero<usize>>,
@@ -53,7 +57,11 @@ impl ServerArguments {
 
     /// Checks `listen_address`, sets up the process, and returns its configuration and credentials.
     fn prepare_process(&self, listen_address: SocketAddr) -> Result<(Config, Option<Credentials>)> {
-        let credentials = self.credentials.as_deref().map(Credentials::load).transpose()?;
+        let credentials = self
+            .credentials
+            .as_deref()
+            .map(|directory| Credentials::load(directory)?.with_extra_names(&self.tls_name))
+            .transpose()?;
         check_listen_address(listen_address, credentials.as_ref())?;
         let config = self.config.as_ref().map(Config::load).transpose()?.unwrap_or_default();
         // Segments, index tables and connections can exceed the usual soft limit of 1,024.
@@ -103,6 +111,7 @@ impl NodeArguments {
     /// Runs the node until SIGINT or SIGTERM.
     pub async fn run(self) -> Result<()> {
         let (mut config, credentials) = self.server.prepare_process(self.listen)?;
+        fit_dram_capacity(&mut config, self.server.config.as_deref())?;
         let has_bundled_key = credentials.as_ref().is_some_and(|credentials| {
             let (_, secret) = credentials.derive_archive_keys();
             std::env::var("AWS_SECRET_ACCESS_KEY").is_ok_and(|key| key.trim() == secret.expose())

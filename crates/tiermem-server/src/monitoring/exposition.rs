@@ -8,6 +8,7 @@ use prometheus::proto::{LabelPair, Metric, MetricFamily, MetricType};
 use tiermem_admission::{Admission, QueueStatus, RejectionReason, Resource};
 use tiermem_placement::Policy;
 use tiermem_proto::api::ScrubCounters;
+use tiermem_security::Identity;
 
 use super::requests::{RequestMetrics, get_tier_label};
 use super::sample::{Sample, TIERS};
@@ -289,6 +290,16 @@ pub(super) fn encode_metrics(
     families.add_backups(sample);
     families.add_scrub(sample);
     families.add_admission(admission);
+    TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
+}
+
+/// The result is empty for a node without credentials.
+pub(super) fn encode_certificate_metrics(identity: Option<&Identity>) -> String {
+    let mut families = Families(Vec::new());
+    if let Some(time) = identity.and_then(Identity::get_expiry_time) {
+        let help = "Unix time at which the TLS certificate of the node expires.";
+        families.add_value(("certificate_expiry_time_seconds", help), time as f64);
+    }
     TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
 }
 

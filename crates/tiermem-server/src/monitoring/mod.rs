@@ -37,6 +37,7 @@ const HISTORY_WRITE_INTERVAL: Duration = Duration::from_secs(60);
 pub(super) struct Monitor {
     gateway: Arc<Gateway>,
     has_credentials: bool,
+    identity: Option<tiermem_security::Identity>,
     readiness: Readiness,
     history: Mutex<History>,
     /// An HTTP connection that outlives the server must not keep the directory locked.
@@ -58,6 +59,7 @@ impl Monitor {
         Arc::new(Self {
             gateway,
             has_credentials: security.credentials.is_some(),
+            identity: security.identity.clone(),
             readiness: Readiness::default(),
             history: Mutex::new(History::decode(&directory.read_history())),
             directory: Arc::downgrade(&directory),

@@ -17,7 +17,7 @@ use tiermem_security::check_browser_request;
 
 use super::Monitor;
 use super::explain::explain_group;
-use super::exposition::encode_metrics;
+use super::exposition::{encode_certificate_metrics, encode_metrics};
 use super::history::{NodeReport, RANGES};
 use super::sample::Sample;
 use crate::access::{Principal, create_denial, has_metrics_token};
@@ -181,6 +181,7 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
             let admission = service.get_admission().cloned().unwrap_or_default();
             let text =
                 encode_metrics(&monitor.take_sample().await?, &gateway.request_metrics, &admission);
+            let text = text + &encode_certificate_metrics(monitor.identity.as_ref());
             Ok(create_response("text/plain; version=0.0.4; charset=utf-8", text))
         }
         "/api/overview" => {

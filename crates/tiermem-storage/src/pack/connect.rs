@@ -79,8 +79,8 @@ pub struct PrivateService<'a> {
     pub address: SocketAddr,
     /// The name in its certificate.
     pub server_name: &'a str,
-    /// The only trusted root, in PEM format.
-    pub ca_certificate: &'a str,
+    /// Verifies its certificate.
+    pub tls_config: rustls::ClientConfig,
     /// The access key ID.
     pub key_id: &'a str,
     /// The secret access key.
@@ -90,11 +90,10 @@ pub struct PrivateService<'a> {
 /// Opens `url` on `service` without sending a request. It uses no proxy and no `AWS_*` variable.
 pub fn connect_private(url: &str, service: PrivateService<'_>) -> Result<Arc<dyn ObjectStore>> {
     install_crypto_provider();
-    let PrivateService { address, server_name, ca_certificate, key_id, secret_key } = service;
+    let PrivateService { address, server_name, tls_config, key_id, secret_key } = service;
     let configure_client = || {
-        let root = reqwest::Certificate::from_pem(ca_certificate.as_bytes())
-            .map_err(|error| StorageError::Fatal(format!("ca_certificate is invalid: {error}")))?;
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only([root]);
+        let client =
+            reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls_config.clone());
         Ok(client.resolve(server_name, address))
     };
     let builder = AmazonS3Builder::new()

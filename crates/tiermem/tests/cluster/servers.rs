@@ -30,6 +30,16 @@ async fn default_log_has_no_messages_of_the_storage_engines() {
 }
 
 #[tokio::test]
+async fn node_refuses_a_dram_capacity_above_its_memory() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(1));
+    std::fs::write(directory.path().join("a.toml"), "dram.capacity = '100 TB'").unwrap();
+    let mut command =
+        create_command(&["node", "run", "--name=a", "--data-dir=a", "--config=a.toml"]);
+    command.args(["--listen", &ports.format_address(0)]).current_dir(&directory);
+    expect_failure(run_command(command, b"").await, &["dram.capacity", "must be below"]);
+}
+
+#[tokio::test]
 async fn init_creates_cluster_from_separate_servers() {
     let _permit = acquire_cluster_permit().await;
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve(6));
@@ -62,7 +72,12 @@ async fn init_creates_cluster_from_separate_servers() {
     let cluster_id = cli.get_text(&["init", "--shards=3"]).await;
     cli.get_text(&["put", "bela/trip/state", "--value=Lisbon"]).await;
     cli.get_text(&["move", "bela/trip", "archive"]).await;
-    expect_failure(cli.run(&["init"], b"").await, &["already"]);
+    assert_eq!(cli.get_text(&["init"]).await, cluster_id);
+    let mut other_node = start_server(create_node("other", &ports.format_address(20))).await;
+    let mixed =
+        CommandLine { endpoints: format!("{},{}", cli.endpoints, ports.format_address(20)) };
+    expect_failure(mixed.run(&["init"], b"").await, &["already"]);
+    other_node.kill().await.unwrap();
     assert_eq!(cli.get_json(&["status"]).await["cluster_id"], cluster_id.trim());
     assert_eq!(cli.get_text(&["get", "bela/trip/state"]).await, "Lisbon");
     for name in ["a/segments", "a/index", "a/log", "archive/buckets", "archive/staging"] {

@@ -150,8 +150,9 @@ async fn connect_channels(context: &NeighborContext) -> Result<Vec<Channel>> {
     for index in 0..context.client_count.div_ceil(CLIENTS_PER_CONNECTION) {
         let address = &nodes[index % nodes.len()].endpoint;
         let endpoint = match &context.client_factory.get_credentials().ca_certificate {
-            Some(certificate) => {
-                let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(certificate));
+            Some(trust_store) => {
+                let tls = ClientTlsConfig::new()
+                    .ca_certificate(Certificate::from_pem(trust_store.get_pem()));
                 let endpoint = Endpoint::from_shared(format!("https://{address}"))?;
                 endpoint.tls_config(tls.domain_name(SERVER_NAME))?
             }

@@ -103,7 +103,7 @@ async fn restore_refuses_a_source_address_that_fails_the_handshake() {
     let service = PrivateService {
         address: secure.cluster.archive().unwrap().endpoint().parse().unwrap(),
         server_name: SERVER_NAME,
-        ca_certificate: secure.credentials.get_ca_certificate(),
+        tls_config: secure.credentials.get_trust_store().create_client_config(),
         key_id,
         secret_key: secret.expose(),
     };

@@ -34,7 +34,7 @@ async fn exchange_bytes(mut stream: impl AsyncRead + AsyncWrite + Unpin, request
 fn create_http_client(credentials: &Credentials) -> reqwest::Client {
     #[allow(deprecated, reason = "the product uses the same provider")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let root = reqwest::Certificate::from_pem(credentials.get_ca_certificate().as_bytes());
+    let root = reqwest::Certificate::from_pem(credentials.get_trust_store().get_pem().as_bytes());
     reqwest::Client::builder().no_proxy().tls_certs_only([root.unwrap()]).build().unwrap()
 }
 
@@ -73,7 +73,7 @@ async fn archive_requires_tls_and_its_keys() {
         let service = PrivateService {
             address: address.parse().unwrap(),
             server_name: SERVER_NAME,
-            ca_certificate: secure.credentials.get_ca_certificate(),
+            tls_config: secure.credentials.get_trust_store().create_client_config(),
             key_id,
             secret_key,
         };

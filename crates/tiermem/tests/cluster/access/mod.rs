@@ -58,7 +58,7 @@ impl SecureCluster {
     }
 
     fn connect(&self, token: Option<&Token>) -> Client {
-        let ca_certificate = Some(self.credentials.get_ca_certificate().to_owned());
+        let ca_certificate = Some(self.credentials.get_trust_store().clone());
         self.connect_with(ClientCredentials { token: token.cloned(), ca_certificate })
     }
 
@@ -70,7 +70,7 @@ impl SecureCluster {
 
     /// A channel of a plain gRPC client to the node with `index`, which forwards its calls.
     async fn open_channel(&self, index: usize) -> Channel {
-        let root = Certificate::from_pem(self.credentials.get_ca_certificate());
+        let root = Certificate::from_pem(self.credentials.get_trust_store().get_pem());
         // Clients verify either the fixed name or the host.
         let name = [SERVER_NAME, "127.0.0.1"][index % 2];
         let tls = ClientTlsConfig::new().ca_certificate(root).domain_name(name);

@@ -113,7 +113,7 @@ async fn client_without_the_right_ca_reaches_no_node() {
     let secure = SecureCluster::start().await;
     let other_directory = tempfile::tempdir().unwrap();
     let other = Credentials::generate(other_directory.path()).unwrap();
-    let other_certificate = Some(other.get_ca_certificate().to_owned());
+    let other_certificate = Some(other.get_trust_store().clone());
     let untrusted = "no node has a certificate that this client trusts";
     for (ca_certificate, timeout, expected) in [
         (None, Duration::from_secs(3), "timeout"),
