@@ -47,6 +47,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Only its time or an operator ends a hold (rule A2)](design/deletion-holds.md)
 - [One validating queue for all deletions of packs](design/deletion-queue.md)
 - [Density: 50 million entries on a node](design/density.md)
+- [Containers, certificates and Kubernetes](design/deployment.md)
 - [Design review](design/design-review.md)
 - [The disk path: batching, padding and asynchronous I/O](design/disk-path.md)
 - [The duration of an erasure](design/erasure-duration.md)
@@ -124,6 +125,8 @@ The journal records how each decision was reached, with the options that failed.
 - [Demotion waves with the earlier data path](design/wave-with-earlier-data-path.md)
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
+- [The TypeScript package](design/typescript-package.md)
+- [The MCP server and the Claude session store](design/mcp-and-claude-store.md)
 - [The requests of an upload](design/upload-requests.md)
 - [One thread, and a pool only under load](design/worker-threads.md)
 - [Zone outages and the limits of a repair](design/zone-outages.md)
