@@ -7,3 +7,23 @@ Five nodes are the smallest cluster; the archive and the load generator need one
 2. Does a new client's first read, with TLS, take under 50 ms? It took 107 ms.
 3. Is a wave felt on disks that are capped each by itself, and that the turns load to half?
 4. Does the loss of power on all machines at once, with open connections, lose an acknowledged commit?
+
+## First run
+
+Five 4-vCPU AMD EPYC VMs with TLS, on a tunneled network with a round trip of 2 ms. The build had the attached payloads, no LTO, and none of the later changes to the wave. Each figure is from one run.
+The command was `wave --wave-size 4GB --wave-percent 100 --groups 10000 --rate 665 --probes 600`. The turns wrote 20 MiB/s on a node, so each disk was capped at 42 MiB/s in each direction.
+
+| Quiet period | tiermem, ms | TCP exchange, ms | Ratio | Target |
+|---|---|---|---|---|
+| Recall p50; p99 | 6.2; 27 | 2.9; 14 | 2.2; 1.9 | 1.7 |
+| Commit p50 | 8.3 | 2.7 | 3.1 | 2.7 |
+| Month-old p99 of 16 KiB; 256 KiB; 1 MiB | 21; 24; 44 | 13; 20; 31 | 1.65; 1.17; 1.43 | 1.7; 1.5; 1.3 |
+| A new client's first read, p50; p99 | 30; 67 | 4.9; 15 | | 50 ms |
+
+A recall needs two round trips, one of the client and one to confirm the leader, so only a lease could bring its median to 1.7.
+
+In the wave, recall p99 doubled to 50 ms, and commit p99 stayed at 26 ms. Each node demoted 19 MB/s, which is 42% of the cap. The scheduler's floor assumes an NVMe disk, so it did not limit anything.
+Four nodes reported themselves as slow at some time. Every pack was read back. No request failed.
+
+Then all five nodes lost their power four times within 95 s, beside `record` and 1,000 turns/s. The history was valid, no turn failed, and the final read was complete. Requests resumed 3.9 to 5.6 s after
+each loss, of which the nodes were off for 2 s. `scale` counted 943 errors; the ten that it printed were TCP exchanges with the stopped machines.
