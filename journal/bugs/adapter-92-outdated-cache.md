@@ -34,7 +34,8 @@ A model tester broke the first version, which accepted either method for either 
 The rule is now that a class deletes no more than its own caller requested: anything while its `clear_session` runs, and one item for each call of its `pop_item`. That closes the replayed pops.
 It also refuses a class that pops a whole turn in one call, after the first item. The method may run in any task, which closes ADAPTER-127.
 
-`test_pop_does_not_flush_the_pops_of_a_compaction` required the newest item to survive a pop, which no session satisfies. It now appends one more item first, and compares the whole history.
+`test_pop_does_not_flush_the_pops_of_a_compaction` required the newest item to survive a pop, which only a refusal of the first pop satisfies. It now appends one more item first, and compares the whole history.
+That is weaker in one respect, as [its review](tester-replaced-tests.md) says: the requested pop takes effect, but its caller gets the refusal instead of the item.
 
 The last case has no fix, not even a refusal. The most likely form is a service with a `TiermemSession`, and a client whose session class calls that service and is compacted by the SDK.
 No code of tiermem runs in the client. If `clear_session` were refused, the service would implement its endpoint with whichever call can delete a session, and lose the same items.
