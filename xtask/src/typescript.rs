@@ -25,10 +25,13 @@ pub fn run_linters() -> Result<()> {
 
 pub fn create_test_commands(binary: &Path) -> Vec<Command> {
     // These targets resolve the features as `cargo test` does, so only the addon is compiled.
-    let build = ["scripts/build-addon.js", "build", "--workspace", "--lib", "--examples"];
+    let mut build = create_package_command("node", &["scripts/build-addon.js", "build"]);
+    build.args(["--workspace", "--lib", "--examples"]);
+    // The Python suite writes its library to the same path meanwhile, with other features.
+    build.arg("--exclude=tiermem-python");
     let mut test = create_package_command("npm", &["test", "--ignore-scripts"]);
     test.env("TIERMEM_BINARY", binary);
-    vec![create_install_command(), create_package_command("node", &build), test]
+    vec![create_install_command(), build, test]
 }
 
 pub fn run_benchmarks(script_arguments: &[String]) -> Result<()> {
