@@ -28,9 +28,13 @@ Storage time of a turn relative to PostgreSQL with pglz and lz4, on a loaded mac
 | Change | 50 turns | 200 turns |
 |---|---|---|
 | Traces and fingerprints | 0.56, 0.66 | 0.44, 0.54 |
-| With the copies | 0.43, 0.49 | See [the manual](../../docs/reference/adapter-benchmarks.md#typescript) |
+| With the copies | 0.43, 0.49 | 0.20, 0.26 |
 
-The rest is mostly the five commits in sequence that LangGraph waits for.
+The rest is mostly the five commits in sequence that LangGraph waits for. Two more measurements of 50 turns gave 0.41 and 0.49, and, under a higher load with a release
+build of the addon, 0.47 and 0.54. None ran on an idle machine.
+
+A one-off differential test found no difference from `MemorySaver` in 200 random runs, resumes, forks and updates, with subgraphs, `Send`s, a delta channel and two savers.
+A new saver read 800 messages in 72 ms from NVMe and 250 ms from the archive, in one measurement each. Unlike Python's, it does not merge old appends into pages.
 
 The Python saver tracks each run through private objects of LangGraph. This one has no state of a run. Three rules replace it:
 
