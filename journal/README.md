@@ -36,6 +36,7 @@ The journal records how each decision was reached, with the options that failed.
 - [The cluster policy](design/cluster-policy.md)
 - [Cluster time](design/cluster-time.md)
 - [Format 4 and cluster versions](design/cluster-versions.md)
+- [Compression](design/compression.md)
 - [Concurrent moves of one group share a migration](design/concurrent-moves.md)
 - [Connection limits](design/connection-limits.md)
 - [Contradictions between the brief and the documents](design/contradictions.md)

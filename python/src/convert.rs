@@ -60,7 +60,7 @@ pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {
     (response.version, response.tier, objects, ranges.collect(), traces.collect())
 }
 
-type StatTuple = (u64, i32, u64, (u64, u64, u64, u64, u64, u32, u32));
+type StatTuple = (u64, i32, u64, (u64, u64, u64, u64, u64, u32, u32, u64));
 type ExplanationTuple = (
     StatTuple,
     String,
@@ -83,6 +83,7 @@ pub fn export_stat(stat: StatResponse) -> StatTuple {
         stat.cold_bytes,
         stat.archive_move_count,
         stat.dram_move_count,
+        stat.stored_bytes,
     );
     (stat.version, stat.tier, stat.idle_time_us, counts)
 }

@@ -119,7 +119,7 @@ def test_import_continues_after_a_refused_pin(tmp_path):
         pinned = client.group("source", "a")
         pinned.set_target("dram")
         pinned.set_ttl(86_400)
-        pinned.commit({"file": bytes(5 << 20)})
+        pinned.commit({"file": os.urandom(5 << 20)})
         export_namespace(cluster, "source", tmp_path)
         process = start_import(cluster, tmp_path, "--namespace", "copy", "--concurrency", "1")
         assert "'copy/a' lacks a target" in process.communicate()[1]
@@ -132,7 +132,7 @@ def test_import_continues_after_a_refused_pin_of_a_namespace(tmp_path):
     with run_cluster('[dram]\ncapacity = "16 MiB"\n') as cluster:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         client.set_target("source", "dram")
-        client.group("source", "grown").commit({"file": bytes(5 << 20)})
+        client.group("source", "grown").commit({"file": os.urandom(5 << 20)})
         client.group("source", "deleted").commit({"state": b"value"})
         export_namespace(cluster, "source", tmp_path)
         for keeps_pin in (True, False):

@@ -29,7 +29,7 @@ Snapshot: TypeAlias = tuple[int, int, list[Object], list[tuple[list[Object], str
 """version, tier, objects, ranges (objects, next_cursor), traces"""
 SearchHit: TypeAlias = tuple[str, int, Object, float | None, str, str, int]
 """group, group_version, object, score, text, attributes_json, write_time_us"""
-Stat: TypeAlias = tuple[int, int, int, tuple[int, int, int, int, int, int, int]]
+Stat: TypeAlias = tuple[int, int, int, tuple[int, int, int, int, int, int, int, int]]
 """version, tier, idle_time_us, the remaining fields of `GroupStat`"""
 OverrideAddress: TypeAlias = tuple[str, str | None, str | None]
 """namespace, group, object"""

@@ -237,6 +237,7 @@ class GroupStat:
         cold_bytes: Bytes that are only in the archive.
         archive_move_count: Changes of the serving tier between NVMe and the archive.
         dram_move_count: Entries into and exits from DRAM that the current leader has seen.
+        stored_bytes: The size of one copy after compression. All other sizes are before it.
     """
 
     version: int
@@ -249,6 +250,7 @@ class GroupStat:
     cold_bytes: int
     archive_move_count: int
     dram_move_count: int
+    stored_bytes: int
 
 
 @dataclass(slots=True)

@@ -6,6 +6,7 @@
 mod affinity;
 mod aging;
 mod cluster;
+mod compression;
 mod convergence;
 mod counters;
 mod delay;
@@ -70,6 +71,8 @@ pub enum Command {
     Methods(methods::MethodsArguments),
     /// Time single calls through Rust, Python and the CLI, by the size of value, group and trace
     Operations(operations::OperationsArguments),
+    /// Measure the stored size and the latency of real data, with and without compression
+    Compression(compression::CompressionArguments),
     /// Replay and verify an operation trace
     Replay(replay::ReplayArguments),
     /// Run a program beside a cluster and a PostgreSQL primary with two synchronous standbys
@@ -102,6 +105,7 @@ impl Command {
             Self::Restore(arguments) => restore::run_benchmark(&arguments, output),
             Self::Methods(arguments) => methods::run_benchmark(&arguments, output),
             Self::Operations(arguments) => operations::run_benchmark(&arguments, output),
+            Self::Compression(arguments) => compression::run_benchmark(&arguments, output),
             Self::Replay(arguments) => replay::run_replay(&arguments, output),
         }
     }

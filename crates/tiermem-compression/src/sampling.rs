@@ -1,7 +1,7 @@
 //! Recognizes encrypted data, media files and embeddings from a sample, so that zstd need not read them.
 
 /// The header of a frame outweighs what a shorter payload can save.
-const MIN_PAYLOAD_BYTES: usize = 64;
+const MIN_PAYLOAD_BYTES: usize = 80;
 const WINDOW_BYTES: usize = 128;
 /// A window has about 101 distinct byte values if it is random, and 84 if it has 32-bit floats. It has
 /// about 30 for English text, and 55 for base64 or Chinese text.

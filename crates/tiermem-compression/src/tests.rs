@@ -73,7 +73,7 @@ fn sample_selects_text_and_skips_random_bytes() {
     let chinese = String::from_iter((0..1000).map(|_| random.random_range('\u{4e00}'..'\u{9fff}')));
     let cases = [
         ("empty", Vec::new(), false),
-        ("short", vec![0; 63], false),
+        ("short", vec![0; 79], false),
         ("short random", generate_bytes(100, 256), false),
         ("random", generate_bytes(MAX_PAYLOAD_BYTES, 256), false),
         ("media file", [vec![0; 600], generate_bytes(100_000, 256)].concat(), false),

@@ -2,6 +2,7 @@
 
 mod backup;
 mod cluster_policy;
+mod compression;
 mod damping;
 mod dependent_values;
 mod erasure;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use backup::BackupConfig;
 pub use cluster_policy::{PolicyValues, UNSET_VALUE};
+pub use compression::CompressionConfig;
 pub use damping::DampingConfig;
 pub use dependent_values::LimitedValue;
 pub use erasure::ErasureConfig;
@@ -40,6 +42,10 @@ pub struct Config {
     pub nvme: NvmeConfig,
     /// The archive tier.
     pub archive: ArchiveConfig,
+    /// The compression of payloads. A generated file omits the default, so that the previous release
+    /// still reads that file after a rollback.
+    #[serde(skip_serializing_if = "CompressionConfig::is_default")]
+    pub compression: CompressionConfig,
     /// Placement.
     pub policy: PolicyConfig,
     /// The mechanisms against oscillation.

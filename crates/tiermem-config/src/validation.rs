@@ -90,6 +90,7 @@ impl Config {
             dram,
             nvme,
             archive,
+            compression: _,
             policy,
             damping: _,
             scheduler,

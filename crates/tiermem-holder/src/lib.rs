@@ -3,6 +3,7 @@
 
 mod check;
 mod compaction;
+mod compression;
 mod copy_batch;
 mod devices;
 mod dropped;

@@ -16,16 +16,18 @@ pub fn describe_group(
     record: &GroupRecord,
     last_access_time: AgingTime,
 ) -> api::StatResponse {
+    let usage = record.get_logical_usage();
     api::StatResponse {
         version: record.version,
         tier: get_serving_tier(store, group, record).into(),
         object_count: record.object_count,
         logical_bytes: record.logical_bytes,
+        stored_bytes: record.usage.sum_bytes(),
         idle_time_us: store.member.get_aging_time().duration_since(last_access_time).as_micros()
             as u64,
-        fresh_bytes: record.usage.fresh_bytes,
-        warm_bytes: record.usage.warm_bytes,
-        cold_bytes: record.usage.cold_bytes,
+        fresh_bytes: usage.fresh_bytes,
+        warm_bytes: usage.warm_bytes,
+        cold_bytes: usage.cold_bytes,
         archive_move_count: record.placement.move_count,
         dram_move_count: store.dram.count_total_moves(group),
     }

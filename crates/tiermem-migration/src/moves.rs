@@ -140,10 +140,10 @@ impl Engine {
     }
 
     fn check_dram_capacity(&self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
-        if record.logical_bytes < self.member.config.dram.capacity.as_u64() {
+        if record.estimate_stored_bytes() < self.member.config.dram.capacity.as_u64() {
             return Ok(());
         }
-        Err(self.create_dram_full_error(group, record.logical_bytes))
+        Err(self.create_dram_full_error(group, record.estimate_stored_bytes()))
     }
 
     fn create_dram_full_error(&self, group: &GroupKey, required_bytes: u64) -> Error {

@@ -9,9 +9,10 @@ use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, PayloadId, Result};
 use tiermem_shard::trimmed_payloads::{
-    PayloadReplacement, TraceAddress, TrimmedPayload, find_trimmed_payload,
+    PayloadReplacement, TraceAddress, TrimmedPayload, create_replacement_command,
+    find_trimmed_payload,
 };
-use tiermem_shard::{Command, NewPayload, get_inline_data, query};
+use tiermem_shard::{NewPayload, get_inline_data, query};
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
@@ -41,6 +42,7 @@ struct Suffix {
     trace: TraceAddress,
     old_id: PayloadId,
     payload: Payload,
+    uncompressed_size: Option<u32>,
 }
 
 impl Engine {
@@ -106,11 +108,7 @@ impl Engine {
         for ((trace, old), value) in inline.into_iter().chain(local).chain(cold).zip(values) {
             match value {
                 Ok(data) if compute_checksum(&data) == old.record.checksum => {
-                    let data = Bytes::copy_from_slice(&data[old.trimmed_bytes as usize..]);
-                    let (id, checksum) =
-                        (self.store.allocate_payload_id(), compute_checksum(&data));
-                    let payload = Payload { id, checksum, data };
-                    suffixes.push(Suffix { trace, old_id: old.record.id, payload });
+                    suffixes.push(self.create_suffix(trace, old, data).await?);
                 }
                 Ok(_) => {
                     return Err(Error::internal(format!(
@@ -127,6 +125,25 @@ impl Engine {
             }
         }
         Ok((suffixes, result))
+    }
+
+    /// Cuts the trimmed records from `data`, the stored bytes of `old`, and compresses the others again.
+    async fn create_suffix(
+        &self,
+        trace: TraceAddress,
+        old: TrimmedPayload,
+        data: Bytes,
+    ) -> Result<Suffix> {
+        let (old_id, range) =
+            (old.record.id, old.trimmed_bytes as u32..old.record.get_logical_size());
+        let slices = vec![query::Slice { slot: old.slot, payload: old.record, range }];
+        let data =
+            Bytes::from(self.store.extract_slices(slices, [data].into_iter()).await?.concat());
+        let (id, checksum) = (self.store.allocate_payload_id(), compute_checksum(&data));
+        let mut payload = Payload { id, checksum, data };
+        let uncompressed_size =
+            self.store.compress_payloads(&self.shard, vec![&mut payload]).await?[0];
+        Ok(Suffix { trace, old_id, payload, uncompressed_size })
     }
 
     async fn store_suffixes(&self, suffixes: &[Suffix]) -> Result<()> {
@@ -149,14 +166,15 @@ impl Engine {
                         checksum,
                         locations,
                         inline_data: None,
+                        uncompressed_size: suffix.uncompressed_size,
                     },
                 }
             }));
         let time = self.member.get_aging_time();
-        self.shard.propose(&Command::ReplaceTrimmedPayloads { replacements, time }).await?;
+        self.shard.propose(&create_replacement_command(replacements, time)).await?;
 
         let (rows, dram, mut result) = (self.shard.take_snapshot().rows, &self.store.dram, Ok(()));
-        for Suffix { trace, old_id, payload } in suffixes {
+        for Suffix { trace, old_id, payload, .. } in suffixes {
             // A later trim may leave trimmed records again, which this call need not remove. The
             // replacement of an interrupted call may have earlier ones.
             let has_earlier_records = |(_, new): &(_, TrimmedPayload)| {

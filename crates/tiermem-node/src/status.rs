@@ -211,9 +211,13 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         status.lacks_repair_space = leadership.get_repair_progress() == RepairProgress::LacksSpace;
     }
     status.group_count = record.group_count;
-    status.fresh_bytes = record.usage.fresh_bytes;
-    status.warm_bytes = record.usage.warm_bytes;
-    status.cold_bytes = record.usage.cold_bytes;
+    let extension = node.member.check_index(query::get_shard_extension(&snapshot.rows));
+    let savings = extension.unwrap_or_default().savings;
+    let usage = record.usage.to_logical(savings);
+    status.saved_bytes = savings.0.sum_bytes();
+    status.fresh_bytes = usage.fresh_bytes;
+    status.warm_bytes = usage.warm_bytes;
+    status.cold_bytes = usage.cold_bytes;
     let foreign_bytes =
         node.migrator.get_leadership(shard).map_or(0, |engine| engine.get_foreign_pack_bytes());
     status.pack_bytes = record.pack_bytes.saturating_sub(foreign_bytes);

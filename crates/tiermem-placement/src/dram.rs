@@ -27,7 +27,9 @@ const OBJECT_OVERHEAD_BYTES: u64 = 192;
 
 /// Estimates the DRAM that all of a group needs.
 pub fn estimate_dram_bytes(record: &GroupRecord) -> u64 {
-    record.logical_bytes + GROUP_OVERHEAD_BYTES + record.object_count * OBJECT_OVERHEAD_BYTES
+    record.estimate_stored_bytes()
+        + GROUP_OVERHEAD_BYTES
+        + record.object_count * OBJECT_OVERHEAD_BYTES
 }
 
 /// Estimates the DRAM for only `payloads` of a group.

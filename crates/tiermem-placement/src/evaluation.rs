@@ -283,8 +283,8 @@ fn plan_demotion_time(record: &GroupRecord, history: &History, context: &Context
     let Context { policy, now, .. } = *context;
     let (requirement, access_time) =
         (record.placement.requirement, record.placement.last_access_time);
-    let Some(idle) = policy.find_demotion_threshold(record.logical_bytes) else {
-        let reason = match policy.excludes_archive(record.logical_bytes) {
+    let Some(idle) = policy.find_demotion_threshold(record.estimate_stored_bytes()) else {
+        let reason = match policy.excludes_archive(record.estimate_stored_bytes()) {
             true => Reason::LatencyTarget,
             false => Reason::ArchiveUnsuitable,
         };
@@ -307,8 +307,10 @@ fn plan_demotion_time(record: &GroupRecord, history: &History, context: &Context
 fn plan_promotion_time(record: &GroupRecord, history: &History, context: &Context<'_>) -> TierPlan {
     let Context { policy, now, .. } = *context;
     let access_time = record.placement.last_access_time;
-    let excludes_archive = policy.excludes_archive(record.logical_bytes);
-    if now.duration_since(access_time) >= policy.find_promotion_threshold(record.logical_bytes) {
+    let excludes_archive = policy.excludes_archive(record.estimate_stored_bytes());
+    if now.duration_since(access_time)
+        >= policy.find_promotion_threshold(record.estimate_stored_bytes())
+    {
         return build_plan(Reason::Idle, AgingTime::NEVER);
     }
     let promotion_reason = if excludes_archive { Reason::LatencyTarget } else { Reason::Touched };

@@ -151,7 +151,7 @@ fn divide_documents(
         });
         span.slots.end = slot.get_successor();
         span.document_count += 1;
-        span.load_bytes += u64::from(payload.size);
+        span.load_bytes += u64::from(payload.get_logical_size());
         spans.push(span);
     }
     Ok(spans)

@@ -79,7 +79,7 @@ pub(crate) fn summarize_cluster(
 ) -> ClusterStatus {
     let replicas_by_shard = group_replicas(&nodes, shards.keys().copied());
     let mut status = health::assess_health(&nodes, shards, &replicas_by_shard);
-    let mut pack_bytes = 0;
+    let (mut pack_bytes, mut saved_bytes) = (0, 0);
     for replicas in replicas_by_shard.values() {
         if let Some(leader) = find_leader(replicas) {
             status.group_count += leader.group_count;
@@ -87,6 +87,7 @@ pub(crate) fn summarize_cluster(
             status.warm_bytes += leader.warm_bytes;
             status.cold_bytes += leader.cold_bytes;
             pack_bytes += leader.pack_bytes;
+            saved_bytes += leader.saved_bytes;
         }
     }
 
@@ -94,13 +95,17 @@ pub(crate) fn summarize_cluster(
         physical_bytes,
         monthly_cost: physical_bytes as f64 / BYTES_PER_GB * price,
     };
-    let live_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
+    status.logical_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
+    status.stored_bytes = status.logical_bytes.saturating_sub(saved_bytes);
     ClusterStatus {
         dram: Some(price_tier(nodes.iter().map(|node| node.dram_bytes).sum(), prices.dram)),
         nvme: Some(price_tier(nodes.iter().map(|node| node.nvme_bytes).sum(), prices.nvme)),
         archive: Some(price_tier(pack_bytes, prices.archive)),
-        three_copy_monthly_cost: price_tier(LOCAL_COPY_COUNT as u64 * live_bytes, prices.nvme)
-            .monthly_cost,
+        three_copy_monthly_cost: price_tier(
+            LOCAL_COPY_COUNT as u64 * status.stored_bytes,
+            prices.nvme,
+        )
+        .monthly_cost,
         migrations: Some(sum_migrations(&nodes)),
         backups: Some(sum_backups(&nodes, prices)),
         archive_traffic: Some(sum_archive_traffic(&nodes)),

@@ -72,7 +72,14 @@ impl Generator {
         });
         let id = PayloadId { boot: self.boots[0], sequence: self.payload_count };
         let checksum = self.random.random();
-        vec![NewPayload { id, size, checksum, locations: locations.collect(), inline_data: None }]
+        vec![NewPayload {
+            id,
+            size,
+            checksum,
+            locations: locations.collect(),
+            inline_data: None,
+            uncompressed_size: None,
+        }]
     }
 
     fn encode_commit(&mut self, group: &GroupKey, record_count: u32) -> Bytes {

@@ -51,6 +51,9 @@ pub struct GroupExtension {
     /// Present if the group has a TTL that has restarted at cluster version 6 or later.
     #[serde(rename = "t", skip_serializing_if = "is_default")]
     pub(crate) ttl_mark: Option<crate::ttl_stamps::TtlMark>,
+    /// What compression saves in the payloads that `usage` counts.
+    #[serde(rename = "z", skip_serializing_if = "is_default")]
+    pub(crate) savings: crate::Savings,
 }
 
 /// The charge for a namespace, without its groups.
@@ -111,7 +114,7 @@ impl GroupRecord {
     /// What this record of `group` counts against the quota of its tenant.
     pub fn sum_charged_bytes(&self, group: &GroupKey) -> u64 {
         // A payload can hold trimmed records beside a remaining one.
-        let payload_bytes = self.usage.fresh_bytes + self.usage.warm_bytes + self.usage.cold_bytes;
+        let payload_bytes = self.get_logical_usage().sum_bytes();
         measure_empty_group(group)
             + self.logical_bytes.max(payload_bytes)
             + self.extension.metadata_bytes.unwrap_or(0)

@@ -189,6 +189,10 @@ pub enum Command {
         replacements: Vec<crate::trimmed_payloads::PayloadReplacement>,
         /// The due time of the changed groups.
         time: AgingTime,
+        /// Those of the compressed suffixes, by their index in `replacements`. Any element needs
+        /// cluster version 6.
+        #[serde(skip_serializing_if = "is_default")]
+        uncompressed_sizes: tiermem_proto::codec::Extension<BTreeMap<usize, u32>>,
     },
     /// Makes the TTL of `group` count from `time` at the earliest. Only cluster version 5 needs it.
     /// Yields [`Outcome::Write`].
@@ -283,7 +287,7 @@ pub struct WriteGuard {
 pub struct NewPayload {
     /// Its immutable ID.
     pub id: PayloadId,
-    /// Between 1 and `MAX_PAYLOAD_BYTES`.
+    /// Its stored size, between 1 and `MAX_PAYLOAD_BYTES`.
     pub size: u32,
     /// The CRC-32C of its bytes.
     pub checksum: u32,
@@ -292,6 +296,9 @@ pub struct NewPayload {
     /// The bytes of a payload without locations.
     #[serde(skip)]
     pub inline_data: Option<Bytes>,
+    /// Present if the stored bytes are zstd frames. It needs cluster version 6.
+    #[serde(skip)]
+    pub uncompressed_size: Option<u32>,
 }
 
 /// A condition of a commit.

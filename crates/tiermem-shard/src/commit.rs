@@ -427,8 +427,9 @@ impl GroupEditor<'_, '_> {
             self.record.placement.due_time = self.record.placement.due_time.min(self.time);
         }
         let first_slot = Slot { version: self.record.version, ordinal: self.next_ordinal };
-        let sizes = payloads.iter().map(|payload| payload.size).collect();
-        for NewPayload { id, size, checksum, locations, inline_data } in payloads {
+        let sizes = payloads.iter().map(NewPayload::get_logical_size).collect();
+        for NewPayload { id, size, checksum, locations, inline_data, uncompressed_size } in payloads
+        {
             let slot = Slot { ordinal: self.next_ordinal, ..first_slot };
             self.next_ordinal += 1;
             for location in &locations {
@@ -438,6 +439,7 @@ impl GroupEditor<'_, '_> {
                     self.stale_segments.insert(segment);
                 }
             }
+            extension.uncompressed_size = uncompressed_size;
             extension.search_field_size = std::mem::take(&mut search_field_size);
             let payload = PayloadRecord {
                 id,
@@ -456,7 +458,7 @@ impl GroupEditor<'_, '_> {
                     inline_data.unwrap_or_default(),
                 );
             }
-            self.record.logical_bytes += u64::from(size);
+            self.record.logical_bytes += u64::from(payload.get_logical_size());
             self.writer.add_payload(self.group, &mut self.record, slot, &payload)?;
         }
         Ok(PayloadRun { first_slot, sizes })
@@ -488,7 +490,7 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
             Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
             Operation::Put { name, payloads, document, .. } => {
                 validate_bound("object", name)?;
-                let field_sizes = 1..=payloads.first().map_or(0, |payload| payload.size);
+                let field_sizes = 1..=payloads.first().map_or(0, NewPayload::get_logical_size);
                 if document.is_some_and(|document| !field_sizes.contains(&document.shape.size)) {
                     return report("has search fields outside its first payload");
                 }
@@ -500,7 +502,7 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
                 payloads.iter().try_for_each(|payload| validate_payload(payload, version))?;
                 let record_bytes = rows::sum_sizes(record_sizes);
                 let payload_bytes: u64 =
-                    payloads.iter().map(|payload| u64::from(payload.size)).sum();
+                    payloads.iter().map(|payload| u64::from(payload.get_logical_size())).sum();
                 if record_bytes != payload_bytes {
                     return report(&format!(
                         "has {record_bytes} bytes of records, but {payload_bytes} bytes of payloads"
@@ -519,12 +521,18 @@ fn validate_initial_offset(offset: u64, version: ClusterVersion) -> Result<(), E
 }
 
 fn validate_payload(
-    NewPayload { id, size, checksum, locations, inline_data }: &NewPayload,
+    NewPayload { id, size, checksum, locations, inline_data, uncompressed_size }: &NewPayload,
     version: ClusterVersion,
 ) -> Result<(), Error> {
     if !(1..=MAX_PAYLOAD_BYTES).contains(&(*size as usize)) {
         let message = format!("{id:?} has size {size}, outside 1..={MAX_PAYLOAD_BYTES}");
         return Err(Error::internal(message));
+    }
+    let uncompressed_sizes = size + 1..=MAX_PAYLOAD_BYTES as u32;
+    if uncompressed_size.is_some_and(|size| !uncompressed_sizes.contains(&size)) {
+        return Err(Error::internal(format!(
+            "{id:?} has uncompressed_size={uncompressed_size:?}, outside {uncompressed_sizes:?}"
+        )));
     }
     if locations.is_empty() {
         let actual = inline_data.as_ref().map(|data| (data.len(), codec::compute_checksum(data)));

@@ -145,6 +145,9 @@ impl TryFrom<PositionalCommit> for Commit {
 fn downgrade_operations(operations: Vec<Operation>) -> Vec<PositionalOperation> {
     let mut converted = Vec::with_capacity(operations.len() + 1);
     for operation in operations {
+        let is_uncompressed =
+            operation.get_payloads().iter().all(|p| p.uncompressed_size.is_none());
+        assert!(is_uncompressed, "a compressed payload needs a tagged entry");
         let operation = match operation {
             Operation::DeleteGroup => PositionalOperation::DeleteGroup,
             Operation::DeleteRange { prefix, start, end } => {

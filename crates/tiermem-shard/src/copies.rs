@@ -66,9 +66,14 @@ pub(crate) fn is_confirmed(
 impl PayloadRecord {
     /// The share of this payload in the [`Usage`] of its group and shard.
     pub fn usage(&self) -> Usage {
+        self.assign_to_home(self.size)
+    }
+
+    /// Returns a [`Usage`] with `byte_count` in the durable home of this payload.
+    pub(crate) fn assign_to_home(&self, byte_count: u32) -> Usage {
         let has_archive_copy = self.locations.iter().any(|location| location.pack().is_some());
         let has_local_copy = self.locations.iter().any(|location| location.segment().is_some());
-        let (size, empty) = (self.size.into(), Usage::default());
+        let (size, empty) = (byte_count.into(), Usage::default());
         match (has_archive_copy, has_local_copy) {
             (false, _) => Usage { fresh_bytes: size, ..empty },
             (true, true) => Usage { warm_bytes: size, ..empty },

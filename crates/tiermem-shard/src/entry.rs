@@ -14,7 +14,7 @@ use bytes::Bytes;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::codec::{self, DecodeError};
 use tiermem_proto::digest::ContentDigest;
-use tiermem_proto::{AgingTime, GroupKey, Location, PayloadId, TtlTime};
+use tiermem_proto::{AgingTime, Error, GroupKey, Location, PayloadId, TtlTime};
 
 use crate::{Command, Commit, Condition, NewPayload, ObjectKind, Operation, RequestKey, TrimBound};
 
@@ -22,7 +22,26 @@ use crate::{Command, Commit, Condition, NewPayload, ObjectKind, Operation, Reque
 const COMMIT_TAG: u8 = 127;
 const END_TAG: u8 = 0;
 
-/// Encodes `command` for the log of a shard that has activated `version`.
+/// Fails if an entry of `version` cannot express `command`. A commit that follows its group to another
+/// shard may meet a lower version than that for which it was prepared.
+pub fn check_entry_version(command: &Command, version: ClusterVersion) -> Result<(), Error> {
+    let Command::Commit(commit) = command else { return Ok(()) };
+    let is_unsupported = |operation: &Operation| {
+        let mut payloads = operation.get_payloads().iter();
+        !version.supports(Feature::COMPRESSION) && payloads.any(|p| p.uncompressed_size.is_some())
+            || !version.supports(Feature::SEARCH)
+                && matches!(operation, Operation::Put { document: Some(_), .. })
+    };
+    match commit.operations.iter().any(is_unsupported) {
+        true => Err(Error::unavailable(format!(
+            "the commit has compressed payloads or search fields, but its shard is still at cluster version {version}"
+        ))),
+        false => Ok(()),
+    }
+}
+
+/// Encodes `command` for the log of a shard that has activated `version`. It panics unless
+/// [`check_entry_version`] passes.
 pub fn encode_entry(command: &Command, version: ClusterVersion) -> Vec<u8> {
     match command {
         Command::Commit(commit) if version.supports(Feature::TAGGED_COMMITS) => {
@@ -145,7 +164,9 @@ define_record!(enum Operation {
     4 => Append { name, record_sizes, payloads; 1 => initial_offset },
     5 => Trim { name, bound; },
 });
-define_record!(struct NewPayload { id, size, checksum; 1 => locations, 2 => inline_data });
+define_record!(struct NewPayload {
+    id, size, checksum; 1 => locations, 2 => inline_data, 3 => uncompressed_size
+});
 
 /// Decodes a value and replaces `next_tag` if that equals `tag`. Otherwise the field has its default.
 fn decode_optional_field<T: EntryValue + Default>(

@@ -7,7 +7,6 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, FileId, GroupKey, Location, NodeId, PackId, SegmentId};
 use tiermem_storage::{Result, StorageError};
 
-use crate::counter::Counter;
 use crate::file_cache::CachedFile;
 use crate::query::get_fence;
 use crate::writer::Writer;
@@ -93,8 +92,8 @@ impl Writer<'_> {
         for location in &payload.locations {
             self.add_reference(location, slot, payload.size)?;
         }
-        record.usage += payload.usage();
-        self.shard.usage += payload.usage();
+        record.add_totals(payload.get_totals());
+        self.add_shard_totals(payload.get_totals());
         self.update_payload_indexes(group, slot, &Default::default(), &payload.extension);
         self.create(&keys::encode_payload(group, slot), payload);
         Ok(())
@@ -111,7 +110,7 @@ impl Writer<'_> {
             reader.read_group()?;
             self.remove_unlocated_row(reader.read_slot()?, payload.size)?;
         }
-        self.shard.usage.decrease(payload.usage())?;
+        self.subtract_shard_totals(payload.get_totals())?;
         self.dropped_payloads.push(payload.id);
         self.unindex_payload(key, payload)?;
         self.delete(key);

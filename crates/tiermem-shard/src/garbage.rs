@@ -9,6 +9,7 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, GroupKey, codec, limits};
 use tiermem_storage::{Result, StorageError};
 
+use crate::compression::PayloadTotals;
 use crate::counter::Counter;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::request::Execution;
@@ -16,9 +17,7 @@ use crate::rows::{
     self, ChunkRow, Garbage, GarbageKind, IndexEntries, NamespaceRow, ObjectRow, TraceRow, get_row,
 };
 use crate::writer::Writer;
-use crate::{
-    GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, Usage, WriteGuard, WriteOutcome,
-};
+use crate::{GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, WriteGuard, WriteOutcome};
 
 /// The number of rows of deleted traces, groups and namespaces that a write removes itself.
 pub(crate) const INLINE_ROW_BUDGET: usize = 128;
@@ -105,7 +104,7 @@ impl Writer<'_> {
                     let key = keys::encode_payload(group, slot);
                     let payload = rows::get_referenced_payload(&self.rows, &key)?;
                     self.remove_payload(&key, &payload)?;
-                    record.usage.decrease(payload.usage())?;
+                    record.subtract_totals(payload.get_totals())?;
                 }
             }
             ObjectRow::Trace(mut trace) => {
@@ -113,7 +112,7 @@ impl Writer<'_> {
                 let created_version = record.created_version;
                 let kind = GarbageKind::Trace { group: group.clone(), created_version };
                 let rows = keys::encode_trace(group, trace.id).into_prefix_range();
-                record.usage.decrease(self.discard(Garbage { kind, rows })?)?;
+                record.subtract_totals(self.discard(Garbage { kind, rows })?)?;
             }
         }
         Ok(())
@@ -163,8 +162,8 @@ impl Writer<'_> {
     }
 
     /// Collects `garbage` within the budget and queues the remainder.
-    pub fn discard(&mut self, mut garbage: Garbage) -> Result<Usage> {
-        let mut freed = Usage::default();
+    pub fn discard(&mut self, mut garbage: Garbage) -> Result<PayloadTotals> {
+        let mut freed = PayloadTotals::default();
         if !self.collect_rows(&mut garbage, &mut freed)? {
             self.queue_garbage(&garbage);
         }
@@ -178,7 +177,7 @@ impl Writer<'_> {
 
     /// Removes rows within the budget, and returns whether none is left. `freed` grows by the
     /// removed payloads of a trace.
-    fn collect_rows(&mut self, garbage: &mut Garbage, freed: &mut Usage) -> Result<bool> {
+    fn collect_rows(&mut self, garbage: &mut Garbage, freed: &mut PayloadTotals) -> Result<bool> {
         if self.row_budget == 0 {
             return Ok(false);
         }
@@ -257,14 +256,18 @@ impl Writer<'_> {
         Ok(true)
     }
 
-    pub fn remove_chunk_payloads(&mut self, group: &GroupKey, chunk: &ChunkRow) -> Result<Usage> {
-        let mut freed = Usage::default();
+    pub fn remove_chunk_payloads(
+        &mut self,
+        group: &GroupKey,
+        chunk: &ChunkRow,
+    ) -> Result<PayloadTotals> {
+        let mut freed = PayloadTotals::default();
         for (slot, _) in &chunk.payloads {
             let key = keys::encode_payload(group, *slot);
             // A later deletion of the whole group may have removed the payload already.
             if let Some(payload) = get_row::<PayloadRecord>(&self.rows, &key)? {
                 self.remove_payload(&key, &payload)?;
-                freed += payload.usage();
+                freed += payload.get_totals();
             }
             self.row_budget = self.row_budget.saturating_sub(1);
         }
@@ -288,7 +291,7 @@ impl Writer<'_> {
             let mut garbage: Garbage = get_row(&self.rows, &key)?.ok_or_else(|| {
                 StorageError::Invariant(format!("the garbage queue has no entry {sequence}"))
             })?;
-            let mut freed = Usage::default();
+            let mut freed = PayloadTotals::default();
             if self.collect_rows(&mut garbage, &mut freed)? {
                 self.delete(&key);
                 self.collector.queue_head += 1;
@@ -306,7 +309,7 @@ impl Writer<'_> {
                 && let Some(mut record) = self.get_group(&group)?
                 && record.created_version == created_version
             {
-                record.usage.decrease(freed)?;
+                record.subtract_totals(freed)?;
                 self.put_group(&group, &record, record.get_index_entries());
             }
         }

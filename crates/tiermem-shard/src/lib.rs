@@ -19,6 +19,7 @@ pub mod backup;
 mod command;
 mod commit;
 mod compat;
+mod compression;
 mod copies;
 mod counter;
 mod dram_entries;
@@ -58,9 +59,10 @@ mod version_4_cleanup;
 mod writer;
 
 pub use command::*;
+pub use compression::Savings;
 pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use dram_entries::DramEntries;
-pub use entry::{decode_entry, encode_entry};
+pub use entry::{check_entry_version, decode_entry, encode_entry};
 pub use files::is_pack_released;
 pub use range_deletion::RangeDeletion;
 pub use record::*;
@@ -220,10 +222,11 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             writer.extension.cluster_version = writer.extension.cluster_version.max(version);
         }
         Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,
-        Command::ReplaceTrimmedPayloads { replacements, time } => {
-            replacements
-                .into_iter()
-                .try_for_each(|new| writer.replace_trimmed_payload(new, time))?;
+        Command::ReplaceTrimmedPayloads { replacements, time, uncompressed_sizes } => {
+            for (index, mut replacement) in replacements.into_iter().enumerate() {
+                replacement.suffix.uncompressed_size = uncompressed_sizes.get(&index).copied();
+                writer.replace_trimmed_payload(replacement, time)?;
+            }
         }
         Command::StoreSearchPages(write) => writer.store_search_pages(write)?,
         Command::Backup(step) => return writer.apply_backup_step(step),

@@ -9,7 +9,6 @@ use tiermem_storage::Result;
 use crate::copies::{
     LOCAL_COPY_COUNT, is_confirmed, is_reachable, measure_redundancy, merge_locations,
 };
-use crate::counter::Counter;
 use crate::parts::PartUpdate;
 use crate::writer::Writer;
 use crate::{
@@ -166,16 +165,16 @@ impl Writer<'_> {
             for location in subtract(&old.locations, &locations) {
                 self.remove_reference(location, old.size)?;
             }
-            let (old_usage, was_cold) = (old.usage(), old.is_cold());
+            let (old_totals, was_cold) = (old.get_totals(), old.is_cold());
             let mut new = PayloadRecord { locations, ..old };
             if was_cold && !new.is_cold() {
                 record.track_restored_payload(slot, &mut new);
                 self.update_payload_indexes(group, slot, &old.extension, &new.extension);
             }
-            for usage in [&mut record.usage, &mut self.shard.usage] {
-                usage.decrease(old_usage)?;
-                *usage += new.usage();
-            }
+            record.subtract_totals(old_totals)?;
+            record.add_totals(new.get_totals());
+            self.subtract_shard_totals(old_totals)?;
+            self.add_shard_totals(new.get_totals());
             self.put(&keys::encode_payload(group, slot), &new);
         }
         let indexed = record.get_index_entries();

@@ -52,6 +52,9 @@ pub struct PayloadExtension {
     /// The size of the search fields with which it begins.
     #[serde(rename = "s", skip_serializing_if = "is_default")]
     pub search_field_size: u32,
+    /// Present if the stored bytes are zstd frames.
+    #[serde(rename = "z", skip_serializing_if = "is_default")]
+    pub uncompressed_size: Option<u32>,
 }
 
 /// What the group row stores about the placement of its payloads.

@@ -35,7 +35,7 @@ pub struct Slice {
     pub slot: Slot,
     /// The payload.
     pub payload: PayloadRecord,
-    /// The returned bytes within the payload; not empty.
+    /// The returned range of its logical bytes; not empty.
     pub range: Range<u32>,
 }
 

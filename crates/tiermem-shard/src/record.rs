@@ -67,9 +67,9 @@ impl std::fmt::Display for ObjectKind {
 pub struct PayloadRecord {
     /// Its immutable ID.
     pub id: PayloadId,
-    /// Between 1 and `MAX_PAYLOAD_BYTES`.
+    /// Its stored size, between 1 and `MAX_PAYLOAD_BYTES`.
     pub size: u32,
-    /// The CRC-32C of its bytes.
+    /// The CRC-32C of its stored bytes.
     pub checksum: u32,
     /// The kind of its object.
     pub kind: ObjectKind,
@@ -137,7 +137,7 @@ pub struct GroupRecord {
     pub object_count: u64,
     /// The total size of its values and records.
     pub logical_bytes: u64,
-    /// Its payloads. Those of a deleted trace count until they are collected.
+    /// The stored bytes of its payloads. Those of a deleted trace count until they are collected.
     pub usage: Usage,
     /// Where it is.
     pub placement: Placement,
@@ -193,7 +193,7 @@ pub struct ShardRecord {
     pub request_floor_us: u64,
     /// The number of groups.
     pub group_count: u64,
-    /// The payloads of all groups, uncollected garbage included.
+    /// The stored bytes of all groups, uncollected garbage included.
     pub usage: Usage,
     /// The total size of the packs that have a [`FileRecord`].
     pub pack_bytes: u64,

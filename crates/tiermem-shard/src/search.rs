@@ -320,7 +320,7 @@ impl Writer<'_> {
             let key = keys::encode_payload(group, page.slot);
             let payload = rows::get_referenced_payload(&self.rows, &key)?;
             self.remove_payload(&key, &payload)?;
-            record.usage.decrease(payload.usage())?;
+            record.subtract_totals(payload.get_totals())?;
             let state = record.extension.search.get_or_insert_default();
             state.paged_count.decrease(page.document_count.into())?;
             self.delete(&encode_page(group, page.slots.end));

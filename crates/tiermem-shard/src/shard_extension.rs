@@ -35,4 +35,7 @@ pub struct ShardExtension {
     /// No unstamped group has a mark with a lower counter. `None` proves that no group is unstamped.
     #[serde(rename = "s", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub stamp_cursor: Option<u64>,
+    /// What compression saves in the payloads that `ShardRecord::usage` counts.
+    #[serde(rename = "z", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub savings: crate::Savings,
 }

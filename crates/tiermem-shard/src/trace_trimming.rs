@@ -158,6 +158,6 @@ impl Writer<'_> {
         let record_bytes = sum_sizes(&chunk.record_sizes);
         trace.size.decrease(record_bytes)?;
         record.logical_bytes.decrease(record_bytes)?;
-        record.usage.decrease(self.remove_chunk_payloads(group, chunk)?)
+        record.subtract_totals(self.remove_chunk_payloads(group, chunk)?)
     }
 }

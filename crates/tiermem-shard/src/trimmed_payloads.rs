@@ -11,11 +11,10 @@ use tiermem_proto::{AgingTime, Epoch, GroupKey, PayloadId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
-use crate::counter::Counter;
 use crate::keys::{self, Key};
 use crate::rows::{self, ChunkRow, ObjectRow, TraceRow};
 use crate::writer::Writer;
-use crate::{GroupRecord, NewPayload, PayloadRecord, Slot, Usage, query};
+use crate::{Command, GroupRecord, NewPayload, PayloadRecord, Slot, query};
 
 /// Above the ordinals that a commit assigns.
 const FIRST_ORDINAL: u32 = 1 << 31;
@@ -32,7 +31,7 @@ pub struct TrimmedPayload {
     pub slot: Slot,
     /// Its row.
     pub record: PayloadRecord,
-    /// The length of the trimmed prefix, which is below `record.size`.
+    /// The length of the trimmed prefix, which is below the logical size of `record`.
     pub trimmed_bytes: u64,
 }
 
@@ -54,6 +53,20 @@ pub struct PayloadReplacement {
     pub suffix: NewPayload,
 }
 
+/// Creates a [`Command::ReplaceTrimmedPayloads`].
+pub fn create_replacement_command(
+    replacements: Vec<PayloadReplacement>,
+    time: AgingTime,
+) -> Command {
+    let sizes = replacements.iter().map(|replacement| replacement.suffix.uncompressed_size);
+    let sizes = sizes.enumerate().filter_map(|(index, size)| Some((index, size?))).collect();
+    Command::ReplaceTrimmedPayloads {
+        replacements,
+        time,
+        uncompressed_sizes: codec::Extension(sizes),
+    }
+}
+
 impl GroupRecord {
     /// Returns a slot with the version of `sibling` that has never been used.
     pub(crate) fn allocate_sibling_slot(&mut self, sibling: Slot) -> Slot {
@@ -64,8 +77,7 @@ impl GroupRecord {
 
     /// False if the group has no [`TrimmedPayload`].
     pub fn may_have_trimmed_payloads(&self) -> bool {
-        let Usage { fresh_bytes, warm_bytes, cold_bytes } = self.usage;
-        fresh_bytes + warm_bytes + cold_bytes > self.logical_bytes
+        self.get_logical_usage().sum_bytes() > self.logical_bytes
     }
 }
 
@@ -153,21 +165,22 @@ impl Writer<'_> {
         else {
             return Ok(());
         };
-        let old_size = u64::from(old.record.size);
+        let old_size = u64::from(old.record.get_logical_size());
         let valid_sizes = old_size.saturating_sub(old.trimmed_bytes)..old_size;
-        if old.record.id != old_id || !valid_sizes.contains(&suffix.size.into()) {
+        if old.record.id != old_id || !valid_sizes.contains(&suffix.get_logical_size().into()) {
             return Ok(());
         }
 
         let slot = record.allocate_sibling_slot(old.slot);
         self.remove_payload(&keys::encode_payload(group, old.slot), &old.record)?;
-        record.usage.decrease(old.record.usage())?;
-        let NewPayload { id, size, checksum, locations, .. } = suffix;
+        record.subtract_totals(old.record.get_totals())?;
+        let NewPayload { id, size, checksum, locations, uncompressed_size, .. } = suffix;
         let mut payload = PayloadRecord { id, size, checksum, locations, ..old.record };
+        payload.extension.uncompressed_size = uncompressed_size;
         record.track_restored_payload(slot, &mut payload);
         self.add_payload(group, &mut record, slot, &payload)?;
 
-        chunk.payloads[0] = (slot, size);
+        chunk.payloads[0] = (slot, payload.get_logical_size());
         match key {
             Some(key) => self.put(&key, &chunk),
             None => self.put(

@@ -8,14 +8,14 @@ use std::fmt::{Debug, Display};
 use tiermem_proto::{AgingTime, FileId, GroupKey, Membership, TtlTime, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
 
+use crate::compression::PayloadTotals;
 use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders, is_reachable, measure_redundancy};
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, ChunkRow, Garbage, GarbageKind, NamespaceRow, ObjectRow, ShardRow};
 use crate::search::{SearchState, list_stored_pages, scan_documents};
 use crate::ttl_stamps::list_unstamped_groups;
 use crate::{
-    FileRecord, GroupOverrides, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, Usage,
-    query,
+    FileRecord, GroupOverrides, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, query,
 };
 
 /// Counts of the payloads of a consistent shard.
@@ -187,7 +187,7 @@ fn read_contents(
         for (slot, size) in run {
             let payload = rows::get_referenced_payload(index, &keys::encode_payload(group, slot))?;
             let quantity = format_args!("the kind and size of {slot:?} in {group:?}");
-            check_equal(quantity, (payload.kind, payload.size), (kind, size))?;
+            check_equal(quantity, (payload.kind, payload.get_logical_size()), (kind, size))?;
             let is_unique = contents.payloads.insert(slot, payload).is_none();
             check(is_unique, format_args!("two objects of {group:?} refer to {slot:?}"))?;
         }
@@ -237,9 +237,9 @@ fn verify_group(
         contents.metadata_bytes,
     )?;
     let start = Slot { version: record.created_version, ordinal: 0 };
-    let mut usage = Usage::default();
+    let mut totals = PayloadTotals::default();
     for (_, payload) in query::list_payloads(index, group, start, usize::MAX)? {
-        usage += payload.usage();
+        totals += payload.get_totals();
         check(
             payload.extension.due_time.is_none() || record.extension.parts.has_due_times,
             format_args!("{payload:?} has a due time, but {group:?} has has_due_times=false"),
@@ -247,8 +247,8 @@ fn verify_group(
     }
     check_equal(
         format_args!("(object_count, logical_bytes, usage) of {group:?}"),
-        (record.object_count, record.logical_bytes, record.usage),
-        (contents.object_count, contents.logical_bytes, usage),
+        (record.object_count, record.logical_bytes, record.get_totals()),
+        (contents.object_count, contents.logical_bytes, totals),
     )
 }
 
@@ -359,7 +359,7 @@ fn verify_references(
     shard: &ShardRecord,
     files: &BTreeMap<FileId, FileRecord>,
 ) -> Result<u64> {
-    let (mut payload_count, mut usage) = (0, Usage::default());
+    let (mut payload_count, mut totals) = (0, PayloadTotals::default());
     let mut live_bytes = BTreeMap::<FileId, u64>::new();
     let mut index_keys = Vec::new();
     let mut inline_payloads = BTreeMap::new();
@@ -387,7 +387,7 @@ fn verify_references(
             *live_bytes.entry(location.file).or_default() += u64::from(payload.size);
         }
         payload_count += 1;
-        usage += payload.usage();
+        totals += payload.get_totals();
         index_keys.extend(crate::parts::list_index_keys(&group, slot, &payload.extension));
     }
     index_keys.sort();
@@ -408,8 +408,10 @@ fn verify_references(
     check_equal(
         "(usage, pack_bytes, damaged_file_count) of the shard",
         (shard.usage, shard.pack_bytes, shard.damaged_file_count),
-        (usage, pack_bytes, damaged_file_count),
+        (totals.usage, pack_bytes, damaged_file_count),
     )?;
+    let savings = query::get_shard_extension(index)?.savings;
+    check_equal("the savings of the shard", savings, totals.savings)?;
     verify_unlocated_payloads(index, inline_payloads)?;
     Ok(payload_count)
 }

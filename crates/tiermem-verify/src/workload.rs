@@ -21,6 +21,8 @@ const OBJECT_COUNT: u8 = 4;
 const TRACE_NAME: &str = "trace";
 /// The low bits of a write ID hold the size of its bytes.
 const SIZE_BITS: u32 = 24;
+/// Set in the ID of a write whose bytes are compressible.
+const COMPRESSIBLE_FLAG: WriteId = 1 << 52;
 const MIN_SIZE: usize = size_of::<WriteId>();
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -81,6 +83,7 @@ pub struct Workload {
     pub(crate) short_ttls: parking_lot::Mutex<Vec<(String, i64)>>,
     write_count: AtomicU64,
     has_searches: AtomicBool,
+    has_compressible_values: AtomicBool,
     is_stopped: AtomicBool,
 }
 
@@ -89,10 +92,15 @@ pub(crate) fn get_write_size(id: WriteId) -> usize {
     (id % (1 << SIZE_BITS)) as usize
 }
 
-/// Derives incompressible bytes that start with `id`.
+/// Derives bytes that start with `id`. Compressible ones shrink to a half or to a tenth, so that large
+/// payloads have several frames or one.
 fn derive_bytes(id: WriteId) -> Bytes {
     let mut bytes = vec![0; get_write_size(id)];
     SmallRng::seed_from_u64(id).fill_bytes(&mut bytes[MIN_SIZE..]);
+    if id & COMPRESSIBLE_FLAG != 0 {
+        let run_length = if id.is_multiple_of(2) { 1 } else { 16 };
+        bytes.chunks_mut(run_length).for_each(|run| run.fill(b'a' + run[0] % 16));
+    }
     bytes[..MIN_SIZE].copy_from_slice(&id.to_le_bytes());
     bytes.into()
 }
@@ -114,6 +122,7 @@ impl Workload {
             short_ttls: Default::default(),
             write_count: AtomicU64::new(0),
             has_searches: AtomicBool::new(false),
+            has_compressible_values: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
         }
     }
@@ -139,7 +148,15 @@ impl Workload {
 
     /// Allocates the ID of new bytes of `size`, which is at least 8.
     pub fn allocate_write(&self, size: usize) -> WriteId {
-        increment(&self.write_count) << SIZE_BITS | size as u64
+        let number = increment(&self.write_count);
+        let is_compressible =
+            self.has_compressible_values.load(Ordering::Relaxed) && !number.is_multiple_of(4);
+        number << SIZE_BITS | size as u64 | if is_compressible { COMPRESSIBLE_FLAG } else { 0 }
+    }
+
+    /// Makes three of four later values and records compressible.
+    pub fn enable_compressible_values(&self) {
+        self.has_compressible_values.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn choose_group(&self, random: &mut SmallRng) -> usize {

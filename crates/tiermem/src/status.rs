@@ -15,7 +15,10 @@ use crate::output::{
 /// Builds a JSON object from the named fields of `$message`, followed by explicit entries.
 macro_rules! describe_fields {
     ($message:expr; $($field:ident),* $(; $($key:literal: $value:expr),*)?) => {
-        json!({ $(stringify!($field): $message.$field,)* $($($key: $value,)*)? })
+        Value::from_iter([
+            $((stringify!($field), json!($message.$field)),)*
+            $($(($key, json!($value)),)*)?
+        ])
     };
 }
 
@@ -57,14 +60,17 @@ pub fn print_costs(status: &ClusterStatus) -> Result<()> {
     let backups = status.backups.unwrap_or_default();
     let total_bytes =
         tiers.iter().map(|(_, tier)| tier.physical_bytes).sum::<u64>() + backups.stored_bytes;
-    let live_bytes = status.fresh_bytes + status.warm_bytes + status.cold_bytes;
     let mut rows = vec![["TIER", "PHYSICAL", "MONTHLY COST"].map(String::from)];
     rows.extend(tiers.map(|(name, tier)| format_row(name, tier.physical_bytes, tier.monthly_cost)));
     if backups.stored_bytes > 0 {
         rows.push(format_row("backups", backups.stored_bytes, backups.monthly_cost));
     }
     rows.push(format_row("total", total_bytes, sum_monthly_cost(status)));
-    rows.push(format_row("as three NVMe copies", 3 * live_bytes, status.three_copy_monthly_cost));
+    rows.push(format_row(
+        "as three NVMe copies",
+        3 * status.stored_bytes,
+        status.three_copy_monthly_cost,
+    ));
     print_table(rows)
 }
 
@@ -74,6 +80,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     let reachable_count = status.nodes.iter().filter(|node| node.reachable).count();
     let [fresh, warm, cold] =
         [status.fresh_bytes, status.warm_bytes, status.cold_bytes].map(format_bytes);
+    let [logical, stored] = [status.logical_bytes, status.stored_bytes].map(format_bytes);
     let health = match status.health.as_str() {
         "warning" => "needs attention",
         "degraded" => "not healthy (degraded)",
@@ -91,6 +98,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
         ("shards", format!("{} ({} splitting)", status.shard_count, status.pending_split_count)),
         ("groups", if_complete(status.group_count.to_string())),
         ("payloads", if_complete(format!("{fresh} fresh, {warm} warm, {cold} cold"))),
+        ("size", if_complete(format!("{logical} logical, {stored} stored"))),
         ("migrations", format!("{pending} pending, {completed} completed, {abandoned} abandoned")),
         ("replicas", format!("{replica_moves} moving, {} copied", format_bytes(relocated_bytes))),
         ("requests", format!("{} to the archive", format_dollars(status.archive_request_cost))),
@@ -183,7 +191,7 @@ fn describe_cluster(status: &ClusterStatus) -> Value {
     describe_fields!(status;
         healthy, health, problems, warnings, cluster_id, group_count, fresh_bytes, warm_bytes,
         cold_bytes, three_copy_monthly_cost, archive_request_cost, time_scale, shard_count,
-        pending_split_count;
+        pending_split_count, logical_bytes, stored_bytes;
         "conditions": describe_conditions(&status.conditions),
         "tolerance": status.tolerance.as_ref().map(|tolerance| describe_fields!(tolerance;
             node_count, zones, critical_zones, single_copy_shard_count)),
@@ -220,7 +228,7 @@ fn describe_replica(replica: &ReplicaStatus) -> Value {
     describe_fields!(replica;
         shard_id, leader_id, term, active, applied_index, first_log_index, voter_ids, learner_ids,
         active_voter_count, pending_repair_count, group_count, fresh_bytes, warm_bytes, cold_bytes,
-        pack_bytes, is_halted
+        saved_bytes, pack_bytes, is_halted
     )
 }
 

@@ -355,6 +355,20 @@ async fn operations_verifies_every_call_through_rust_and_the_cli() {
 }
 
 #[tokio::test]
+async fn compression_stores_text_almost_as_compactly_as_zstd() {
+    let corpus = concat!(env!("CARGO_MANIFEST_DIR"), "/../../Cargo.lock");
+    let options = ["compression", corpus, "--sizes", "1KiB,100KB", "--objects", "20"];
+    let (report, error) = run_command(&[&options, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    let rows = report["cluster"].as_array().unwrap();
+    assert_eq!(rows.len(), 4);
+    for row in rows {
+        let ratio = row["stored_bytes"].as_f64().unwrap() / row["zstd_bytes"].as_f64().unwrap();
+        assert_eq!(row["is_enabled"], ratio <= 1.15, "{row}");
+    }
+}
+
+#[tokio::test]
 async fn search_matches_a_brute_force_scan() {
     let options = ["search", "--items", "600", "--users", "3", "--dimensions", "64"];
     let (report, error) = run_command(&[&options, &["--duration", "200ms"], &LOCAL_CLUSTER]).await;

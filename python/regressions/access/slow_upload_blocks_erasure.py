@@ -11,6 +11,7 @@ idle timeout of an upload.
 """
 
 import contextlib
+import os
 import sys
 import threading
 import time
@@ -26,7 +27,7 @@ def generate_parts(stop_event):
             namespace="n", group="g", puts=[api.Put(name="f", kind=api.KIND_BLOB)]
         )
     )
-    yield api.CommitPart(put_data=api.CommitPart.PutData(data=bytes(2 * MIB)))
+    yield api.CommitPart(put_data=api.CommitPart.PutData(data=os.urandom(2 * MIB)))
     while not stop_event.wait(10):
         yield api.CommitPart(put_data=api.CommitPart.PutData(data=b"x"))
 
@@ -49,7 +50,7 @@ def show_bug(is_control):
             cluster.open_memory_stub(leader, token),
             cluster.open_memory_stub(0, other_token),
         )
-        puts = [api.Put(name="file", kind=api.KIND_BLOB, data=MARKER * 15_000)]
+        puts = [api.Put(name="file", kind=api.KIND_BLOB, data=MARKER + os.urandom(330_000))]
         for index in range(10):
             other_memory.Commit(
                 api.CommitRequest(namespace=f"n{index}", group="g", puts=puts), timeout=30

@@ -5,6 +5,7 @@ a backup gets the rows of its predecessor, with valid checksums. The restored na
 """
 
 import contextlib
+import os
 import struct
 
 from _deployment import Cluster, Deployment
@@ -77,7 +78,7 @@ def restore_with_damaged_group(source: Cluster, namespace: str, group_name: str)
     group.commit(puts={"state": b""})
     previous_key = create_backup()
     # The value is too large to be inline, so no write-back changes its payload row.
-    group.commit(puts={"photo": b"x" * 300_000})
+    group.commit(puts={"photo": os.urandom(300_000)})
     replaced_key = create_backup()
     group.set_target(None, object_name="photo")  # It rewrites the object row, and no payload row.
     create_backup()

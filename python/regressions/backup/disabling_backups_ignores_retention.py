@@ -6,6 +6,7 @@ Expected: `restore --at` with a time 8 s ago, when backups were on and `current`
 Control: the backups are new when they are turned off.
 """
 
+import os
 import time
 
 from _deployment import format_current_time, run_scenario, start_deployment
@@ -19,7 +20,7 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_deployment(f'[backup]\nmax_age = "12s"\nretention = "{RETENTION_S}s"') as deployment:
         source = deployment.create_cluster("--shards", "1")
         tiermem.Client(source.endpoints).group("bela", "group").commit(
-            puts={"state": bytes(1 << 20)}
+            puts={"state": os.urandom(1 << 20)}
         )
         source.run_command("backup")
         time.sleep(1 if is_control else RETENTION_S + 2)

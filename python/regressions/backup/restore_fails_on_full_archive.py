@@ -6,6 +6,8 @@ Expected: the restored cluster returns the value.
 Control: the archive has free space.
 """
 
+import os
+
 from _deployment import ARCHIVE_PORT, run_scenario, start_deployment
 
 import tiermem
@@ -13,7 +15,7 @@ import tiermem
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
-        source, value = deployment.create_cluster(), bytes(2 << 20)
+        source, value = deployment.create_cluster(), os.urandom(2 << 20)
         tiermem.Client(source.endpoints).group("bela", "group").commit(puts={"state": value})
         source.run_command("backup")
         source.kill_all_nodes()

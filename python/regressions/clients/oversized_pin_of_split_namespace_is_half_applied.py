@@ -9,6 +9,7 @@ above that limit. `--control` leaves the split out.
 Expected: `TierFullError`, and `get_overrides` shows no target.
 """
 
+import os
 import time
 
 from _cluster import run_check, start_cluster
@@ -22,7 +23,7 @@ def check_pin(is_control: bool) -> bool:
         if not is_control:
             cluster.run_command("shard", "split", "--at", "bela/m").check_returncode()
             time.sleep(2)
-        client.group("bela", "trip").commit(puts={"state": bytes(10 << 20)})
+        client.group("bela", "trip").commit(puts={"state": os.urandom(10 << 20)})
         try:
             client.set_target("bela", "dram")
         except tiermem.TiermemError as error:

@@ -11,6 +11,7 @@ With --control, the upload pauses for as long, but no follower restarts.
 """
 
 import io
+import os
 import signal
 import time
 
@@ -33,7 +34,7 @@ class PausingFile(io.RawIOBase):
             self.before_end = None
         size = min(size, self.remaining_bytes)
         self.remaining_bytes -= size
-        return bytes(size)
+        return os.urandom(size)
 
 
 def main(is_control):

@@ -12,6 +12,7 @@ With --control, no follower restarts.
 """
 
 import io
+import os
 import signal
 import time
 
@@ -34,7 +35,7 @@ class PausingFile(io.RawIOBase):
             self.before_end = None
         size = min(size, self.remaining_bytes)
         self.remaining_bytes -= size
-        return bytes(size)
+        return os.urandom(size)
 
 
 def main(is_control):

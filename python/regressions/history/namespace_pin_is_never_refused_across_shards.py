@@ -9,6 +9,8 @@ Expected: `set_target(namespace, "dram")` raises `TierFullError`. `--control` do
 namespace.
 """
 
+import os
+
 from _cluster import Cluster, run_main
 
 import tiermem
@@ -20,7 +22,7 @@ def run_case(directory, is_control):
         if not is_control:
             cluster.run_command("shard", "split", "--at", "bela/m").check_returncode()
         client.group("bela", "a").commit(puts={"state": b"1"})
-        client.group("bela", "z").commit(puts={"state": bytes(60 << 20)})
+        client.group("bela", "z").commit(puts={"state": os.urandom(60 << 20)})
         outcomes = []
         for _ in range(3):
             try:

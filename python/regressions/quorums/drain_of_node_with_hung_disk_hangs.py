@@ -9,6 +9,7 @@ Expected: the drain ends, with success or an error, within 45 s after the node h
 With --control, no fsync hangs.
 """
 
+import os
 import subprocess
 
 from _blocked_fsync import SOURCE
@@ -24,7 +25,7 @@ def main(is_control):
         node.environment = {"LD_PRELOAD": str(library_path), "FSYNC_BLOCK_PATH": str(flag_path)}
         cluster.start()
         for index in range(40):
-            assert write_value(cluster.endpoints, f"user-{index}", "group", bytes(100_000))
+            assert write_value(cluster.endpoints, f"user-{index}", "group", os.urandom(100_000))
         if not is_control:
             flag_path.touch()
         command = [BINARY, "node", "drain", node.name, "--endpoints", cluster.endpoints]

@@ -12,6 +12,7 @@ Expected: each commit of 200 kB is acknowledged within the default timeout of 10
 With --control, the two voters are killed without a drain.
 """
 
+import os
 import sys
 import time
 
@@ -39,7 +40,7 @@ def main(is_control):
         errors, max_duration_s, deadline = [], 0.0, time.monotonic() + 25
         while (start_time := time.monotonic()) < deadline:
             try:
-                client.group("bela", "trip").commit(puts={"state": bytes(200_000)})
+                client.group("bela", "trip").commit(puts={"state": os.urandom(200_000)})
             except tiermem.TiermemError as error:
                 errors.append(repr(error))
             max_duration_s = max(max_duration_s, time.monotonic() - start_time)

@@ -14,6 +14,7 @@ With --control, the network fails for 7 s, so the PUT is cancelled too, but its 
 script needs root.
 """
 
+import os
 import subprocess
 import threading
 import time
@@ -40,7 +41,7 @@ def main(is_control):
             ARCHIVE_ADDRESS.split(":")[1],
         )
         tiermem.Client(cluster.endpoints).group("bela", "documents").commit(
-            puts={"scan": SECRET * 650_000}
+            puts={"scan": SECRET + os.urandom(15_600_000)}
         )
         move = threading.Thread(
             target=cluster.run_command, args=("move", "bela/documents", "archive")

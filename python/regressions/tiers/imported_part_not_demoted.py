@@ -10,6 +10,8 @@ opposite order.
 Expected: the file is only in the archive within 30 s.
 """
 
+import os
+
 from _cluster import DAY_S, poll_until, run_scenario, start_cluster
 
 import tiermem
@@ -22,7 +24,7 @@ def check_demotion(is_control):
         group = cluster.client.with_timeout(60).group("app", "chat")
         commits = [
             ({"state": b"value"}, None),
-            ({"file": tiermem.Put(bytes(FILE_BYTES), "blob")}, 200 * DAY_S),
+            ({"file": tiermem.Put(os.urandom(FILE_BYTES), "blob")}, 200 * DAY_S),
         ]
         for puts, idle_time in reversed(commits) if is_control else commits:
             group.commit(puts, idle_time=idle_time)

@@ -10,6 +10,7 @@ is no wait. A leader needs three minutes for its estimate.
 Expected: the median read of the group takes less than its target.
 """
 
+import os
 import statistics
 import time
 
@@ -39,7 +40,7 @@ def check_target(is_control):
 
         cluster.client.set_target("app", TARGET_S)
         group = cluster.client.group("app", "chat")
-        group.commit({"file": tiermem.Put(bytes(200_000), "blob")}, idle_time=DAY_S)
+        group.commit({"file": tiermem.Put(os.urandom(200_000), "blob")}, idle_time=DAY_S)
         poll_until(lambda: group.stat().tier == "archive", 20)
         latency_s = statistics.median(measure_read(group) for _ in range(9))
         explanation = group.explain()

@@ -10,6 +10,8 @@ target.
 Expected: no byte of the group is cold 20 s after the read.
 """
 
+import os
+
 from _cluster import DAY_S, poll_until, run_scenario, start_cluster
 
 import tiermem
@@ -19,7 +21,8 @@ def check_promotion(is_control):
     with start_cluster() as cluster:
         group = cluster.client.group("app", "chat")
         group.commit(
-            {"file": tiermem.Put(bytes(100_000), "blob"), "state": b"value"}, idle_time=90 * DAY_S
+            {"file": tiermem.Put(os.urandom(100_000), "blob"), "state": b"value"},
+            idle_time=90 * DAY_S,
         )
         if not is_control:
             group.set_target(0.05, object_name="state")

@@ -143,6 +143,7 @@ impl LocalShard {
             checksum: payload.checksum,
             locations: copies.iter().map(|locations| locations[index]).collect(),
             inline_data: None,
+            uncompressed_size: None,
         };
         Ok(payloads.iter().enumerate().map(describe_payload).collect())
     }

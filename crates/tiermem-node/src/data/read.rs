@@ -69,8 +69,9 @@ struct Reader {
     flow: FlowId,
 }
 
+/// The logical size of the payloads, which bounds the memory and the CPU time of their decompression.
 fn measure_payloads<'a>(slices: impl IntoIterator<Item = &'a Slice>) -> u64 {
-    slices.into_iter().map(|slice| u64::from(slice.payload.size)).sum()
+    slices.into_iter().map(|slice| u64::from(slice.payload.get_logical_size())).sum()
 }
 
 fn measure_slices(slices: &[Slice]) -> u64 {
@@ -261,11 +262,8 @@ impl Reader {
         loop {
             let missing: Vec<usize> = (0..ids.len()).filter(|i| values[*i].is_none()).collect();
             if missing.is_empty() {
-                let parts = values.into_iter().flatten().zip(slices);
-                let cut = |(data, slice): (Bytes, Slice)| {
-                    data.slice(slice.range.start as usize..slice.range.end as usize)
-                };
-                return Ok(Some(parts.map(cut).collect()));
+                let values = values.into_iter().flatten();
+                return node.store.extract_slices(slices, values).await.map(Some);
             }
             let payloads: Vec<_> = missing.iter().map(|i| (group, &slices[*i].payload)).collect();
             let results = node.store.fetch_payloads(&payloads, Priority::Foreground).await;
@@ -327,7 +325,7 @@ impl Reader {
 
 /// Divides `slices` into runs whose payloads have at most `window_bytes`.
 fn split_windows(slices: Vec<Slice>, window_bytes: u64) -> Vec<Vec<Slice>> {
-    split_by_size(slices, window_bytes, |slice| slice.payload.size)
+    split_by_size(slices, window_bytes, |slice| slice.payload.get_logical_size())
 }
 
 /// Joins neighboring small parts, so that a long trace does not take a message for each.

@@ -10,7 +10,8 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_shard::{
-    Command, Outcome, OverrideAddress, Receipt, WriteOutcome, decode_entry, encode_entry,
+    Command, Outcome, OverrideAddress, Receipt, WriteOutcome, check_entry_version, decode_entry,
+    encode_entry,
 };
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -154,7 +155,9 @@ impl Node {
         command: &Command,
         token_id: Option<u64>,
     ) -> Result<WriteOutcome> {
-        let entry = encode_entry(command, self.member.check_index(shard.get_cluster_version())?);
+        let version = self.member.check_index(shard.get_cluster_version())?;
+        check_entry_version(command, version)?;
+        let entry = encode_entry(command, version);
         let mut outcome = Outcome::Done;
         let propose = async {
             outcome = self.propose_with_token(shard, entry, Bytes::new(), token_id).await?;
@@ -196,6 +199,7 @@ impl Node {
         let timeout = if is_scan { SCAN_TIMEOUT } else { CALL_TIMEOUT };
         let map = self.member.get_map();
         let version = map.extension.cluster_version;
+        check_entry_version(command, version)?;
         let reply = match map.access.check_token(token_id) {
             Err(denial) => Err(denial),
             Ok(()) if version.supports(Feature::FORWARDED_WRITE_TOKENS) => {
@@ -219,6 +223,7 @@ impl Node {
         attachment: Bytes,
         token_id: Option<u64>,
     ) -> Result<Outcome> {
+        check_entry_version(command, shard_version)?;
         let entry = encode_entry(command, shard_version);
         let has_copies = attachment.is_empty();
         let outcome = self.propose_with_token(shard, entry, attachment, token_id).await?;

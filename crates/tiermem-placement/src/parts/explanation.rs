@@ -35,7 +35,8 @@ pub(crate) fn explain_parts(
     group_move_time: AgingTime,
 ) -> Result<Vec<Part>> {
     let PartPlanner { index, group, record, .. } = *planner;
-    let (usage, is_on_nvme) = (record.usage, record.placement.tier == DurableTier::Nvme);
+    let (usage, is_on_nvme) =
+        (record.get_logical_usage(), record.placement.tier == DurableTier::Nvme);
     let mut sample = BTreeMap::new();
     if is_on_nvme && record.placement.hold_time.is_none() {
         sample.extend(query::list_payloads(index, group, get_cursor(record), SAMPLE_ROW_COUNT)?);
@@ -65,7 +66,8 @@ pub(crate) fn explain_parts(
     let mut parts = Vec::new();
     for payload in sample.values() {
         let remainder = &mut remainders[usize::from(payload.is_cold())];
-        let (bytes, (reason, time)) = (payload.size.into(), explain_payload(planner, payload));
+        let (bytes, (reason, time)) =
+            (payload.get_logical_size().into(), explain_payload(planner, payload));
         let (reason, move_time) = (reason.unwrap_or(group_reason), time.min(remainder.move_time));
         merge_part(&mut parts, Part { reason, bytes, move_time, ..*remainder });
         remainder.bytes = remainder.bytes.saturating_sub(bytes);

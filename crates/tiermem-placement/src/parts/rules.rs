@@ -146,7 +146,7 @@ impl<'a> PartRules<'a> {
             },
         };
         let policy = self.context.policy.apply_requirement(requirement);
-        let size_bytes = self.record.logical_bytes;
+        let size_bytes = self.record.estimate_stored_bytes();
         match () {
             () if !policy.is_archive_durable() => Rule::Unchanged,
             () if requirement.has_local_pin => Rule::Local(Reason::Pinned),

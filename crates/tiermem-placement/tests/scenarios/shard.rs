@@ -121,7 +121,14 @@ impl TestShard {
                 kind: self.object_kind,
                 metadata: BTreeMap::new(),
                 if_absent: false,
-                payloads: vec![NewPayload { id, size, checksum: 0, locations, inline_data: None }],
+                payloads: vec![NewPayload {
+                    id,
+                    size,
+                    checksum: 0,
+                    locations,
+                    inline_data: None,
+                    uncompressed_size: None,
+                }],
                 document: None,
             }
         };

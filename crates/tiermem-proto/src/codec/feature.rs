@@ -149,6 +149,9 @@ impl Feature {
     /// Shard: a value may have search fields, and an entry stores the index pages of such values.
     pub const SEARCH: Self = Self(ClusterVersion::V6);
 
+    /// Shard: the stored bytes of a payload may be zstd frames.
+    pub const COMPRESSION: Self = Self(ClusterVersion::V6);
+
     /// Map: a seed writes a join marker to the archive before it registers a new node.
     pub const JOIN_MARKERS: Self = Self(ClusterVersion::V6);
 

@@ -43,6 +43,8 @@ pub(super) struct GroupStat {
     tier: Option<Tier>,
     object_count: u64,
     logical_bytes: u64,
+    /// The size of one copy of all payloads after compression.
+    stored_bytes: u64,
     /// The time since the last touch.
     idle_time_us: u64,
     /// The payload bytes that have only NVMe copies.
@@ -97,6 +99,7 @@ pub(super) async fn describe_group(
         tier: Tier::from_number(stat.tier),
         object_count: stat.object_count,
         logical_bytes: stat.logical_bytes,
+        stored_bytes: stat.stored_bytes,
         idle_time_us: stat.idle_time_us,
         fresh_bytes: stat.fresh_bytes,
         warm_bytes: stat.warm_bytes,

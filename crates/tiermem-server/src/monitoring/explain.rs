@@ -34,6 +34,7 @@ pub(super) async fn explain_group(
         "description": response.description,
         "idle_time_us": stat.idle_time_us,
         "payload_bytes": [stat.fresh_bytes, stat.warm_bytes, stat.cold_bytes],
+        "stored_bytes": stat.stored_bytes,
         "monthly_costs": [cost.dram, cost.nvme, cost.archive],
         "moves": moves.collect::<Vec<_>>(),
         "target": target,

@@ -136,6 +136,13 @@ impl Families {
             gauges.three_copy_monthly_cost,
         );
         self.add_value(("groups", "Groups in the led shards."), gauges.group_count as f64);
+        self.add_value(
+            (
+                "stored_payload_bytes",
+                "Live bytes in the led shards after compression, without copies.",
+            ),
+            gauges.stored_bytes as f64,
+        );
         self.add_counts(
             ("payload_bytes", "Live bytes in the led shards, without copies."),
             "state",

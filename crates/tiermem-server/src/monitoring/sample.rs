@@ -25,6 +25,12 @@ pub(super) struct Gauges {
     pub backup_monthly_cost: f64,
     pub three_copy_monthly_cost: f64,
     pub group_count: u64,
+    /// The live payloads before compression. The stored history of format 5 lacks it.
+    #[serde(default)]
+    pub logical_bytes: u64,
+    /// The same payloads after compression.
+    #[serde(default)]
+    pub stored_bytes: u64,
     pub pending_migration_count: u64,
 }
 
@@ -77,6 +83,8 @@ impl Gauges {
         self.backup_monthly_cost += other.backup_monthly_cost;
         self.three_copy_monthly_cost += other.three_copy_monthly_cost;
         self.group_count += other.group_count;
+        self.logical_bytes += other.logical_bytes;
+        self.stored_bytes += other.stored_bytes;
         self.pending_migration_count += other.pending_migration_count;
     }
 }
@@ -142,6 +150,8 @@ impl Sample {
             backup_monthly_cost: share.backups.unwrap_or_default().monthly_cost,
             three_copy_monthly_cost: share.three_copy_monthly_cost,
             group_count: share.group_count,
+            logical_bytes: share.logical_bytes,
+            stored_bytes: share.stored_bytes,
             pending_migration_count: status.migrations.as_ref().map_or(0, |m| m.pending),
         };
         let counters = Counters {

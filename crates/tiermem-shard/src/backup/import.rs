@@ -24,8 +24,7 @@ use crate::{
 
 /// A restored payload has only its archive copy, unless it is inline.
 fn convert_to_cold(usage: Usage) -> Usage {
-    let cold_bytes = usage.fresh_bytes + usage.warm_bytes + usage.cold_bytes;
-    Usage { cold_bytes, ..Usage::default() }
+    Usage { cold_bytes: usage.sum_bytes(), ..Usage::default() }
 }
 
 /// Converts the `value` of the row `key` of a backup.
@@ -35,6 +34,7 @@ pub fn import_row(key: &[u8], value: Bytes) -> Result<Bytes> {
     }
     let mut record: GroupRecord = codec::decode(&value)?;
     record.usage = convert_to_cold(record.usage);
+    record.extension.savings.0 = convert_to_cold(record.extension.savings.0);
     // In a group with demoted parts, cold payloads would otherwise count as the desired state.
     if !record.lacks_local_copies() {
         record.request_restoration();
@@ -89,6 +89,7 @@ impl BackupPackReferences {
         row.record.damaged_file_count = damaged.count() as u64;
         row.record.pack_bytes = packs.iter().map(|(_, file)| file.length).sum();
         row.record.usage = convert_to_cold(row.record.usage);
+        row.extension.savings.0 = convert_to_cold(row.extension.savings.0);
         count_inline_payloads(transaction, &mut row.record.usage)?;
         row.extension.unlocated_bytes = row.record.usage.fresh_bytes;
         put_row(transaction, &Key::new(Table::Shard), &row);
@@ -96,7 +97,8 @@ impl BackupPackReferences {
     }
 }
 
-/// Counts the inline payloads as fresh again, in their groups and in `shard_usage`.
+/// Counts the inline payloads as fresh again, in their groups and in `shard_usage`. None of them is
+/// compressed, because only the cluster versions below 6 write them.
 fn count_inline_payloads(transaction: &mut Transaction<'_>, shard_usage: &mut Usage) -> Result<()> {
     let payloads: Vec<_> =
         scan_unlocated_payloads(transaction, Slot::default()).collect::<Result<_>>()?;

@@ -13,10 +13,11 @@ use tiermem_storage::{Result, StorageError};
 
 use super::{Contents, read_contents};
 use crate::backup::BackupState;
+use crate::compression::PayloadTotals;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, Garbage, GarbageKind, IndexEntries, NamespaceRow};
 use crate::writer::Writer;
-use crate::{FileRecord, GroupOverrides, GroupRecord, PayloadRecord, Slot, Usage, query};
+use crate::{FileRecord, GroupOverrides, GroupRecord, PayloadRecord, Slot, query};
 
 /// The steps of a repair. All replicas of a shard must use the same rules, or they diverge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -210,10 +211,10 @@ impl Writer<'_> {
         }
         let GroupOverrides { own, inherited, .. } = record.overrides;
         record.overrides = GroupOverrides { own, inherited, ..contents.overrides };
-        record.usage = Usage::default();
+        (record.usage, record.extension.savings) = Default::default();
         let start = Slot { version: record.created_version, ordinal: 0 };
         for (_, payload) in query::list_payloads(&self.rows, group, start, usize::MAX)? {
-            record.usage += payload.usage();
+            record.add_totals(payload.get_totals());
         }
         Ok(())
     }
@@ -239,7 +240,7 @@ impl Writer<'_> {
         let stored = BTreeMap::from_iter(query::list_files(&self.rows, None, usize::MAX)?);
         let mut files = stored.clone();
         files.values_mut().for_each(|file| file.live_bytes = 0);
-        self.shard.usage = Usage::default();
+        let mut totals = PayloadTotals::default();
         let mut index_keys = Vec::new();
         for row in RowRange::of_table(Table::Payloads).scan(&self.rows) {
             let (key, value) = row?;
@@ -247,7 +248,7 @@ impl Writer<'_> {
                 (KeyReader::new(&key), codec::decode::<PayloadRecord>(&value)?);
             let (group, slot @ Slot { version, .. }) = (reader.read_group()?, reader.read_slot()?);
             index_keys.extend(crate::parts::list_index_keys(&group, slot, &payload.extension));
-            self.shard.usage += payload.usage();
+            totals += payload.get_totals();
             for location in &payload.locations {
                 let new_file = FileRecord { min_version: version, ..FileRecord::default() };
                 let file = files.entry(location.file).or_insert(new_file);
@@ -257,6 +258,7 @@ impl Writer<'_> {
                 file.max_version = file.max_version.max(version);
             }
         }
+        (self.shard.usage, self.extension.savings) = (totals.usage, totals.savings);
         self.clear_tables(&[Table::PayloadDueTimes, Table::PayloadTargets])?;
         index_keys.iter().for_each(|key| self.put(key, &true));
         (self.shard.pack_bytes, self.shard.damaged_file_count) = (0, 0);

@@ -233,3 +233,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn compressed_payload_needs_an_entry_of_version_6_and_a_larger_uncompressed_size() {
+    let mut shard = Shard::new();
+    shard.apply(Command::ActivateVersion(ClusterVersion::V6));
+    for (size, is_valid) in [(10, false), (11, true), (1 << 20, true), ((1 << 20) + 1, false)] {
+        let payload =
+            NewPayload { uncompressed_size: Some(size), ..create_payload(size.into(), 10) };
+        let commit = shard.build_commit(&create_key("n", "g"), vec![build_put("a", vec![payload])]);
+        assert_eq!(
+            matches!(shard.write(&commit), WriteOutcome::Applied { .. }),
+            is_valid,
+            "size={size}"
+        );
+        let command = Command::Commit(commit);
+        assert!(check_entry_version(&command, ClusterVersion::V5).is_err());
+        assert!(check_entry_version(&command, ClusterVersion::V6).is_ok());
+    }
+}

@@ -277,6 +277,7 @@ pub fn create_payload(sequence: u64, size: u32) -> NewPayload {
         checksum: 0,
         locations: [1, 2, 3].map(locate_on_node).to_vec(),
         inline_data: None,
+        uncompressed_size: None,
     }
 }
 

@@ -52,7 +52,7 @@ pub fn compute_commit(
     let list_data = |payloads: &[NewPayload]| -> Vec<_> {
         payloads
             .iter()
-            .flat_map(|payload| list_bytes(payload.id.sequence, 0..payload.size))
+            .flat_map(|payload| list_bytes(payload.id.sequence, 0..payload.get_logical_size()))
             .collect()
     };
     let (mut receipt, mut put_count) = (Receipt::default(), 0);

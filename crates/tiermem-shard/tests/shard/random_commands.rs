@@ -8,6 +8,7 @@ use proptest::prelude::{any, proptest};
 use proptest::test_runner::{Config, RngSeed};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tiermem_proto::codec::version::Feature;
 
 use crate::fixture::*;
 use crate::model::{Group, compute_commit, compute_page, compute_read};
@@ -55,6 +56,19 @@ impl Simulation {
         holders.map(|(node, (boot, sequence))| locate_in_segment(*node, *boot, *sequence)).collect()
     }
 
+    /// From cluster version 6 on, every second payload is compressed.
+    fn create_payload(&self, logical_size: u32) -> NewPayload {
+        let version = query::get_shard_extension(&*self.shard.snapshot()).unwrap().cluster_version;
+        let payload = create_payload(self.payload_count, logical_size);
+        match version.supports(Feature::COMPRESSION)
+            && logical_size > 1
+            && self.payload_count.is_multiple_of(2)
+        {
+            true => NewPayload { size: 1, uncompressed_size: Some(logical_size), ..payload },
+            false => payload,
+        }
+    }
+
     /// Some lists exceed the budget of an inline deletion.
     fn create_payloads(&mut self) -> Vec<NewPayload> {
         let count = if self.random.random_bool(0.1) { 130 } else { self.random.random_range(0..3) };
@@ -62,7 +76,7 @@ impl Simulation {
         let create = |_| {
             self.payload_count += 1;
             let size = self.random.random_range(1..5);
-            NewPayload { locations: locations.clone(), ..create_payload(self.payload_count, size) }
+            NewPayload { locations: locations.clone(), ..self.create_payload(size) }
         };
         (0..count).map(create).collect()
     }
@@ -93,7 +107,7 @@ impl Simulation {
                 document: None,
             },
             choice => {
-                let mut remaining: u32 = payloads.iter().map(|payload| payload.size).sum();
+                let mut remaining: u32 = payloads.iter().map(NewPayload::get_logical_size).sum();
                 let mut record_sizes = Vec::new();
                 while remaining > 0 || self.random.random_bool(0.3) {
                     record_sizes.push(self.random.random_range(0..=remaining.min(6)));
@@ -169,10 +183,10 @@ impl Simulation {
         self.origins.insert(self.payload_count, self.find_origin((old_id.sequence, trimmed_bytes)));
         let suffix = NewPayload {
             locations: self.choose_segments(3),
-            ..create_payload(self.payload_count, old.record.size - trimmed_bytes)
+            ..self.create_payload(old.record.get_logical_size() - trimmed_bytes)
         };
         let replacements = vec![trimmed_payloads::PayloadReplacement { trace, old_id, suffix }];
-        Some(Command::ReplaceTrimmedPayloads { replacements, time: AgingTime(100) })
+        Some(trimmed_payloads::create_replacement_command(replacements, AgingTime(100)))
     }
 
     fn find_origin(&self, (sequence, offset): ByteId) -> ByteId {
@@ -428,6 +442,9 @@ proptest! {
             payload_count: 0,
             origins: BTreeMap::new(),
         };
+        if seed.is_multiple_of(2) {
+            simulation.shard.apply(Command::ActivateVersion(Feature::COMPRESSION.get_first_version()));
+        }
         for _ in 0..200 {
             let command = simulation.create_command();
             simulation.proposals.push(command.clone());

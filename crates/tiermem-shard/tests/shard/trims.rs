@@ -62,8 +62,15 @@ fn queued_trim_spares_the_successor_of_its_trace() {
 
 #[test]
 fn replacement_gets_an_unused_slot_and_never_drops_a_remaining_record() {
-    for record_count in [8, 20] {
+    for (record_count, is_compressed) in [(8, false), (20, false), (8, true), (20, true)] {
         let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+        if is_compressed {
+            shard.apply(Command::ActivateVersion(codec::version::ClusterVersion::V6));
+        }
+        let create_payload = |sequence, size| match is_compressed {
+            true => NewPayload { uncompressed_size: Some(size), ..create_payload(sequence, 2) },
+            false => create_payload(sequence, size),
+        };
         let (record_sizes, payloads) =
             (vec![1; record_count], vec![create_payload(0, record_count as u32)]);
         let append = Operation::Append {
@@ -82,7 +89,7 @@ fn replacement_gets_an_unused_slot_and_never_drops_a_remaining_record() {
                 old_id: create_payload(old, 1).id,
                 suffix: create_payload(new, record_count as u32 - offset),
             }];
-            shard.apply(Command::ReplaceTrimmedPayloads { replacements, time: AgingTime(100) });
+            shard.apply(trimmed_payloads::create_replacement_command(replacements, AgingTime(100)));
             assert_eq!(read_trace(&shard, &group), (3, vec![expected; record_count - 3]));
             slots.extend(shard.list_payloads(&group).into_iter().map(|(slot, _)| slot));
         }

@@ -64,6 +64,8 @@ impl Traffic {
             large_bytes: 6 << 20,
             max_pause: Duration::from_millis(400),
         }));
+        small.enable_compressible_values();
+        large.enable_compressible_values();
         if has_searches {
             small.enable_searches();
         }

@@ -77,6 +77,8 @@ impl ClusterOptions {
         config.cluster.failure_timeout = Duration::from_secs(4);
         config.erasure.restart_hold = Duration::from_secs(5);
         config.cluster.log_retention = ByteSize::kib(8);
+        // Scripts fill tiers and links with constant bytes.
+        config.compression.enabled = false;
         Self {
             seed,
             node_count: 5,
@@ -87,6 +89,12 @@ impl ClusterOptions {
             initial_clock_skews_us: Vec::new(),
             initial_version: get_supported_versions().max,
         }
+    }
+
+    /// Enables compression, as the default configuration does.
+    pub fn with_compression(mut self) -> Self {
+        self.config.compression.enabled = true;
+        self
     }
 
     /// Makes each commit write its payloads to the holders first, for a script that aims at that step.

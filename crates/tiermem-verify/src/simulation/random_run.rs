@@ -112,6 +112,10 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
         large_bytes: 80_000,
         max_pause: Duration::from_millis(200),
     }));
+    if seed % 13 >= 6 {
+        options = options.with_compression();
+        workload.enable_compressible_values();
+    }
     // Search fields need the newest cluster version.
     if seed % 19 >= 12 && !shape.has_upgrade {
         workload.enable_searches();

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
+use tiermem_compression::decompress_embedded_frames;
 use tiermem_proto::fault::Bug;
 use tiermem_proto::{DEFAULT_TENANT, GroupKey, Tier, api};
 use tiermem_storage::disk::Disk;
@@ -28,7 +29,7 @@ async fn find_group(scenario: &Scenario, group: usize) -> Result<Vec<&'static st
     find_bytes(scenario, GroupKey::new(DEFAULT_TENANT, &namespace, &name).as_bytes()).await
 }
 
-/// Lists the kinds of storage that have `pattern`.
+/// Lists the kinds of storage that have `pattern`, compressed or not.
 pub async fn find_bytes(scenario: &Scenario, pattern: &[u8]) -> Result<Vec<&'static str>> {
     let mut contents: Vec<(&str, Bytes)> = Vec::new();
     for storage in scenario.cluster.list_machines().iter().map(|machine| machine.get_storage()) {
@@ -47,7 +48,10 @@ pub async fn find_bytes(scenario: &Scenario, pattern: &[u8]) -> Result<Vec<&'sta
     for object in archive.list_objects() {
         contents.push(("archive", archive.objects().get(&object.location).await?.bytes().await?));
     }
-    contents.retain(|(_, content)| content.windows(pattern.len()).any(|part| part == pattern));
+    let has_pattern = |content: &[u8]| content.windows(pattern.len()).any(|part| part == pattern);
+    contents.retain(|(_, content)| {
+        has_pattern(content) || decompress_embedded_frames(content).any(|data| has_pattern(&data))
+    });
     let kinds: std::collections::BTreeSet<_> = contents.into_iter().map(|(kind, _)| kind).collect();
     Ok(kinds.into_iter().collect())
 }
@@ -76,7 +80,7 @@ async fn erase_group(scenario: &Scenario, group: usize) -> Result<()> {
 }
 
 fn create_options() -> ClusterOptions {
-    let mut options = ClusterOptions::new(0);
+    let mut options = ClusterOptions::new(0).with_compression();
     options.config.policy.upload_delay = Duration::from_secs(2);
     options.config.cluster.log_retention = bytesize::ByteSize::mib(8);
     options

@@ -15,6 +15,7 @@ mod breakpoint;
 mod clocks;
 mod cluster_copies;
 mod commits;
+mod compression;
 mod crashes;
 mod damping;
 mod devices;

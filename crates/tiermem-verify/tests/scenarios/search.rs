@@ -20,11 +20,16 @@ const GROUP: &str = "facts";
 /// The number that determines the fields of each object, by name.
 type Model = BTreeMap<String, u32>;
 
+/// The padding makes the payload compressible.
+fn format_value(number: u32) -> String {
+    format!("{number:100}")
+}
+
 /// Only a page has the lowercase word `secret{number}x`.
 fn build_commit(objects: &Model) -> api::CommitRequest {
     let puts = objects.iter().map(|(name, number)| api::Put {
         name: name.clone(),
-        data: number.to_string().into(),
+        data: format_value(*number).into(),
         search: Some(api::SearchFields {
             embeddings: vec![api::Embedding { values: vec![*number as f32, 1.0] }],
             text: format!("SECRET{number}X"),
@@ -53,8 +58,10 @@ async fn check_search(store: &dyn Store, model: &Model, limit: u32) -> Result<ap
     let response = store.search(request).await?;
     let mut expected = Vec::from_iter(model);
     expected.sort_by_key(|(_, number)| std::cmp::Reverse(**number));
-    let expected =
-        expected.iter().take(limit as usize).map(|(name, n)| (*name, n.to_string().into_bytes()));
+    let expected = expected
+        .iter()
+        .take(limit as usize)
+        .map(|(name, n)| (*name, format_value(**n).into_bytes()));
     let actual =
         response.hits.iter().flat_map(|hit| &hit.object).map(|o| (&o.name, o.data.to_vec()));
     let [actual, expected] = [Vec::from_iter(actual), Vec::from_iter(expected)];
@@ -81,7 +88,7 @@ async fn delete_object(scenario: &Scenario, model: &mut Model, name: &str) -> Re
 #[test]
 fn searches_follow_random_changes_with_and_without_stored_pages() -> Result<()> {
     for (seed, dram_kib) in [(0, 1 << 16), (1, 1 << 16), (2, 64), (3, 64)] {
-        let mut options = ClusterOptions::new(seed);
+        let mut options = ClusterOptions::new(seed).with_compression();
         options.config.dram.capacity = bytesize::ByteSize::kib(dram_kib);
         run_script_once(options, async |scenario| {
             let direct = scenario.connect_directly(scenario.find_leader()?)?;
@@ -147,26 +154,29 @@ fn pages_follow_their_group_to_the_archive_and_into_a_backup() -> Result<()> {
 
 #[test]
 fn erasure_removes_the_pages_of_a_deleted_object_and_of_its_earlier_value() -> Result<()> {
-    run_script_with_options(crate::placement::create_options(3600), async |scenario| {
-        let mut model = create_model(100);
-        scenario.client.commit(build_commit(&model)).await?;
-        sleep_seconds(30).await;
-        let kinds = find_bytes(scenario, b"secret7x").await?;
-        ensure!(kinds == ["archive", "segments"], "kinds: {kinds:?}");
-        check_search(&*scenario.client, &model, 1).await?;
-        scenario.client.commit(build_commit(&[("0007".into(), 700)].into())).await?;
-        sleep_seconds(30).await;
-        ensure!(!find_bytes(scenario, b"secret700x").await?.is_empty());
+    run_script_with_options(
+        crate::placement::create_options(3600).with_compression(),
+        async |scenario| {
+            let mut model = create_model(100);
+            scenario.client.commit(build_commit(&model)).await?;
+            sleep_seconds(30).await;
+            let kinds = find_bytes(scenario, b"secret7x").await?;
+            ensure!(kinds == ["archive", "segments"], "kinds: {kinds:?}");
+            check_search(&*scenario.client, &model, 1).await?;
+            scenario.client.commit(build_commit(&[("0007".into(), 700)].into())).await?;
+            sleep_seconds(30).await;
+            ensure!(!find_bytes(scenario, b"secret700x").await?.is_empty());
 
-        delete_object(scenario, &mut model, "0007").await?;
-        wait_for_erasure(scenario).await?;
-        for word in ["secret7x", "secret700x", "SECRET7X", "SECRET700X"] {
-            let kinds = find_bytes(scenario, word.as_bytes()).await?;
-            ensure!(kinds.is_empty(), "{word} remains in {kinds:?}");
-        }
-        ensure!(!find_bytes(scenario, b"secret8x").await?.is_empty(), "no page was rebuilt");
-        check_search(&*scenario.client, &model, 100).await.map(drop)
-    })
+            delete_object(scenario, &mut model, "0007").await?;
+            wait_for_erasure(scenario).await?;
+            for word in ["secret7x", "secret700x", "SECRET7X", "SECRET700X"] {
+                let kinds = find_bytes(scenario, word.as_bytes()).await?;
+                ensure!(kinds.is_empty(), "{word} remains in {kinds:?}");
+            }
+            ensure!(!find_bytes(scenario, b"secret8x").await?.is_empty(), "no page was rebuilt");
+            check_search(&*scenario.client, &model, 100).await.map(drop)
+        },
+    )
 }
 
 #[test]
@@ -190,24 +200,27 @@ fn page_of_an_object_that_is_deleted_during_its_write_is_refused_and_erased() ->
 
 #[test]
 fn search_keeps_the_objects_that_it_does_not_return_out_of_the_archive() -> Result<()> {
-    run_script_with_options(crate::placement::create_options(30), async |scenario| {
-        let model = create_model(70);
-        for object in model.clone() {
-            scenario.client.commit(build_commit(&[object].into())).await?;
-        }
-        for _ in 0..30 {
-            check_search(&*scenario.client, &model, 1).await?;
-            sleep_seconds(4).await;
-            let payloads = scenario.cluster.list_live_payloads();
-            ensure!(!payloads.iter().any(|(_, payload)| payload.is_cold()));
-        }
-        Ok(())
-    })
+    run_script_with_options(
+        crate::placement::create_options(30).with_compression(),
+        async |scenario| {
+            let model = create_model(70);
+            for object in model.clone() {
+                scenario.client.commit(build_commit(&[object].into())).await?;
+            }
+            for _ in 0..30 {
+                check_search(&*scenario.client, &model, 1).await?;
+                sleep_seconds(4).await;
+                let payloads = scenario.cluster.list_live_payloads();
+                ensure!(!payloads.iter().any(|(_, payload)| payload.is_cold()));
+            }
+            Ok(())
+        },
+    )
 }
 
 #[test]
 fn search_fields_are_refused_before_the_upgrade_is_finalized() -> Result<()> {
-    let mut options = ClusterOptions::new(0);
+    let mut options = ClusterOptions::new(0).with_compression();
     options.initial_version = tiermem_proto::codec::version::ClusterVersion::V5;
     run_script_once(options, async |scenario| {
         let (service, request) =

@@ -301,7 +301,7 @@ fn build_append(index: usize) -> api::CommitRequest {
 
 #[test]
 fn concurrent_commits_share_the_quota() -> Result<()> {
-    run_script(async |scenario| {
+    run_script_with_options(ClusterOptions::new(0).with_compression(), async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
         create_tenant_with_quota(&service, 35_000).await?;
         let commit = async |index| service.commit(TENANT, &build_append(index)).await;
@@ -313,7 +313,7 @@ fn concurrent_commits_share_the_quota() -> Result<()> {
 
 #[test]
 fn trimmed_records_count_while_they_are_stored() -> Result<()> {
-    run_script(async |scenario| {
+    run_script_with_options(ClusterOptions::new(0).with_compression(), async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
         create_tenant_with_quota(&service, 35_000).await?;
         let trim = api::Trim { name: "trace".into(), bound: Some(api::trim::Bound::KeepLast(1)) };

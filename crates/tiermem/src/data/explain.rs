@@ -70,6 +70,8 @@ fn build_json(explanation: &ExplainResponse) -> Value {
         "target_scope": explanation.target.map(|_| &explanation.target_scope),
         "expiry_delay_seconds": explanation.expiry_delay_us.map(convert_to_seconds),
         "idle_seconds": convert_to_seconds(stat.idle_time_us),
+        "logical_bytes": stat.logical_bytes,
+        "stored_bytes": stat.stored_bytes,
         "fresh_bytes": stat.fresh_bytes,
         "warm_bytes": stat.warm_bytes,
         "cold_bytes": stat.cold_bytes,
@@ -104,6 +106,7 @@ fn build_rows(explanation: &ExplainResponse) -> Vec<(&'static str, String)> {
             .map(format_dollars);
     let [fresh, warm, cold] =
         [stat.fresh_bytes, stat.warm_bytes, stat.cold_bytes].map(format_bytes);
+    let [logical, stored] = [stat.logical_bytes, stat.stored_bytes].map(format_bytes);
     let moves = explanation.moves.iter().map(|planned| {
         format!("to {} {}", format_tier(planned.tier()), format_delay(planned.delay_us))
     });
@@ -112,6 +115,7 @@ fn build_rows(explanation: &ExplainResponse) -> Vec<(&'static str, String)> {
         ("tier", format_tier(stat.tier()).into()),
         ("reason", format!("{}: {}", explanation.reason, explanation.description)),
         ("idle", format_time_span(stat.idle_time_us)),
+        ("size", format!("{logical} logical, {stored} stored")),
         ("copies", format!("{fresh} fresh, {warm} warm, {cold} cold")),
         ("cost", format!("{total} a month (dram {dram}, nvme {nvme}, archive {archive})")),
         ("moves", if moves.is_empty() { "none planned".into() } else { moves }),

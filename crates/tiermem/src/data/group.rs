@@ -167,6 +167,7 @@ async fn describe_group(group: &Group) -> Result<Option<Fields>> {
             ("version", stat.version.into()),
             ("object_count", stat.object_count.into()),
             ("logical_bytes", stat.logical_bytes.into()),
+            ("stored_bytes", stat.stored_bytes.into()),
             ("idle_seconds", Duration::from_micros(stat.idle_time_us).as_secs().into()),
             ("fresh_bytes", stat.fresh_bytes.into()),
             ("warm_bytes", stat.warm_bytes.into()),

@@ -66,8 +66,10 @@ async fn assert_markers_are_found(cluster: &TestCluster, has_log: bool) {
     assert!(!find_marker(cluster, OVERWRITTEN_PAYLOAD).is_empty());
 }
 
+/// The value with `PAYLOAD` is compressible, so that only a decoded frame shows its marker.
 fn create_value(marker: &str, seed: u64) -> Bytes {
-    [marker.as_bytes(), &generate_data(seed, 20_000)].concat().into()
+    let mask = if marker == PAYLOAD { 0x3F } else { 0xFF };
+    marker.bytes().chain(generate_data(seed, 20_000).iter().map(|byte| byte & mask)).collect()
 }
 
 fn create_survivor(cluster: &TestCluster, seed: u64) -> (Group, Bytes) {
@@ -186,8 +188,9 @@ async fn erase_removes_deleted_objects_and_rewrites_only_their_packs() {
     let other = cluster.client.group("shared", "other");
     other.commit().put("kept", create_value(NAMESPACE, 3)).await.unwrap();
     other.move_to(Tier::Archive).await.unwrap();
-    let find_packs =
-        |marker: &str| find_files(cluster.archive().unwrap().data_directory(), marker.as_bytes());
+    let find_packs = |marker: &str| {
+        find_decoded_files(cluster.archive().unwrap().data_directory(), &[marker.as_bytes()])
+    };
     let intact_packs = find_packs(NAMESPACE);
     assert!(!intact_packs.is_empty() && !find_packs(PAYLOAD).is_empty());
     other.commit().append("trace", [PAYLOAD]).await.unwrap();

@@ -4,6 +4,7 @@ mod access;
 mod archive_latency;
 mod capacity;
 mod command_line;
+mod compression;
 mod demo;
 mod durability;
 mod erasure;

@@ -2,7 +2,7 @@
 //!
 //! | Step | Module | I/O |
 //! |---|---|---|
-//! | Hash the data and cut it into payloads | `values` | |
+//! | Hash the data, cut it into payloads and compress them | `values` | |
 //! | Write the copies of a large or streamed commit | `staging` | One round for each batch |
 //! | Prepare the entry | `entry` | |
 //! | Propose it | `proposal` | One round |
@@ -219,11 +219,13 @@ impl PendingCommit {
             let batch = std::mem::take(&mut last);
             Box::pin(staging.start_batch(target, permit.flow, batch, values)).await?;
         }
+        staging.complete_batches(0, values).await?;
+        last.compress_payloads(store, shard).await?;
         // A deletion may leave a marker without a value, unless the device itself is full.
         let is_exempt = limits::is_deletion(header)
             || (limits::has_deletions(header) && !store.segments.is_limited_by_device());
         let row_bytes = prost::Message::encoded_len(header) as u64;
-        if !is_exempt && row_bytes > values.as_slice().iter().map(|value| value.size).sum() {
+        if !is_exempt && row_bytes > values.sum_recorded_bytes() + last.size_bytes as u64 {
             store.wait_for_row_space(shard, row_bytes, || permit.release_call()).await?;
         }
         let attachment = match staging.is_empty() {
@@ -236,7 +238,6 @@ impl PendingCommit {
                 Box::pin(store.write_copies(shard, &last.writes, || permit.release_call())).await
             }
         };
-        staging.complete_batches(0, values).await?;
         values.record_batch(last, locations?);
         Ok((quota_reservation, attachment))
     }

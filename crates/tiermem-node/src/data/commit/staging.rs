@@ -46,7 +46,7 @@ impl Staging {
         &mut self,
         target: &CommitTarget,
         flow: FlowId,
-        batch: Batch,
+        mut batch: Batch,
         values: &mut Values,
     ) -> Result<()> {
         let (store, shard) = (target.node.store.clone(), target.shard.clone());
@@ -57,7 +57,11 @@ impl Staging {
         self.renew_pin();
         let write = run_with_deadline(get_deadline(), async move {
             let permit = store.admission.admit_step(Resource::Bulk, flow, cost).await;
-            let locations = permit.run_work(store.write_copies(&shard, &batch.writes, || ())).await;
+            let write_batch = async {
+                batch.compress_payloads(&store, &shard).await?;
+                store.write_copies(&shard, &batch.writes, || ()).await
+            };
+            let locations = permit.run_work(write_batch).await;
             pin.add(locations.iter().flatten().flatten());
             (batch, locations)
         });

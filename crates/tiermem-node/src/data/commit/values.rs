@@ -1,14 +1,15 @@
-//! Hashes the data of a commit and cuts it into payloads, without I/O.
+//! Hashes the data of a commit, cuts it into payloads and compresses them, without I/O.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tiermem_admission::BULK_STEP_BYTES;
-use tiermem_holder::{is_cacheable, select_lifetime};
+use tiermem_holder::{PayloadStore, is_cacheable, select_lifetime};
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{Location, Result, api, codec};
+use tiermem_replica::Shard;
 use tiermem_shard::search::NewDocument;
 use tiermem_shard::{NewPayload, ObjectKind};
 use tiermem_storage::Payload;
@@ -40,7 +41,19 @@ pub(in crate::data) struct Value {
 pub(super) struct Batch {
     owners: Vec<usize>,
     pub writes: Vec<SegmentWrite>,
+    /// One for each of `writes`, once they have been compressed.
+    uncompressed_sizes: Vec<Option<u32>>,
     pub size_bytes: usize,
+}
+
+impl Batch {
+    /// Converts `writes` and `size_bytes` to stored bytes. It must precede any write of the batch.
+    pub async fn compress_payloads(&mut self, store: &PayloadStore, shard: &Shard) -> Result<()> {
+        let payloads = self.writes.iter_mut().map(|write| &mut write.payload).collect();
+        self.uncompressed_sizes = store.compress_payloads(shard, payloads).await?;
+        self.size_bytes = self.writes.iter().map(|write| write.payload.data.len()).sum();
+        Ok(())
+    }
 }
 
 /// The data of one commit.
@@ -89,6 +102,12 @@ impl Values {
     /// The puts, then the appends.
     pub fn as_slice(&self) -> &[Value] {
         &self.values
+    }
+
+    /// The stored size of the payloads of all recorded batches.
+    pub(super) fn sum_recorded_bytes(&self) -> u64 {
+        let payloads = self.values.iter().flat_map(|value| &value.payloads);
+        payloads.map(|payload| u64::from(payload.size)).sum()
     }
 
     /// Returns the values, and the payloads to write through to DRAM.
@@ -208,12 +227,21 @@ impl Values {
 
     /// Adds the payloads of `batch` to their values. Batches must be recorded in order.
     pub(super) fn record_batch(&mut self, batch: Batch, locations: Vec<Vec<Location>>) {
+        let mut uncompressed_sizes = batch.uncompressed_sizes.into_iter();
         for ((owner, write), locations) in batch.owners.into_iter().zip(batch.writes).zip(locations)
         {
             let (value, payload) = (&mut self.values[owner], write.payload);
             let (id, checksum, size) = (payload.id, payload.checksum, payload.data.len() as u32);
             let inline_data = locations.is_empty().then(|| payload.data.clone());
-            value.payloads.push(NewPayload { id, size, checksum, locations, inline_data });
+            let uncompressed_size = uncompressed_sizes.next().flatten();
+            value.payloads.push(NewPayload {
+                id,
+                size,
+                checksum,
+                locations,
+                inline_data,
+                uncompressed_size,
+            });
             if self.cached_bytes < MAX_CACHED_BYTES && is_cacheable(value.kind, size) {
                 self.cached_bytes += payload.data.len();
                 self.cached.push(payload);

@@ -105,8 +105,8 @@ impl Reader {
         Ok(parts.inspect(|_| self.record_touch(&record, &stale_slots)))
     }
 
-    /// Adds the copies that a promotion has made since the read was planned. Returns the bytes that
-    /// must still come from the archive.
+    /// Adds the copies that a promotion has made since the read was planned. Returns the logical
+    /// bytes that must still come from the archive.
     fn update_locations(&self, slices: &mut [Slice], record: &GroupRecord) -> Result<u64> {
         let Self { node, shard, group, .. } = self;
         let ids: Vec<_> = slices.iter().map(|slice| slice.payload.id).collect();
@@ -123,7 +123,7 @@ impl Reader {
                 slice.payload = current;
             }
             if super::is_only_in_archive(&slice.payload) {
-                missing_bytes += u64::from(slice.payload.size);
+                missing_bytes += u64::from(slice.payload.get_logical_size());
             }
         }
         Ok(missing_bytes)

@@ -42,7 +42,7 @@ pub(super) struct PlanSource {
 
 fn compute_slice_cost(slice: &Slice) -> u32 {
     let min_cost = if is_only_in_archive(&slice.payload) { 0 } else { MIN_PAYLOAD_COST };
-    slice.payload.size.max(min_cost)
+    slice.payload.get_logical_size().max(min_cost)
 }
 
 fn compute_cost(slices: &[Slice]) -> u64 {
@@ -84,17 +84,25 @@ impl Reader {
         let (mut payloads, mut selections) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (index, slice) in slices.into_iter().enumerate() {
             let ranges = selections.entry(slice.payload.id).or_default();
-            ranges.push((index, slice.range.start as usize..slice.range.end as usize));
+            ranges.push((index, slice.range.clone()));
             if ranges.len() == 1 {
-                payloads.push(Slice { range: 0..slice.payload.size, ..slice });
+                payloads.push(slice);
+            }
+        }
+        for Slice { payload, range: covered, .. } in &mut payloads {
+            for (_, range) in &selections[&payload.id] {
+                *covered = covered.start.min(range.start)..covered.end.max(range.end);
             }
         }
         for window in split_windows(payloads, WINDOW_BYTES) {
-            let ids: Vec<PayloadId> = window.iter().map(|slice| slice.payload.id).collect();
+            let starts: Vec<(PayloadId, u32)> =
+                window.iter().map(|slice| (slice.payload.id, slice.range.start)).collect();
             let Some(values) = self.fetch_in_steps(window, source).await? else { return Ok(None) };
-            for (id, data) in ids.iter().zip(values) {
+            for ((id, start), data) in starts.iter().zip(values) {
                 for (index, range) in &selections[id] {
-                    parts[*index] = Bytes::copy_from_slice(&data[range.clone()]);
+                    parts[*index] = Bytes::copy_from_slice(
+                        &data[(range.start - start) as usize..][..range.len()],
+                    );
                 }
             }
         }

@@ -80,6 +80,8 @@ function renderTiles({ totals, health }, points) {
     sumValues(recent.map(({ counters }) => counters[key])) / sumValues(recent.map((p) => p.seconds)) || 0);
   getElement("tiles").replaceChildren(
     ...tiers,
+    createShardTile(createTitle("Logical size"), formatBytes(totals.logical_bytes),
+      `${formatBytes(totals.stored_bytes)} stored`),
     createShardTile(createTitle("Monthly cost"),
       formatDollars(sumValues(totals.monthly_costs) + totals.backup_monthly_cost),
       `three copies: ${formatDollars(totals.three_copy_monthly_cost)}`),
@@ -252,6 +254,7 @@ function listExplanationRows(explanation) {
     ["Reason", explanation.description],
     ["Idle", formatDuration(explanation.idle_time_us / 1e6)],
     ["Size", ["fresh", "warm", "cold"].map((name, i) => `${formatBytes(payloadBytes[i])} ${name}`).join(", ")],
+    ["Compression", `${formatBytes(sumValues(payloadBytes))} logical, ${formatBytes(explanation.stored_bytes)} stored`],
     ["Cost", `${formatDollars(sumValues(explanation.monthly_costs))} a month`],
     ["Moves", plannedMoves.join(", then ") || "none planned"],
     target && ["Target", `${targetText}, set for the ${explanation.target_scope}`],

@@ -281,6 +281,7 @@ fn commit_write(state: &mut State, write: usize) {
             checksum: 0,
             locations,
             inline_data: None,
+            uncompressed_size: None,
         }],
         document: None,
     };

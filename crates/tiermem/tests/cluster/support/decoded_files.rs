@@ -1,4 +1,4 @@
-//! Searches files together with their decompressed blocks. Segments and the Raft log have none.
+//! Searches files together with their decompressed blocks and frames.
 
 use std::path::{Path, PathBuf};
 
@@ -51,6 +51,7 @@ pub fn find_decoded_files(directory: &Path, patterns: &[&[u8]]) -> Vec<PathBuf> 
         if find(&content, b"/backups/").is_some() {
             parts.extend(decompress_backup_blocks(&content));
         }
+        parts.extend(tiermem_compression::decompress_embedded_frames(&content));
         parts.push(content);
         parts.iter().any(|part| patterns.iter().any(|pattern| find(part, pattern).is_some()))
     });

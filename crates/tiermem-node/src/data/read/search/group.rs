@@ -227,7 +227,7 @@ impl Reader {
     /// Selects all bytes of the payload in `slot`.
     pub(super) fn select_payload(&self, rows: &Keyspace, slot: Slot) -> Result<Option<Slice>> {
         let payload = self.node.member.check_index(query::get_payload(rows, &self.group, slot))?;
-        Ok(payload.map(|payload| Slice { slot, range: 0..payload.size, payload }))
+        Ok(payload.map(|payload| Slice { slot, range: 0..payload.get_logical_size(), payload }))
     }
 
     fn touch_span(&self, span: &PageSpan) -> Result<()> {

@@ -217,6 +217,13 @@ impl Reader {
         let permit = node.store.admission.admit_step(Resource::Bulk, self.flow, size.into()).await;
         let mut copies =
             permit.run_work(node.store.replicate(shard, &writes, get_copy_count(), &[])).await?;
-        Ok(NewPayload { id, size, checksum, locations: copies.remove(0), inline_data: None })
+        Ok(NewPayload {
+            id,
+            size,
+            checksum,
+            locations: copies.remove(0),
+            inline_data: None,
+            uncompressed_size: None,
+        })
     }
 }
