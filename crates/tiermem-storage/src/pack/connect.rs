@@ -96,12 +96,13 @@ pub fn connect_private(url: &str, service: PrivateService<'_>) -> Result<Arc<dyn
             reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls_config.clone());
         Ok(client.resolve(server_name, address))
     };
-    let builder = AmazonS3Builder::new()
+    let settings = Settings::new([]);
+    let builder = (settings.create_builder()?)
         .with_endpoint(format!("https://{server_name}:{}", address.port()))
         .with_access_key_id(key_id)
         .with_secret_access_key(secret_key);
     let connector = create_connector(configure_client, &address.to_string())?;
-    open_bucket(builder, connector, url, &Settings::new([]), false)
+    open_bucket(builder, connector, url, &settings, false)
 }
 
 fn install_crypto_provider() {

@@ -6,8 +6,9 @@ use reqwest::{Method, StatusCode};
 use tiermem_archive::{FAULTS_PATH, STATS_PATH};
 use tiermem_client::api::admin_client::AdminClient;
 use tiermem_client::api::memory_client::MemoryClient;
+use tiermem_proto::{BootId, Epoch, PackId, ShardId};
 use tiermem_security::{Connector, Credentials, SERVER_NAME};
-use tiermem_storage::pack::{PrivateService, connect_private};
+use tiermem_storage::pack::{PackBuilder, PackStore, PrivateService, connect_private};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -69,7 +70,7 @@ async fn archive_requires_tls_and_its_keys() {
     let secure = SecureCluster::start().await;
     let address = secure.cluster.archive().unwrap().endpoint();
     let (key_id, secret) = secure.credentials.derive_archive_keys();
-    let list_objects = async |secret_key: &str| {
+    let connect_store = |secret_key: &str| {
         let service = PrivateService {
             address: address.parse().unwrap(),
             server_name: SERVER_NAME,
@@ -77,10 +78,17 @@ async fn archive_requires_tls_and_its_keys() {
             key_id,
             secret_key,
         };
-        connect_private("s3://tiermem", service).unwrap().list_with_delimiter(None).await
+        connect_private("s3://tiermem", service).unwrap()
     };
+    let list_objects = async |secret_key| connect_store(secret_key).list_with_delimiter(None).await;
     list_objects(secret.expose()).await.unwrap();
     assert!(list_objects("another secret").await.unwrap_err().to_string().contains("403"));
+
+    // A signed upload has a checksum too, so it is not read back.
+    let packs = PackStore::new(connect_store(secret.expose()), BootId::default());
+    let pack = PackId { shard: ShardId(1), epoch: Epoch(1), boot: BootId::default(), ordinal: 0 };
+    packs.upload(pack, PackBuilder::default()).await.unwrap();
+    assert_eq!(packs.get_traffic().downloaded_bytes, 0);
 
     let http = create_http_client(&secure.credentials);
     assert!(http.get(format!("http://{address}{STATS_PATH}")).send().await.is_err());
