@@ -6,6 +6,7 @@
 
 pub(crate) mod churn;
 pub(crate) mod dataset;
+mod disk_probe;
 mod io;
 mod monitor;
 mod plan;
@@ -232,13 +233,16 @@ impl<'a> Run<'a> {
         };
         let probes = probes.generate_requests(SmallRng::from_rng(&mut rng), cancellation.clone());
         let requests = traffic.generate_requests(rng, cancellation.clone());
-        let (operations, probes, milestones) = tokio::try_join!(requests, probes, async {
-            let _guard = cancellation.drop_guard_ref();
-            self.run_periods(&mut monitor).await
-        })?;
+        let disk_reads =
+            disk_probe::measure_disk_reads(monitor.data_directory, cancellation.clone());
+        let (operations, probes, disk_reads, milestones) =
+            tokio::try_join!(requests, probes, disk_reads, async {
+                let _guard = cancellation.drop_guard_ref();
+                self.run_periods(&mut monitor).await
+            })?;
         self.verify_data().await?;
         let rates = (saturation_rate, turn_rate);
-        let history = History::new([operations, probes].concat());
+        let history = History::new([operations, probes, disk_reads].concat());
         Ok(self.build_report(&history, &monitor.samples, &milestones, &history_sample, rates))
     }
 

@@ -78,6 +78,7 @@ impl History {
             tcp_comparisons: Subject::ALL.into_iter().filter_map(compare_with_tcp).collect(),
             recall: self.summarize_latency(OperationKind::Recall, period.clone()),
             commit: self.summarize_latency(OperationKind::Commit, period.clone()),
+            disk_read: self.summarize_latency(OperationKind::DiskRead, period.clone()),
             month_old: self.summarize_latency(OperationKind::MonthOldRead, period),
             month_old_read_count: month_old_reads.count(),
             disk_recall_fraction: disk_recall_count as f64 / recall_count.max(1) as f64,
@@ -127,7 +128,9 @@ impl History {
         }
         let recovered = (kill_time + RECOVERY_LIMIT).min(period.end)..period.end;
         let recovered = self.summarize_latency(OperationKind::MonthOldRead, recovered);
+        let degraded = failover.end.min(period.end)..period.end;
         FailureReport {
+            recall_p99_ms: self.summarize_latency(OperationKind::Recall, degraded).p99_ms,
             recovered_month_old_p99_ms: recovered.p99_ms,
             slow_month_old_read_counts,
             resume_ms: stalls[0].max(stalls[1]),
@@ -145,6 +148,7 @@ pub struct PeriodReport {
     pub duration_s: f64,
     pub recall: LatencySummary,
     pub commit: LatencySummary,
+    pub disk_read: LatencySummary,
     pub month_old: LatencySummary,
     pub month_old_read_count: usize,
     pub disk_recall_fraction: f64,
@@ -193,6 +197,8 @@ pub struct TimelinePoint {
 #[derive(Debug, Serialize)]
 pub struct FailureReport {
     resume_ms: f64,
+    /// The recalls from `FAILOVER_WINDOW` after the kill on.
+    recall_p99_ms: f64,
     /// The reads from `RECOVERY_LIMIT` after the kill on.
     recovered_month_old_p99_ms: f64,
     month_old_read_count: usize,
@@ -268,7 +274,13 @@ impl fmt::Display for WaveReport {
                 period.commit.p50_ms,
                 period.commit.p99_ms
             )?;
-            period.device.iter().try_for_each(|traffic| writeln!(formatter, "  {traffic}"))?;
+            if let Some(traffic) = &period.device {
+                let LatencySummary { p99_ms, max_ms, .. } = period.disk_read;
+                writeln!(
+                    formatter,
+                    "  {traffic}; read p99 {p99_ms:.2} ms, maximum {max_ms:.0} ms"
+                )?;
+            }
             period.tcp_comparisons.iter().try_for_each(|row| writeln!(formatter, "  {row}"))?;
         }
         let (ratio, window_ratio) = (self.wave_p99_ratio, self.max_window_p99_ratio);
@@ -304,10 +316,11 @@ impl fmt::Display for WaveReport {
         if let Some(failure) = &self.node_failure {
             writeln!(
                 formatter,
-                "node killed: requests resumed within {:.0} ms; {} of {} month-old reads took over \
-                 {MONTH_OLD_REQUIREMENT:?}, none after {:.0} s; their p99 after {RECOVERY_LIMIT:?} \
-                 is {:.1} ms",
+                "node killed: requests resumed within {:.0} ms; recall p99 {:.2} ms after {FAILOVER_WINDOW:?}; \
+                 {} of {} month-old reads took over {MONTH_OLD_REQUIREMENT:?}, none after {:.0} s; \
+                 their p99 after {RECOVERY_LIMIT:?} is {:.1} ms",
                 failure.resume_ms,
+                failure.recall_p99_ms,
                 failure.slow_month_old_read_count,
                 failure.month_old_read_count,
                 failure.last_slow_month_old_read_s.unwrap_or(0.0).ceil(),

@@ -30,6 +30,8 @@ pub enum OperationKind {
     MonthOldRead,
     Probe(Subject),
     TcpExchange(Subject),
+    /// A read that the generator sends to the disk of the nodes.
+    DiskRead,
     /// A turn or a read of a file that has returned an error.
     Failure,
 }
