@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::AppliedState;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_storage::index::{Direction, Index, IndexRead, WriteBatch};
-use tiermem_storage::scheduler::Priority;
 use tiermem_transport::{Lane, PeerCall, split_by_size};
 use tokio::time::Instant;
 
@@ -105,7 +104,7 @@ impl ReplicaHost {
 
     /// Waits until foreground latency permits another step, and lets the waiting requests run.
     async fn pace_snapshot_step(&self) {
-        self.segments.scheduler().acquire(Priority::Repair, STEP_CHARGE_BYTES).await;
+        self.segments.scheduler().acquire_step(STEP_CHARGE_BYTES).await;
         tokio::task::yield_now().await;
     }
 

@@ -32,6 +32,13 @@ use pacer::Pacer;
 
 /// The largest background request. A foreground request waits behind at most one.
 pub const CHUNK_BYTES: u64 = 256 << 10;
+/// The bytes that one truncation frees. A foreground request waits behind their discard.
+pub(crate) const DELETION_STEP_BYTES: u64 = 1 << 20;
+/// A wave frees two bytes for each that it uploads, so deletion must be over twice as fast. At three times
+/// the rate, its discards doubled the p99 of commits.
+const DELETION_STEP_CHARGE_BYTES: u64 = DELETION_STEP_BYTES * 4 / 9;
+/// A longer pause between two chunks ends a series of uploads.
+const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The charge for a small request, whose cost is not its size.
 const MIN_CHARGE_BYTES: u64 = 16 << 10;
 /// The charge for one step of CPU work.
@@ -109,8 +116,20 @@ pub struct Scheduler {
     budget_queues: [tokio::sync::Mutex<()>; BUDGET_COUNT],
 }
 
-/// The rank of a waiter: its arrival time, delayed by its priority, and its arrival number.
-type Rank = (Instant, u64);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// The arrival time of a chunk, delayed by its priority, and its arrival number.
+    position: (Instant, u64),
+    /// The arrival number of a step, which follows the chunk at `position`.
+    step_number: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Work {
+    Chunk(Priority),
+    /// See [`Scheduler::acquire_step`].
+    Step,
+}
 
 struct State {
     mode: SchedulerMode,
@@ -121,6 +140,7 @@ struct State {
     budget_pacers: [Pacer; BUDGET_COUNT],
     in_flight_bytes: u64,
     admitted_bytes: u64,
+    last_paced_upload_time: Option<Instant>,
 }
 
 enum Decision {
@@ -141,6 +161,7 @@ impl Default for Scheduler {
             budget_pacers: std::array::from_fn(|_| Pacer::new(now)),
             in_flight_bytes: 0,
             admitted_bytes: 0,
+            last_paced_upload_time: None,
         };
         Self { state: Mutex::new(state), budget_queues: Default::default() }
     }
@@ -153,15 +174,20 @@ impl Scheduler {
         let mut remaining_bytes = if priority == Priority::Foreground { 0 } else { bytes };
         while remaining_bytes > 0 {
             let chunk_bytes = remaining_bytes.min(CHUNK_BYTES);
-            self.wait_for_admission(priority, chunk_bytes, 0).await;
+            self.wait_for_admission(Work::Chunk(priority), chunk_bytes, 0).await;
             remaining_bytes -= chunk_bytes;
         }
     }
 
+    /// As [`Self::acquire`], for one of the many steps that a task takes in sequence. However long the queue
+    /// is, a step waits behind at most one chunk.
+    pub async fn acquire_step(&self, bytes: u64) {
+        self.wait_for_admission(Work::Step, bytes, 0).await;
+    }
+
     /// Waits until background work may use the CPU for another step of well under a millisecond.
-    /// A step goes ahead of queued chunks, because a task takes many in sequence.
     pub async fn acquire_cpu_step(&self) {
-        self.acquire(Priority::Repair, CPU_STEP_BYTES).await;
+        self.acquire_step(CPU_STEP_BYTES).await;
     }
 
     /// Waits until work that costs `bytes` of `budget` may start.
@@ -171,6 +197,19 @@ impl Scheduler {
             let Some(deadline) = self.state.lock().try_spend_budget(budget, bytes) else { return };
             tokio::time::sleep_until(deadline).await;
         }
+    }
+
+    /// Waits until [`DELETION_STEP_BYTES`] may be freed.
+    pub(crate) async fn acquire_deletion_step(&self) {
+        self.acquire_budget(Budget::Deletion, DELETION_STEP_CHARGE_BYTES).await;
+    }
+
+    /// Whether uploads are running beside foreground load.
+    pub(crate) fn has_paced_uploads(&self) -> bool {
+        self.state
+            .lock()
+            .last_paced_upload_time
+            .is_some_and(|time| time.elapsed() < UPLOAD_IDLE_TIMEOUT)
     }
 
     /// Reports the latency of one foreground operation.
@@ -229,7 +268,7 @@ impl Scheduler {
         request: impl Future<Output = T>,
     ) -> T {
         let charged_bytes = bytes.clamp(MIN_CHARGE_BYTES, CHUNK_BYTES);
-        self.wait_for_admission(priority, charged_bytes, charged_bytes).await;
+        self.wait_for_admission(Work::Chunk(priority), charged_bytes, charged_bytes).await;
         let _in_flight = InFlightGuard { scheduler: self, bytes: charged_bytes };
         let start_time = Instant::now();
         let output = request.await;
@@ -237,12 +276,11 @@ impl Scheduler {
         output
     }
 
-    async fn wait_for_admission(&self, priority: Priority, bytes: u64, in_flight_bytes: u64) {
+    async fn wait_for_admission(&self, work: Work, bytes: u64, in_flight_bytes: u64) {
         let notify = Arc::new(Notify::new());
         let waiter = {
             let mut state = self.state.lock();
-            state.arrival_count += 1;
-            let rank = (Instant::now() + priority.get_queueing_penalty(), state.arrival_count);
+            let rank = state.assign_rank(work);
             state.waiters.insert(rank, notify.clone());
             WaiterGuard { scheduler: self, rank }
         };
@@ -258,6 +296,22 @@ impl Scheduler {
 }
 
 impl State {
+    fn assign_rank(&mut self, work: Work) -> Rank {
+        self.arrival_count += 1;
+        let (now, number) = (Instant::now(), self.arrival_count);
+        let get_position = |priority: Priority| (now + priority.get_queueing_penalty(), number);
+        match work {
+            Work::Chunk(priority) => Rank { position: get_position(priority), step_number: None },
+            Work::Step => {
+                let own_position = get_position(Priority::Repair);
+                let first_chunk = self.waiters.keys().find(|rank| rank.step_number.is_none());
+                let position =
+                    first_chunk.map_or(own_position, |rank| rank.position.min(own_position));
+                Rank { position, step_number: Some(number) }
+            }
+        }
+    }
+
     fn try_admit(&mut self, rank: Rank, bytes: u64, in_flight_bytes: u64) -> Decision {
         let is_enabled = self.mode != SchedulerMode::Off;
         if is_enabled && self.waiters.keys().next() != Some(&rank) {
@@ -297,8 +351,10 @@ impl State {
                 if let Err(time) = pacer.try_admit(compute_cost(bytes, rate), slowdown, now) {
                     return Some(time);
                 }
-                if matches!(budget, Budget::IndexChange) {
-                    self.controller.record_index_charge(bytes);
+                match budget {
+                    Budget::Upload => self.last_paced_upload_time = Some(now),
+                    Budget::IndexChange => self.controller.record_index_charge(bytes),
+                    Budget::Deletion => {}
                 }
                 None
             }

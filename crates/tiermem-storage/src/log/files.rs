@@ -14,8 +14,8 @@ use crate::disk::{Durability, FileName, allows_reservation};
 use crate::scheduler::{Budget, CHUNK_BYTES, Priority, Scheduler};
 use crate::{Result, StorageError};
 
-/// The work of the log is a sequence of small steps, so each one goes ahead of the queued chunks.
-pub(super) const PRIORITY: Priority = Priority::Repair;
+/// A file is filled in a sequence of small writes, so each one goes ahead of the chunks of migrations.
+const PRIORITY: Priority = Priority::Repair;
 const PREPARED_FILE_COUNT: usize = 2;
 /// The log may have this many files, beside those for two copies of its live records. They must hold what is
 /// written between two truncations, so that few entries are ever copied.

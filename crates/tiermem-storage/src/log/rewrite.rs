@@ -7,7 +7,7 @@
 use tiermem_proto::ShardId;
 
 use super::DiskLog;
-use super::files::{PRIORITY, retry_transient_errors};
+use super::files::retry_transient_errors;
 use crate::scheduler::Scheduler;
 use crate::{Result, StorageError};
 
@@ -65,7 +65,7 @@ impl DiskLog {
             }
             match scheduler {
                 Some(scheduler) if copied_bytes > 0 => {
-                    scheduler.acquire(PRIORITY, copied_bytes).await;
+                    scheduler.acquire_step(copied_bytes).await;
                 }
                 _ => tokio::task::yield_now().await,
             }

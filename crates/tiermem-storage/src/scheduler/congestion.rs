@@ -34,6 +34,8 @@ pub(super) struct Window {
     pub permitted_rate: f64,
     /// Foreground operations stalled while background work was running.
     pub has_stalls: bool,
+    /// The stalls have the pattern of a quota, which the traffic therefore measures.
+    pub is_throttled: bool,
 }
 
 struct Limit {
@@ -89,13 +91,16 @@ impl CongestionLimit {
         {
             return;
         }
+        let has_other_cause =
+            self.windows.iter().any(|window| window.has_stalls && !window.is_throttled);
         let windows = self.windows.drain(..).skip_while(|window| !window.has_stalls);
         let (bytes, seconds) = windows.fold((0.0, 0.0), |(bytes, seconds), window| {
             (bytes + window.background_bytes, seconds + window.seconds)
         });
         // A stall with another cause also stops background work, so its traffic may be far too low.
-        let congested_rate =
-            (bytes / seconds).max(window.permitted_rate * DECREASE_FACTOR).min(self.get_rate());
+        let min_traffic =
+            if has_other_cause { window.permitted_rate * DECREASE_FACTOR } else { 0.0 };
+        let congested_rate = (bytes / seconds).max(min_traffic).min(self.get_rate());
         let growth = (self.limit.as_ref())
             .filter(|limit| RECURRENCE_FACTORS.contains(&(limit.rate / limit.congested_rate)))
             .map_or(INITIAL_GROWTH, |limit| (limit.growth / GROWTH_BACKOFF).max(MIN_GROWTH));
@@ -122,6 +127,7 @@ mod tests {
                 foreground_rate: 200.0,
                 permitted_rate: 40.0,
                 has_stalls: true,
+                is_throttled: false,
             };
             limit.record_window(window, 1.0);
             let foreground_rate = later_foreground_rate;

@@ -30,6 +30,11 @@ const MIN_BASELINE_SAMPLE_COUNT: usize = 32;
 const MAX_BASELINE_SAMPLE_COUNT: usize = 2048;
 /// The most samples that one window adds to the baseline, so that it spans many windows.
 const MAX_WINDOW_SAMPLE_COUNT: usize = 128;
+/// A threshold above this multiple of its median over `HISTORY_DURATION` is replaced by that median. A stall
+/// just before a wave would otherwise make the interference of that wave look normal.
+const MAX_HISTORY_FACTOR: f64 = 1.25;
+const HISTORY_DURATION: Duration = Duration::from_secs(30);
+const HISTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// The relative increase of the rate after a window without a slow operation.
 const GAIN: f64 = 0.05;
 /// Limits the decrease after one window, because many latency spikes have other causes.
@@ -41,6 +46,11 @@ const URGENT_RATE_FACTOR: f64 = 3.0;
 /// A disk request has stalled if it takes this multiple of the median of its baseline, and `MIN_STALL`.
 const STALL_FACTOR: u32 = 20;
 const MIN_STALL: Duration = Duration::from_millis(40);
+/// A device at its bandwidth quota is fast for most requests, and then holds all for the rest of a period.
+/// A window is *throttled* if a background request took this long, and so did `STALL_FRACTION` of the reads.
+const MIN_THROTTLE_DELAY: Duration = Duration::from_millis(10);
+/// A device is slow for another reason if over this fraction of the background requests is delayed.
+const MAX_THROTTLED_FRACTION: f64 = 0.25;
 /// A window has stalls if this fraction of the operations of one class have stalled.
 const STALL_FRACTION: f64 = 0.05;
 /// A window is quiet if recent background traffic is below this fraction of the floor, and
@@ -94,12 +104,16 @@ struct ClassState {
     baseline: VecDeque<Duration>,
     /// For each of `TAIL_FRACTIONS`, the latency above which an operation is slow.
     thresholds: Option<[Duration; 2]>,
-    /// It derives from the median, because other nodes on the disk can put stalls into a baseline.
-    stall_threshold: Option<Duration>,
+    /// The thresholds of recent baselines, oldest first.
+    history: VecDeque<(Instant, [Duration; 2])>,
+    /// Stalls are measured against it, because other nodes on the disk can put stalls into a baseline.
+    median: Option<Duration>,
     window_samples: Vec<Duration>,
     sample_count: usize,
     slow_counts: [usize; 2],
     stall_count: usize,
+    /// As `stall_count`, with `MIN_THROTTLE_DELAY` in place of `MIN_STALL`.
+    delayed_count: usize,
 }
 
 impl ClassState {
@@ -116,7 +130,7 @@ impl ClassState {
         self.stall_count as f64 > self.sample_count as f64 * STALL_FRACTION
     }
 
-    fn extend_baseline(&mut self, tolerance: f64) {
+    fn extend_baseline(&mut self, tolerance: f64, now: Instant) {
         if self.window_samples.is_empty() {
             return;
         }
@@ -125,14 +139,38 @@ impl ClassState {
         if self.baseline.len() >= MIN_BASELINE_SAMPLE_COUNT {
             let mut samples = Vec::from(self.baseline.clone());
             let middle_index = samples.len() / 2;
-            let median = *samples.select_nth_unstable(middle_index).1;
-            self.stall_threshold = Some(MIN_STALL.max(median * STALL_FACTOR));
-            self.thresholds = Some(TAIL_FRACTIONS.map(|fraction| {
+            self.median = Some(*samples.select_nth_unstable(middle_index).1);
+            let thresholds = TAIL_FRACTIONS.map(|fraction| {
                 let index = ((1.0 - fraction) * samples.len() as f64) as usize;
                 samples.select_nth_unstable(index).1.mul_f64(tolerance)
-            }));
+            });
+            self.thresholds = Some(self.limit_by_history(thresholds, now));
         }
     }
+
+    fn limit_by_history(&mut self, thresholds: [Duration; 2], now: Instant) -> [Duration; 2] {
+        self.history.retain(|(time, _)| now - *time < HISTORY_DURATION);
+        if self.history.back().is_none_or(|(time, _)| now - *time >= HISTORY_INTERVAL) {
+            self.history.push_back((now, thresholds));
+        }
+        std::array::from_fn(|index| {
+            let mut values = Vec::from_iter(self.history.iter().map(|(_, old)| old[index]));
+            let median = *values.select_nth_unstable(self.history.len() / 2).1;
+            if thresholds[index] > median.mul_f64(MAX_HISTORY_FACTOR) {
+                median
+            } else {
+                thresholds[index]
+            }
+        })
+    }
+}
+
+/// The background disk requests of a window.
+#[derive(Default)]
+struct Transfers {
+    duration: Duration,
+    count: usize,
+    delayed_count: usize,
 }
 
 pub(super) struct RateController {
@@ -155,7 +193,7 @@ pub(super) struct RateController {
     /// Limits only the rate above the floor, where any stall counts.
     surplus_limit: CongestionLimit,
     window_start: Instant,
-    window_transfer_time: Duration,
+    window_transfers: Transfers,
     window_bytes: u64,
     /// The charges for index changes. The traffic of a window is the larger of the two sums.
     window_index_bytes: u64,
@@ -182,7 +220,7 @@ impl RateController {
             floor_limit: CongestionLimit::new(3),
             surplus_limit: CongestionLimit::new(1),
             window_start: now,
-            window_transfer_time: Duration::ZERO,
+            window_transfers: Transfers::default(),
             window_bytes: 0,
             window_index_bytes: 0,
             window_foreground_bytes: 0,
@@ -247,7 +285,17 @@ impl RateController {
 
     /// Reports the time that one background disk request took.
     pub fn record_transfer(&mut self, duration: Duration) {
-        self.window_transfer_time += duration;
+        self.window_transfers.duration += duration;
+        self.window_transfers.count += 1;
+        self.window_transfers.delayed_count += usize::from(duration >= MIN_THROTTLE_DELAY);
+    }
+
+    fn is_throttled(&self) -> bool {
+        let Transfers { count, delayed_count, .. } = self.window_transfers;
+        let reads = &self.classes[LatencyClass::Read as usize].1;
+        delayed_count > 0
+            && delayed_count as f64 <= count as f64 * MAX_THROTTLED_FRACTION
+            && reads.delayed_count as f64 > reads.sample_count as f64 * STALL_FRACTION
     }
 
     pub fn record_latency(&mut self, class: LatencyClass, latency: Duration, now: Instant) {
@@ -269,15 +317,19 @@ impl RateController {
         {
             *count += usize::from(latency > *threshold);
         }
-        let has_stalled = class != LatencyClass::Request
-            && state.stall_threshold.is_some_and(|threshold| latency >= threshold);
-        state.stall_count += usize::from(has_stalled);
+        if class != LatencyClass::Request
+            && state.median.is_some_and(|median| latency >= median * STALL_FACTOR)
+        {
+            state.stall_count += usize::from(latency >= MIN_STALL);
+            state.delayed_count += usize::from(latency >= MIN_THROTTLE_DELAY);
+        }
     }
 
     fn advance_window(&mut self, now: Instant) {
         let elapsed = now - self.window_start;
         let sample_count: usize = self.classes.iter().map(|(_, state)| state.sample_count).sum();
-        let has_stalls = self.classes.iter().any(|(_, state)| state.has_stalls());
+        let is_throttled = self.is_throttled();
+        let has_stalls = is_throttled || self.classes.iter().any(|(_, state)| state.has_stalls());
         let is_complete = self.is_probing || has_stalls || sample_count >= WINDOW_SAMPLE_COUNT;
         if self.is_fixed || elapsed < if is_complete { MIN_WINDOW } else { MAX_WINDOW } {
             return;
@@ -290,7 +342,7 @@ impl RateController {
         self.foreground_traffic +=
             (foreground_traffic - self.foreground_traffic) * seconds.min(1.0);
         let is_idle = traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION
-            && self.window_transfer_time < elapsed.mul_f64(QUIET_FRACTION);
+            && self.window_transfers.duration < elapsed.mul_f64(QUIET_FRACTION);
         let has_stalls = has_stalls && !is_idle && !self.is_probing;
         self.update_limits(Window {
             seconds,
@@ -298,6 +350,7 @@ impl RateController {
             foreground_rate: self.foreground_traffic,
             permitted_rate: self.get_rate(),
             has_stalls,
+            is_throttled,
         });
 
         let pressures = self.classes.iter().filter_map(|(_, state)| state.compute_pressure());
@@ -305,7 +358,7 @@ impl RateController {
         if is_idle || self.is_probing {
             self.last_quiet_time = now;
             for (class, state) in &mut self.classes {
-                state.extend_baseline(class.get_tolerance());
+                state.extend_baseline(class.get_tolerance(), now);
             }
             if is_idle {
                 // The next burst of background work starts slowly.
@@ -323,7 +376,7 @@ impl RateController {
         self.window_bytes = 0;
         self.window_index_bytes = 0;
         self.window_foreground_bytes = 0;
-        self.window_transfer_time = Duration::ZERO;
+        self.window_transfers = Transfers::default();
         for (_, state) in &mut self.classes {
             state.window_samples.clear();
             state.sample_count = 0;

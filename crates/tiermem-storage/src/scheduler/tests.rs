@@ -2,6 +2,7 @@ use std::cell::Cell;
 
 use bytesize::ByteSize;
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
@@ -113,6 +114,16 @@ fn baseline_follows_a_change_of_the_foreground_load() {
     assert!(rate > 500.0, "rate={rate}");
 }
 
+#[test]
+fn stall_before_a_wave_does_not_raise_its_rate() {
+    let now = &mut Instant::now();
+    let controller = &mut create_controller(*now, 50);
+    run_controller(controller, now, 10, false, |_| 1.0);
+    run_controller(controller, now, 3, false, |_| 3.0);
+    let rate = run_controller(controller, now, 15, true, |rate| 1.0 + rate / 200.0);
+    assert!((45.0..55.0).contains(&rate), "rate={rate}");
+}
+
 /// Runs `work` while a constant foreground latency is reported.
 async fn run_under_load<T>(scheduler: &Scheduler, work: impl Future<Output = T>) -> T {
     let report_latency = async {
@@ -182,6 +193,25 @@ async fn lowest_priority_is_not_starved() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn steps_alternate_with_a_backlog_of_repairs() {
+    let (scheduler, chunk_count) = (&Scheduler::default(), &Cell::new(0));
+    let repairs = FuturesUnordered::from_iter((0..1000).map(|_| async {
+        scheduler.acquire(Priority::Repair, CHUNK_BYTES).await;
+        chunk_count.update(|count| count + 1);
+    }));
+    let steps = async {
+        sleep(Duration::from_millis(10)).await;
+        let initial_count = chunk_count.get();
+        for _ in 0..20 {
+            scheduler.acquire_cpu_step().await;
+        }
+        chunk_count.get() - initial_count
+    };
+    let work = futures::future::join(repairs.count(), steps);
+    assert_eq!(run_under_load(scheduler, work).await, (1000, 20));
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancelled_chunks_do_not_block_the_queue() {
     let scheduler = Scheduler::default();
     let create_chunk =
@@ -231,6 +261,44 @@ async fn background_work_avoids_bursts_of_slow_syncs_and_keeps_its_rate() {
     let _ = timeout(Duration::from_secs(10), futures::future::join(report_syncs, run_chunks)).await;
     assert!(chunk_count.get() >= 780, "chunk_count={chunk_count:?}, expected 100 a second");
     assert!(burst_chunk_count.get() <= 16, "burst_chunk_count={burst_chunk_count:?}");
+}
+
+/// The device works as `io.max` of a cgroup: beyond its quota, requests wait for the next period of 100 ms.
+#[tokio::test(start_paused = true)]
+async fn default_rate_follows_the_quota_of_a_throttled_disk() {
+    for quota_mib in [42, 125] {
+        let (scheduler, start_time) = (&Scheduler::default(), Instant::now());
+        let (period_bytes, position) = ((quota_mib << 20) / 10, Cell::new(0));
+        let transfer = async |bytes: u64| {
+            let period_index = start_time.elapsed().as_millis() as u64 / 100;
+            position.set(position.get().max(period_index * period_bytes) + bytes);
+            let start_ms = position.get() / period_bytes * 100;
+            if start_ms > period_index * 100 {
+                tokio::time::sleep_until(start_time + Duration::from_millis(start_ms)).await;
+            }
+        };
+        let (wave_start, wave_seconds) = (start_time + Duration::from_secs(2), 120);
+        let (wave_bytes, slow_count) = (Cell::new(0), Cell::new(0));
+        let ticks = futures::stream::repeat(()).then(|()| sleep(Duration::from_millis(5)));
+        let reads = ticks.for_each_concurrent(None, async |()| {
+            let read_time = Instant::now();
+            scheduler.run_foreground(LatencyClass::Read, 16 << 10, transfer(16 << 10)).await;
+            slow_count.update(|count| count + u64::from(read_time.elapsed().as_millis() >= 10));
+        });
+        let wave = async {
+            tokio::time::sleep_until(wave_start).await;
+            loop {
+                scheduler.run_chunk(Priority::Demotion, CHUNK_BYTES, transfer(CHUNK_BYTES)).await;
+                wave_bytes.update(|bytes| bytes + CHUNK_BYTES);
+            }
+        };
+        let end_time = wave_start + Duration::from_secs(wave_seconds);
+        let _ = tokio::time::timeout_at(end_time, futures::future::join(reads, wave)).await;
+        let quota_share = wave_bytes.get() as f64 / MIB / (wave_seconds * quota_mib) as f64;
+        let slow_share = slow_count.get() as f64 / (wave_seconds * 200) as f64;
+        println!("quota_mib={quota_mib}, quota_share={quota_share:.2}, slow_share={slow_share:.4}");
+        assert!(quota_share > 0.5 && slow_share < 0.01, "quota_mib={quota_mib}");
+    }
 }
 
 #[test]
