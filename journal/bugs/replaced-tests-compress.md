@@ -8,4 +8,4 @@ No limit or assertion was relaxed.
 | Simulation seeds with `seed % 13 >= 6`; chaos | Three of four values are compressible. | They must exercise compressed payloads. Those seeds store fewer bytes than before. |
 | `shard_matches_the_model` | Half of the seeds activate version 6, and have compressed payloads. | The same |
 | `find_bytes`, `find_decoded_files` | They also search decompressed frames. The marked value of the cluster tests and the values of the search scenarios are compressible. | A search for plain bytes would find nothing. |
-| `test_export.py` and 15 scripts in `python/regressions` | Random bytes replace constant ones of the same size. | They need the stored size, or search files for a marker. |
+| `test_export.py`, `test_explain` and 15 scripts in `python/regressions` | Random bytes replace constant ones of the same size. | They need the stored size, or search files for a marker. |

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 from datetime import timedelta
 
 import pytest
@@ -10,10 +11,18 @@ from cluster import Cluster, wait_until
 import tiermem
 
 
+def test_cost_counts_stored_bytes(group: tiermem.Group) -> None:
+    group.commit(puts={"state": bytes(1000)}, idle_time=timedelta(hours=1))
+    stat = group.stat()
+    assert 0 < stat.stored_bytes < 100
+    assert stat.logical_bytes == stat.fresh_bytes == 1000
+    assert group.explain().monthly_cost == pytest.approx(3 * 0.08e-9 * stat.stored_bytes)
+
+
 def test_explain(cluster: Cluster, group: tiermem.Group) -> None:
     with pytest.raises(tiermem.NotFoundError):
         group.explain()
-    group.commit(puts={"state": bytes(1000)}, idle_time=timedelta(hours=1))
+    group.commit(puts={"state": os.urandom(1000)}, idle_time=timedelta(hours=1))
     explanation = group.explain()
     assert (explanation.tier, explanation.reason) == ("nvme", "recall_window")
     assert explanation.monthly_cost == pytest.approx(3 * 0.08e-6)
