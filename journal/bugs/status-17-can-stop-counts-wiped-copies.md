@@ -7,3 +7,6 @@ Pausing any one of them made 1 to 5 of 60 groups unreadable.
 It showed for payloads with locations, and once for attached ones without.
 
 **Test.** `history/can_stop_counts_copies_on_wiped_disks.py`. Full disks delay its repair.
+
+**Fix.** The lower bound of the copies counted each responsive holder. It now omits a holder with a damaged segment or an unfinished segment check. It is 0 while the
+oldest attached payload is from another leader, or has failed to get its locations.

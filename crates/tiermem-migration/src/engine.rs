@@ -100,6 +100,8 @@ pub(crate) struct Engine {
     pub pending_moves: crate::moves::PendingMoves,
     /// The latest repair has found a file that is damaged or on a failed node.
     pub is_restoring_redundancy: AtomicBool,
+    /// The attached payloads of earlier leaders are known to have their locations.
+    pub has_located_earlier_payloads: AtomicBool,
     /// The damaged files with live payloads, as of the last view.
     pub damaged_files: Mutex<BTreeSet<FileId>>,
 }
@@ -142,6 +144,7 @@ impl Engine {
             inactivity_times: InactivityTimes::default(),
             pending_moves: Default::default(),
             is_restoring_redundancy: AtomicBool::new(true),
+            has_located_earlier_payloads: AtomicBool::new(false),
             damaged_files: Mutex::default(),
         }
     }

@@ -95,8 +95,10 @@ impl Leadership {
     }
 
     /// The files whose copies must be replaced, and the groups whose warm copy is being rebuilt.
+    /// Attached payloads that may have lost copies count as one more.
     pub fn count_pending_repairs(&self) -> u64 {
-        self.engine.count_pending_repairs().unwrap_or(1)
+        let lacks_locations = self.engine.has_unconfirmed_attachments().unwrap_or(true);
+        self.engine.count_pending_repairs().unwrap_or(1) + u64::from(lacks_locations)
     }
 
     /// Whether the repair is copying payloads.

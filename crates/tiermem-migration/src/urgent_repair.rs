@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 
 use tiermem_placement::Job;
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::{NodeId, Result};
-use tiermem_shard::LOCAL_COPY_COUNT;
+use tiermem_proto::{FileId, NodeId, Result};
+use tiermem_shard::{LOCAL_COPY_COUNT, Slot, scan_unlocated_payloads};
 
 use crate::engine::Engine;
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
@@ -55,19 +55,49 @@ impl Engine {
         Ok(LOCAL_COPY_COUNT.saturating_sub(missing_count))
     }
 
-    /// A lower bound of the copies that each fresh payload has on responsive nodes.
+    /// Whether attached payloads may have lost copies: they have failed to get their locations, or are
+    /// from another leader.
+    pub(crate) fn has_unconfirmed_attachments(&self) -> Result<bool> {
+        let is_stalled = self.shard.attachments.is_locating_stalled.load(Ordering::Relaxed);
+        // The scan passes the tombstones of all located payloads, so a heartbeat must not repeat it.
+        if !is_stalled && self.has_located_earlier_payloads.load(Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let rows = self.shard.take_snapshot().rows;
+        let oldest = scan_unlocated_payloads(&rows, Slot::default()).next().transpose();
+        let is_unconfirmed = self.member.check_index(oldest)?.is_some_and(|payload| {
+            payload.inline_data.is_none()
+                && (is_stalled || payload.record.id.boot != self.member.boot)
+        });
+        self.has_located_earlier_payloads.store(!is_unconfirmed, Ordering::Relaxed);
+        Ok(is_unconfirmed)
+    }
+
+    /// A lower bound of the copies that each fresh payload has on responsive nodes. A node does not
+    /// count if it has a damaged segment, or has not checked its segments since its start.
     pub(crate) fn count_min_copies(&self) -> Result<usize> {
-        let membership = self.shard.get_membership();
-        let is_unresponsive = |node: &NodeId| {
-            membership.members.contains_key(node)
-                && !self.member.get_peer_health(*node).is_responsive
+        if self.has_unconfirmed_attachments()? {
+            return Ok(0);
+        }
+        let (membership, record) = (self.shard.get_membership(), self.get_shard_record()?);
+        let is_unconfirmed = |node: &NodeId| {
+            membership.members.get(node).is_some_and(|member| {
+                !self.member.get_peer_health(*node).is_responsive
+                    || member.boot.is_none()
+                    || record.checked_boots.get(node) != member.boot.as_ref()
+            })
         };
-        if !membership.members.keys().any(is_unresponsive) && self.count_pending_repairs()? == 0 {
+        if !membership.members.keys().any(is_unconfirmed) && self.count_pending_repairs()? == 0 {
             return Ok(LOCAL_COPY_COUNT);
         }
         let view = self.take_view()?;
         let mut holders = self.list_referenced_holders(&view)?;
-        holders.retain(|node| is_unresponsive(node) || !view.topology.is_readable(*node));
+        holders.retain(|node| is_unconfirmed(node) || !view.topology.is_readable(*node));
+        for file in &view.topology.damaged {
+            if let FileId::Segment(segment) = file {
+                holders.insert(segment.node);
+            }
+        }
         self.count_copies_without(&holders)
     }
 }
