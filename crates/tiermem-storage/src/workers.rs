@@ -17,12 +17,12 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Beyond this utilization, requests would queue on one thread. Below it, the thread keeps up
 /// with larger batches. See `journal/design/turn-cpu-time.md`.
-const BUSY_LIMIT: TimeLimit = TimeLimit { percent: 85, burst: Duration::from_millis(20) };
+const BUSY_LIMIT: TimeLimit = TimeLimit { percent: 65, burst: Duration::from_millis(20) };
 /// Replaces `BUSY_LIMIT` on the pool. Tasks that return to an overloaded thread thus have only the
 /// difference of the two bursts until they leave it again.
 const RETURN_LIMIT: TimeLimit = TimeLimit { burst: Duration::from_millis(15), ..BUSY_LIMIT };
 /// The tasks stay on the pool above this utilization. The same requests take a third longer there.
-const POOL_LIMIT: TimeLimit = TimeLimit { percent: 120, burst: Duration::from_millis(50) };
+const POOL_LIMIT: TimeLimit = TimeLimit { percent: 85, burst: Duration::from_millis(50) };
 /// A poll of this length delays every request that arrives meanwhile. On a busy machine, the kernel
 /// alone suspends a poll for 4 ms, which a pool would make more frequent.
 const STALL_DURATION: Duration = Duration::from_millis(10);
@@ -203,7 +203,7 @@ mod tests {
 
     #[test]
     fn high_utilization_or_frequent_stalls_need_the_pool() {
-        assert!(!needs_pool(80, 100));
+        assert!(!needs_pool(60, 100));
         assert!(needs_pool(150, 100));
         assert!(!needs_pool(10_000, 1_000_000));
         assert!(needs_pool(10_000, 200_000));
@@ -213,8 +213,8 @@ mod tests {
     fn tasks_leave_the_pool_unless_one_thread_is_still_overloaded() {
         // (name, utilization of one thread, utilization of the pool, expected percent of time on the pool)
         let cases = [
-            ("one thread suffices", 70, 105, 0..=0),
-            ("one thread is overloaded", 100, 105, 97..=99),
+            ("one thread suffices", 55, 75, 0..=0),
+            ("one thread is overloaded", 100, 75, 97..=99),
             ("the pool is busy", 100, 150, 100..=100),
         ];
         for (case_name, thread_percent, pool_percent, expected) in cases {
