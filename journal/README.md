@@ -133,3 +133,4 @@ The journal records how each decision was reached, with the options that failed.
 - [Zone outages and the limits of a repair](design/zone-outages.md)
 - [Several event loops on a node](design/event-loops.md)
 - [Hand-offs, socket writes and read rounds](design/request-path.md)
+- [The CPU time of a turn at the load of a wave](design/turn-cpu-time.md)

@@ -1,5 +1,7 @@
 # One thread, and a pool only under load
 
+The limits have [changed since](turn-cpu-time.md#one-thread-for-longer).
+
 ## Problem
 
 At 300 turns/s a turn cost twice the CPU time of PostgreSQL, with 100 context switches. In a profile of that
