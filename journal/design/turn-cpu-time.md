@@ -32,7 +32,8 @@ toward a cheaper turn" has the switches, in `PATH_SWITCHES`.
 | A stack of freed blocks for each size and thread, in front of mimalloc | 500 turns/s | -6%, -5% | +1%, -3% | Yes |
 | The same | 2,000 | -3%, -1% | | |
 | One AIO collector for each runtime, instead of one on the first thread | 2,500, pool | +2%, -2% | -21%, -9% | Yes |
-| Followers apply 1 KiB of commands in a round, instead of all that are due | 500 | -1%, -6% | 0%, +2% | Yes |
+| Followers apply 1 KiB of commands in a round, instead of all that are due | 500 | -1%, -6% | 0%, +2% | [No](#the-apply-steps) |
+| The same | 2,000 | 0%, -1% | -1%, +4% | |
 | The same, in consecutive runs | 2,500, pool | 0%, -1%, -1% | -9%, -6%, -4% | |
 | Appends of up to 2 MiB are encoded into the socket buffer | Saturation | Not resolved; the copy was 1.2% of the profile | | Yes |
 | The search for the first unlocated payload tries its last result first | | No switch; the scan was 3.3% of the profile at 300 turns/s | | Yes |
@@ -62,6 +63,16 @@ The pool now starts at 65%, or with polls of 10 ms, and ends below 85%. Between 
 and leave it after 5 ms of excess. I first chose 85% and 120%. But one thread, at about 70%, had the higher p99 in most of these runs,
 and no slack when the host became slower, as in the last three or four of the first two rows.
 
+## The apply steps
+
+With the steps, `erasure::duration::deadline_is_met_under_writes_deletions_splits_and_restarts` failed at its own seed: at 181 s, a shard still waited for the
+deletion of 18 packs, past the deadline of 90 s. It passed at two other offsets, and without the steps at four. 321 other scenarios and 30 new seeds passed.
+The steps take no simulated time, so they may only have selected a history that the erasure handles too slowly, but **the cause is unknown**. They are reverted.
+The commit "Keep the thread cache, the AIO collectors and the apply steps" has them; on top of 7e8b9a0f, the failure replays.
+
+Steps cannot divide one entry. In a longer `wave`, polls of the event loops above 2 ms took 120 to 130 ms a second on five nodes once segment compaction
+and the collection of request results ran, against 9 to 32 ms before. Smaller entries for those two are the next thing to try for recall p99.
+
 ## The Python package
 
 In a development build, a blocking `get` of 4 KiB took 516 us, with 204 us of CPU time in the client, 86 of them on the calling thread, and four context
@@ -73,6 +84,6 @@ median in 14 of 15 comparisons. It is reverted; the commit "Run the calls of the
 | Design | Why not |
 |---|---|
 | Followers keep a transaction open for a second, so that unlocated rows cancel out | About 6% at saturation by the profile, but one index write of 2 ms, and longer pins. |
-| Followers compute their changes on another thread | It needs two more wake-ups for each batch. Steps shorten the same waits. |
+| Followers compute their changes on another thread | It needs two more wake-ups for each batch. |
 | The connection answers heartbeats without the event loop | At most 4% by the profile, and a second place that must know of each vote. |
 | Appends confirm reads | A leader sends an append every 2 ms at this load, and a read cannot wait for it. |

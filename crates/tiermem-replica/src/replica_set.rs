@@ -1,7 +1,6 @@
 //! The replicas of one event loop. Each round takes all waiting inputs, and produces one log write and
 //! one message batch for each peer.
 
-mod apply_steps;
 mod halt;
 mod ticks;
 
@@ -45,7 +44,6 @@ pub(crate) struct ReplicaSet {
     /// When the requests of each replica that waits for a quorum are late.
     hedge_times: BTreeMap<ShardId, Instant>,
     outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
-    apply_steps: apply_steps::ApplySteps,
     pub log_batch: LogBatch,
     pub log_writer: LogWriter,
     /// The set takes no input or tick until the lifecycle has completed these.
@@ -68,7 +66,6 @@ impl ReplicaSet {
             changed: BTreeSet::new(),
             hedge_times: BTreeMap::new(),
             outgoing: BTreeMap::new(),
-            apply_steps: Default::default(),
             log_batch: LogBatch::default(),
             suspended_outputs: Vec::new(),
             lifecycle_requests: Vec::new(),
@@ -103,11 +100,6 @@ impl ReplicaSet {
         !self.suspended_outputs.is_empty() || !self.lifecycle_requests.is_empty()
     }
 
-    /// Whether the next round has work without an input.
-    pub fn has_pending_work(&self) -> bool {
-        !self.changed.is_empty() || self.apply_steps.has_queued_followers()
-    }
-
     /// When the next round must run, even without an input.
     pub fn get_hedge_time(&self) -> Option<Instant> {
         self.hedge_times.values().min().copied()
@@ -121,7 +113,6 @@ impl ReplicaSet {
     ) -> Result<()> {
         assert!(self.suspended_outputs.is_empty(), "a round began before the end of an output");
         self.is_poisoned = true;
-        self.changed.extend(self.apply_steps.begin_round());
         self.run_ticks(tick_count);
         for (id, input) in inputs {
             self.handle_input(id, input)?;
@@ -292,8 +283,7 @@ impl ReplicaSet {
         mut output: Output,
     ) -> Result<Option<SuspendedOutput>> {
         let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
-        let commands = std::mem::take(&mut output.commands);
-        let result = hosted.apply(&self.host, commands, || self.apply_steps.take_step(id));
+        let result = hosted.apply(&self.host, std::mem::take(&mut output.commands));
         let Some(split) = self.halt_on_violation(id, result)? else { return Ok(None) };
         if split.is_some() {
             return Ok(Some(SuspendedOutput { id, split, output }));
@@ -304,9 +294,6 @@ impl ReplicaSet {
             Some(time) => self.hedge_times.insert(id, time),
             None => self.hedge_times.remove(&id),
         };
-        if hosted.has_due_entries() {
-            self.apply_steps.queue_follower(id);
-        }
         if hosted.replica.has_output() {
             self.changed.insert(id);
         }

@@ -14,10 +14,8 @@ use super::HostedReplica;
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::layout::MAP_KEY;
 
-/// A follower with this many deferred commands applies them all, because its steps do not keep up.
-const MAX_DEFERRED_COMMANDS: usize = 64;
-/// One step of a follower ends with the command that reaches this size. That is a few commits.
-const STEP_BYTES: usize = 1 << 10;
+/// Bounds the time for which applying blocks the event loop.
+const MAX_DEFERRED_COMMANDS: usize = 32;
 
 /// A committed split. The index has the writes of all earlier entries.
 pub(crate) struct CommittedSplit {
@@ -42,43 +40,16 @@ impl HostedReplica {
         self.shard.halt.lock().cause = None;
     }
 
-    /// Whether the deferral of any entries has ended, so that the replica needs another step.
-    pub fn has_due_entries(&self) -> bool {
-        self.replica.applied().index != self.row.applied.index
-            && Instant::now() >= self.next_apply_time
-    }
-
-    /// Returns how many of the deferred commands to apply now, or `None` to defer all entries.
-    ///
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
-    /// they are applied together. A change of the members or a split ends the wait. Otherwise they are
-    /// applied in steps, which `take_step` grants, so that they do not stall the reads of the node.
-    fn count_due_commands(
-        &self,
-        host: &ReplicaHost,
-        take_step: impl FnOnce() -> bool,
-    ) -> Option<usize> {
-        let (applied, commands) = (self.replica.applied(), &self.deferred_commands);
-        if applied.index == self.row.applied.index {
-            return None;
-        }
-        let is_urgent = self.replica.is_leader()
-            || self.led_term.is_some()
-            || commands.len() >= MAX_DEFERRED_COMMANDS
-            || applied.membership != self.row.applied.membership
-            || host.member.get_map().split_requests.contains_key(&self.shard.id);
-        if is_urgent {
-            return Some(commands.len());
-        }
-        if Instant::now() < self.next_apply_time || !take_step() {
-            return None;
-        }
-        let mut total_bytes = 0;
-        let last_index = commands.iter().position(|command| {
-            total_bytes += command.data.len();
-            total_bytes >= STEP_BYTES
-        });
-        Some(last_index.map_or(commands.len(), |index| index + 1))
+    /// they are applied together. A change of the members or a split ends the wait. Each replica has
+    /// its own deadline, because all batches together would stall the reads of the node.
+    fn can_defer_commands(&self, host: &ReplicaHost) -> bool {
+        !self.replica.is_leader()
+            && self.led_term.is_none()
+            && Instant::now() < self.next_apply_time
+            && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
+            && self.replica.applied().membership == self.row.applied.membership
+            && !host.member.get_map().split_requests.contains_key(&self.shard.id)
     }
 
     /// Applies `commands`, publishes the new state, and answers the callers that waited for it.
@@ -87,17 +58,17 @@ impl HostedReplica {
         &mut self,
         host: &ReplicaHost,
         commands: Vec<CommittedCommand>,
-        take_step: impl FnOnce() -> bool,
     ) -> Result<Option<CommittedSplit>> {
         self.deferred_commands.extend(commands);
-        if let Some(due_count) = self.count_due_commands(host, take_step) {
+        if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands(host)
+        {
+            self.next_apply_time = Instant::now() + TICK_INTERVAL;
             let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &host.member.environment.index;
             let rows = self.row.layers.open(index.snapshot());
             let mut transaction = Transaction::new(&rows);
             let (outcomes, split) = catch_violation(|| {
-                let due_commands = &commands[..due_count];
-                apply_commands(host, &*self.observer, self.shard.id, &mut transaction, due_commands)
+                apply_commands(host, &*self.observer, self.shard.id, &mut transaction, &commands)
             })
             .inspect_err(|_| self.shard.halt.lock().commands = commands.clone())?;
             self.deferred_commands = commands.split_off(outcomes.len());
@@ -109,13 +80,7 @@ impl HostedReplica {
                 }
             }
             match (&split, &commands[..]) {
-                (None, [.., last]) if !self.deferred_commands.is_empty() => {
-                    self.row.applied = locate_command(last);
-                }
-                (None, _) => {
-                    self.row.applied = self.replica.applied().clone();
-                    self.next_apply_time = Instant::now() + TICK_INTERVAL;
-                }
+                (None, _) => self.row.applied = self.replica.applied().clone(),
                 (Some(_), [.., previous, _]) => self.row.applied = locate_command(previous),
                 (Some(_), _) => {}
             }
