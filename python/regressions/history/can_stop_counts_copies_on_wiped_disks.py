@@ -7,7 +7,6 @@ Trigger: two nodes return with empty disks, and full disks delay the repair. `--
 Expected: all groups are readable without any node for which `can-stop` succeeds.
 """
 
-import os
 import signal
 import subprocess
 import time
@@ -15,18 +14,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from _cluster import Cluster, run_main
+from _full_disk import fill_disk
 
 import tiermem
 
 GROUP_COUNT = 60
-FREE_BYTES = 14 << 20
-
-
-def fill_disk(path):
-    """Leaves space for the index and the log, but none for payloads."""
-    statistics = os.statvfs(path)
-    size_bytes = (statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize + FREE_BYTES
-    subprocess.run(["mount", "-o", f"remount,size={size_bytes}", path], check=True)
 
 
 def run_case(directory, is_control):
