@@ -4,7 +4,7 @@ import type * as native from "./native.js";
 import { awaitCall } from "./native.js";
 import * as requests from "./requests.js";
 import * as results from "./results.js";
-import { awaitUpload, createDownload } from "./transfer.js";
+import { awaitUpload, createDownload, reserveSources } from "./transfer.js";
 import type * as types from "./types.js";
 
 /** A sibling group: the unit of atomicity. `Client.group` creates this stateless handle. */
@@ -28,6 +28,7 @@ export class Group {
   /** Applies all operations of `commit`, or none. */
   async commit(commit: types.Commit): Promise<types.CommitResult> {
     const request = requests.convertCommit(commit);
+    reserveSources(request.puts);
     const call = this.#client.commit(this.#address, request);
     const isStreamed = request.puts.some((put) => put.source);
     const result = await (isStreamed ? awaitUpload(call, request.puts) : awaitCall(call));

@@ -49,6 +49,13 @@ const checkPut = objectOf({
   allowMixedDimensions: checkFlag,
 });
 
+/** An undefined bound, such as a missing user ID, must not extend a deletion. */
+function checkDeletedRange(name: string, value: unknown) {
+  const range = objectOf(NAME_RANGE_FIELDS)(name, value);
+  for (const [key, bound] of Object.entries(value as object)) checkString(`${name}.${key}`, bound);
+  return range;
+}
+
 const checkCommit = objectOf({
   puts: optional(
     entriesOf((name, value) =>
@@ -61,7 +68,7 @@ const checkCommit = objectOf({
   trimBefore: checkIntegersByName,
   trimToLast: checkIntegersByName,
   deletes: optional(listOf(checkString), []),
-  deleteRanges: optional(listOf(objectOf(NAME_RANGE_FIELDS)), []),
+  deleteRanges: optional(listOf(checkDeletedRange), []),
   deleteGroup: checkFlag,
   ifVersion: optional(checkInteger),
   ifObjectVersions: checkIntegersByName,

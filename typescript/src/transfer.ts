@@ -14,6 +14,21 @@ interface StreamedPut {
   upload?: native.Upload;
 }
 
+const usedSources = new WeakSet<object>();
+
+/** Refuses a second use of a source. A consumed one ends without an error, as if it were empty. */
+export function reserveSources(puts: StreamedPut[]): void {
+  for (const { name, source } of puts) {
+    if (!source) continue;
+    if (usedSources.has(source)) {
+      throw new InvalidArgumentError(
+        `the stream of ${JSON.stringify(name)} was passed to an earlier put; create a new one`,
+      );
+    }
+    usedSources.add(source);
+  }
+}
+
 async function sendSources(puts: StreamedPut[]): Promise<void> {
   for (const { name, source, upload } of puts) {
     if (!source || !upload) continue;

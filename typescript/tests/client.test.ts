@@ -175,6 +175,31 @@ test("streams carry large values in both directions", async () => {
   await expect(group.open("absent")).rejects.toThrow(tiermem.NotFoundError);
 });
 
+async function* generateChunks() {
+  yield "value";
+}
+
+test.each([
+  ["generator", generateChunks],
+  ["Node.js stream", () => Readable.from(["value"])],
+  ["web stream", () => new Blob(["value"]).stream()],
+])("a repeated commit does not store a consumed %s as empty", async (_, createSource) => {
+  const puts = { file: createSource() };
+  await expect(group.commit({ puts, ifVersion: 1 })).rejects.toThrow(tiermem.ConflictError);
+  await expect(group.commit({ puts })).rejects.toThrow("create a new one");
+  const source = createSource();
+  await expect(group.commit({ puts: { a: source, b: source } })).rejects.toThrow(
+    "create a new one",
+  );
+  expect((await group.stat()).version).toBe(0);
+});
+
+test.each(["prefix", "start", "end"])("an undefined %s deletes no range", async (field) => {
+  await group.commit({ puts: { a: "value" } });
+  await expect(group.commit({ deleteRanges: [{ [field]: undefined }] })).rejects.toThrow(TypeError);
+  expect(String(await group.get("a"))).toBe("value");
+});
+
 test("a failed source fails its commit without an effect", async () => {
   async function* failAfterChunk() {
     yield "chunk";

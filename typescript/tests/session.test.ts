@@ -136,12 +136,8 @@ test("a replacement is refused after a concurrent change", async () => {
   await expect(session.replaceItems([SUMMARY], { ifVersion: version })).rejects.toThrow(
     ConflictError,
   );
-  await expect(
-    session.replaceHistoryWithCompaction([SUMMARY, ...createItems("a")]),
-  ).rejects.toThrow(ConflictError);
-  await session.replaceHistoryWithCompaction([SUMMARY, ...createItems("b")]);
   const snapshot = await session.getSnapshot();
-  expect(snapshot.items).toEqual([SUMMARY, ...createItems("b")]);
+  expect(snapshot.items).toEqual(createItems("a", "b"));
   await session.replaceItems([SUMMARY], { ifVersion: snapshot.version });
   expect(await session.getItems()).toEqual([SUMMARY]);
 });
@@ -171,3 +167,46 @@ test("a compaction of replaced items is not stored", async () => {
   await createCompactionSession().runCompaction({ force: true });
   expect([await session.getItems(), client.counts.commit]).toEqual([[SUMMARY], 1]);
 });
+
+/** Runs a turn whose response has the items that `editOutput` returns. */
+function runEditedTurn(target: TiermemSession, editOutput) {
+  const getResponse = async (request) => {
+    const response = await model.getResponse(request);
+    return { ...response, responseId: "response", output: await editOutput(response.output) };
+  };
+  const agent = new Agent({ name: "agent", model: { getResponse } });
+  return new Runner({ tracingDisabled: true }).run(agent, "question", { session: target });
+}
+
+test("a turn in which the model compacts its context is stored", async () => {
+  await runAgent(session);
+  await runEditedTurn(session, (output) => [SUMMARY, ...output]);
+  expect(await session.getItems(2)).toMatchObject([SUMMARY, { role: "assistant" }]);
+  expect(await runAgent(session)).toBe("3 items");
+});
+
+test("a compaction item of the runner deletes no concurrent item", async () => {
+  await session.getItems();
+  await new TiermemSession("chat", client, { namespace }).addItems(createItems("concurrent"));
+  await session.replaceHistoryWithCompaction([SUMMARY]);
+  expect(await session.getItems()).toEqual([...createItems("concurrent"), SUMMARY]);
+});
+
+test.each(["clearSession", "popItem"])(
+  "an automatic compaction does not restore what %s has removed during the run",
+  async (method) => {
+    await session.addItems(createItems("secret"));
+    const compact = async () => ({ output: [SUMMARY] });
+    const createCompactor = (underlyingSession) =>
+      new OpenAIResponsesCompactionSession({
+        underlyingSession,
+        client: { responses: { compact } },
+        shouldTriggerCompaction: () => true,
+      });
+    const compacting = new TiermemCompactionSession("chat", client, { namespace, createCompactor });
+    await runEditedTurn(compacting, (output) => compacting[method]().then(() => output));
+    expect(await session.getItems()).toMatchObject([{ role: "user" }, { role: "assistant" }]);
+    await runEditedTurn(compacting, (output) => output);
+    expect(await session.getItems()).toEqual([SUMMARY]);
+  },
+);

@@ -130,6 +130,13 @@ test("a filter on a field that is too large is refused, and others work", async 
     await expect(searchKeys({ filter: { text: "y" }, offset })).rejects.toThrow(LimitExceededError);
 });
 
+test("a value with many fields is stored, and a filter on it is refused", async () => {
+  const value = Object.fromEntries(createRange(30_000).map((index) => [createNamespace(), index]));
+  await store.put(["u"], "large", value);
+  expect((await store.get(["u"], "large")).value).toEqual(value);
+  await expect(searchKeys({ filter: { text: "y" } })).rejects.toThrow("filter depends on");
+});
+
 test("an invalid operation fails its batch before any commit", async () => {
   const valid = { namespace: ["u"], key: "key", value: {} };
   await expect(store.batch([valid, { ...valid, value: "text" }])).rejects.toThrow(

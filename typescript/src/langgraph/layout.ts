@@ -3,6 +3,7 @@
  *
  *     h/fence          exists from the first checkpoint to the deletion of the thread
  *     h/SCOPE/         the head: the ID of the latest checkpoint, and a random token
+ *     o/SCOPE/         the owner: each run that continues a scope with delta channels rewrites it
  *     c/SCOPE/ID       the record of a checkpoint
  *     w/SCOPE/ID       a trace with one batch for each call of `putWrites`
  *     l/SCOPE/PATH     a log: a trace of the items of the values at one path
@@ -12,6 +13,7 @@
  * - A log only grows, and is deleted only with its thread. A commit that is conditional on the
  *   version of the fence may therefore refer to any item that was read with that fence.
  * - Each commit to the records or logs of a scope rewrites its head, and is conditional on it.
+ * - Each commit of a run is conditional on the fence and the owner that the run has read or written.
  */
 
 import { computeDigest } from "../adapter.js";
@@ -19,6 +21,7 @@ import { Item, MAX_TRACE_RECORD_BYTES, type Tree } from "./values.js";
 
 export const FENCE = "h/fence";
 export const HEADS = "h/";
+export const OWNERS = "o/";
 export const RECORDS = "c/";
 export const WRITES = "w/";
 export const LOGS = "l/";

@@ -4,7 +4,7 @@ import { compareWritesSortKeys, type WritesSortKey } from "@langchain/langgraph-
 import { checkFormat, MAX_COUNT } from "../adapter.js";
 import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
-import type { ReadOptions, Snapshot, TraceRead } from "../types.js";
+import type { ReadOptions, Snapshot, StoredObject, TraceRead } from "../types.js";
 import { isSameRevision, type Revision, readRevision, Scope } from "./cache.js";
 import * as layout from "./layout.js";
 import { getItem, isRun, LogItems } from "./logs.js";
@@ -27,6 +27,16 @@ export interface StoredCheckpoint {
   record: layout.CheckpointRecord;
   byteCount: number;
   writes: StoredWrite[];
+  writeTraceLength: number;
+}
+
+/** Later commits change `scope`, which may be cached, but none of the other fields. */
+export interface ScopeRead {
+  scope: Scope;
+  stored?: StoredCheckpoint;
+  head: StoredObject | undefined;
+  fenceVersion: number;
+  ownerVersion: number;
 }
 
 /**
@@ -56,8 +66,20 @@ function decodeCheckpoint(snapshot: Snapshot, key: string): StoredCheckpoint | u
   const data = snapshot.objects[layout.RECORDS + key]?.data;
   const record = data && layout.decodeFrames<layout.CheckpointRecord>(data)[0];
   if (!record) return undefined;
-  const writes = decodeWrites(snapshot.traces[layout.WRITES + key]?.records);
-  return { id: layout.parseCheckpointId(key), record, byteCount: data.length, writes };
+  const trace = snapshot.traces[layout.WRITES + key];
+  return {
+    id: layout.parseCheckpointId(key),
+    record,
+    byteCount: data.length,
+    writes: decodeWrites(trace?.records),
+    writeTraceLength: trace?.length ?? 0,
+  };
+}
+
+export function createMissingCheckpointError(group: Group, id: string | undefined): ConflictError {
+  return new ConflictError(
+    `checkpoint ${JSON.stringify(id)} is not in ${group}; the thread may have been deleted`,
+  );
 }
 
 /** The reads of one operation. They throw `ConflictError` if the thread is deleted between them. */
@@ -78,27 +100,34 @@ export class ThreadReader {
     namespace: string,
     id: string | undefined,
     cached?: Scope,
-  ): Promise<{ scope: Scope; stored?: StoredCheckpoint }> {
+    expectedId = id ?? cached?.latestId,
+  ): Promise<ScopeRead> {
     const prefix = layout.formatScope(namespace);
-    const expectedId = id ?? cached?.latestId;
     const keys = expectedId === undefined ? [] : [prefix + expectedId];
     const ranges = cached
       ? []
       : [{ prefix: layout.LOGS + prefix, limit: MAX_COUNT, metadataOnly: true }];
-    const snapshot = await this.#readKeys(keys, [layout.HEADS + prefix], ranges);
-    const head = snapshot.objects[layout.HEADS + prefix];
+    const names = [layout.HEADS + prefix, layout.OWNERS + prefix];
+    const snapshot = await this.#readKeys(keys, names, ranges);
+    const [head, owner] = names.map((name) => snapshot.objects[name]);
     const isValid =
       cached &&
       isSameRevision(cached.head, readRevision(head)) &&
       isSameRevision(cached.fence, this.#fence);
     const actualId = id ?? head?.metadata.id;
-    if (cached && !isValid) return await this.readScope(namespace, actualId);
+    if (cached && !isValid) return await this.readScope(namespace, id, undefined, actualId);
     const scope =
       cached ?? new Scope(namespace, this.#fence, head, snapshot.ranges[0]?.objects ?? []);
-    if (actualId === undefined) return { scope };
+    const read = {
+      scope,
+      head,
+      fenceVersion: this.#fence.version,
+      ownerVersion: owner?.version ?? 0,
+    };
+    if (actualId === undefined) return read;
     const key = prefix + actualId;
     return {
-      scope,
+      ...read,
       stored: decodeCheckpoint(
         actualId === expectedId ? snapshot : await this.#readKeys([key]),
         key,

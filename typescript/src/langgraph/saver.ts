@@ -27,10 +27,16 @@ import {
 import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
-import { isSameRevision, type Scope, ScopeCache } from "./cache.js";
+import { type Scope, ScopeCache } from "./cache.js";
 import type { Part } from "./layout.js";
 import { resolveParts } from "./logs.js";
-import { type StoredCheckpoint, type StoredWrite, ThreadReader } from "./reader.js";
+import {
+  createMissingCheckpointError,
+  type StoredCheckpoint,
+  type StoredWrite,
+  ThreadReader,
+} from "./reader.js";
+import { RunRegistry } from "./runs.js";
 import { type Tree, ValueCodec } from "./values.js";
 import { ScopeWriter } from "./writer.js";
 
@@ -44,9 +50,6 @@ export interface TiermemSaverOptions {
 
 /** Earlier checkpoints have their `Send`s only in the pending writes of their parent. */
 const FIRST_FORMAT_WITH_TASKS = 4;
-
-/** LangGraph adds this key to the config of a node, which a subgraph inherits. */
-const TASK_ID_KEY = "__pregel_task_id";
 
 const checkOptions = objectOf({
   namespace: optional(checkName, "langgraph-js"),
@@ -76,6 +79,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
   readonly #client: Client;
   readonly #namespace: string;
   readonly #cache: ScopeCache;
+  readonly #runs = new RunRegistry();
   readonly #codec = new ValueCodec(() => this.serde);
 
   constructor(client: Client, options: TiermemSaverOptions = {}) {
@@ -91,22 +95,22 @@ export class TiermemSaver extends BaseCheckpointSaver {
     if (threadId === undefined) return undefined;
     const group = this.#getGroup(threadId);
     const namespace = getNamespace(config);
-    const rootFence = this.#cache.getScope(group.name, "")?.fence;
-    const { scope, tuple } = await retryConflicts(group, async () => {
+    const run = this.#runs.findRun(config, group, namespace);
+    const expectedFenceVersion = run?.thread.fenceVersion;
+    const { read, tuple } = await retryConflicts(group, async () => {
       const reader = new ThreadReader(group);
       const cached = this.#cache.getScope(group.name, namespace);
-      const { scope, stored } = await reader.readScope(namespace, getId(config), cached);
+      const read = await reader.readScope(namespace, getId(config), cached);
+      const { scope, stored } = read;
       const tuple = stored && (await this.#loadTuple(reader, threadId, stored, scope));
       if (stored)
         scope.recent = { id: stored.id, record: stored.record, byteCount: stored.byteCount };
-      return { scope, tuple };
+      return { read, tuple };
     });
-    // The first checkpoint of a subgraph has no parent, and would store the deleted state again.
-    const startsSubgraph = !tuple && namespace && config.configurable?.[TASK_ID_KEY];
-    if (startsSubgraph && rootFence?.version && !isSameRevision(rootFence, scope.fence)) {
-      throw new ConflictError(`the thread in ${group} was deleted during the run`);
-    }
-    this.#cache.storeScope(group.name, scope);
+    if (expectedFenceVersion && read.fenceVersion !== expectedFenceVersion)
+      throw run.createConflictError();
+    this.#runs.recordRead(config, group, read, tuple?.metadata);
+    this.#cache.storeScope(group.name, read.scope);
     return tuple;
   }
 
@@ -192,9 +196,11 @@ export class TiermemSaver extends BaseCheckpointSaver {
   }): Promise<Record<string, DeltaChannelHistory>> {
     const { config, channels } = options;
     if (channels.length === 0) return {};
-    const reader = new ThreadReader(this.#getGroup(config.configurable?.thread_id));
-    const namespace = getNamespace(config);
-    const { stored } = await reader.readScope(namespace, getId(config));
+    const group = this.#getGroup(config.configurable?.thread_id);
+    const reader = new ThreadReader(group);
+    const [namespace, id] = [getNamespace(config), getId(config)];
+    const { stored } = await reader.readScope(namespace, id);
+    if (id !== undefined && !stored) throw createMissingCheckpointError(group, id);
     const unseeded = new Set(channels);
     const seeds: [string, Tree<Part>][] = [];
     const steps: StoredWrite[][] = [];
@@ -226,7 +232,9 @@ export class TiermemSaver extends BaseCheckpointSaver {
 
   #createWriter(config: RunnableConfig): ScopeWriter {
     const group = this.#getGroup(config.configurable?.thread_id);
-    return new ScopeWriter(this.#client, this.#codec, this.#cache, group, getNamespace(config));
+    const namespace = getNamespace(config);
+    const run = this.#runs.findRun(config, group, namespace);
+    return new ScopeWriter(this.#client, this.#codec, this.#cache, group, namespace, run);
   }
 
   async #loadValues(

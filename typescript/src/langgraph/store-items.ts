@@ -15,8 +15,8 @@ export const ITEM_PREFIX = "i/";
 export const MAX_ATTRIBUTE_BYTES = 256 << 10;
 
 type Json = Record<string, unknown>;
-/** `omitted` has the names of the fields that are too large for `value`. */
-export type Attributes = { value: Json; omitted?: string[] };
+/** `omitted` has the names of the fields that are too large for `value`, or `true` for all. */
+export type Attributes = { value: Json; omitted?: string[] | true };
 
 export function formatGroupName(labels: string[]): string {
   validateNamespace(listOf(checkString)("namespace", labels), {
@@ -74,7 +74,8 @@ export function createAttributes(json: string): Attributes {
     omitted.push(name);
     excessBytes -= size;
   }
-  return { value, omitted };
+  const areNamesTooLarge = Buffer.byteLength(JSON.stringify(omitted)) > MAX_ATTRIBUTE_BYTES;
+  return areNamesTooLarge ? { value: {}, omitted: true } : { value, omitted };
 }
 
 /** Lists the top-level fields on which `filter` depends. */
@@ -90,7 +91,8 @@ function listFields(filter: unknown): string[] {
 export function convertFilter(filter: Json) {
   const value = parseWellFormed(convertJson("filter", filter));
   const fields = [...new Set(listFields(value))];
-  const undecidable = { $or: fields.map((field) => ({ omitted: { $contains: field } })) };
+  const omissions = fields.map((field) => ({ omitted: { $contains: field } }));
+  const undecidable = { $or: fields.length > 0 ? [{ omitted: true }, ...omissions] : [] };
   return { fields, matching: { value }, undecidable };
 }
 

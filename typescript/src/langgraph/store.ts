@@ -238,9 +238,8 @@ export class TiermemStore extends BaseStore {
         ? this.#convertEmbedding(await this.indexConfig.embeddings.embedQuery(query))
         : undefined;
     const checkDecidable = ({ name, attributes }: SearchHit) => {
-      const field = (attributes as items.Attributes).omitted?.find((name) =>
-        filter?.fields.includes(name),
-      );
+      const { omitted } = attributes as items.Attributes;
+      const field = filter?.fields.find((name) => omitted === true || omitted?.includes(name));
       if (field === undefined) return;
       throw new LimitExceededError(
         `filter depends on the field ${JSON.stringify(field)} of ${JSON.stringify(name)}, ` +

@@ -10,13 +10,13 @@ import {
 } from "@langchain/langgraph-checkpoint";
 import { FORMAT, retryConflicts, runInOrder } from "../adapter.js";
 import type { Client } from "../client.js";
-import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
 import type { Put } from "../types.js";
 import type { Scope, ScopeCache } from "./cache.js";
 import * as layout from "./layout.js";
 import { CommitPlan, isRun } from "./logs.js";
-import { ThreadReader } from "./reader.js";
+import { createMissingCheckpointError, ThreadReader } from "./reader.js";
+import type { Run } from "./runs.js";
 import { listParts, type ValueCodec } from "./values.js";
 
 const SPECIAL_INDEXES = new Map(Object.entries(WRITES_IDX_MAP));
@@ -28,6 +28,7 @@ export class ScopeWriter {
   readonly #cache: ScopeCache;
   readonly #group: Group;
   readonly #namespace: string;
+  readonly #run: Run | undefined;
 
   constructor(
     client: Client,
@@ -35,12 +36,14 @@ export class ScopeWriter {
     cache: ScopeCache,
     group: Group,
     namespace: string,
+    run: Run | undefined,
   ) {
     this.#client = client;
     this.#codec = codec;
     this.#cache = cache;
     this.#group = group;
     this.#namespace = namespace;
+    this.#run = run;
   }
 
   async putCheckpoint(
@@ -64,7 +67,7 @@ export class ScopeWriter {
       this.#codec.serializeValue(metadata),
       splitChannels([...values.keys()].filter(isNew)),
     ]);
-    // A first checkpoint has only the channels of `newVersions`, unless it is the copy of another.
+    // A first checkpoint omits the channels with old versions, unless it is the copy of another.
     const hasOldChannels = parentId !== undefined || metadata?.source === "fork";
     const needsParent = [...versions.keys()].some((channel) => !isNew(channel));
 
@@ -82,7 +85,7 @@ export class ScopeWriter {
       );
       const inherited = new Set(channels.map(([name]) => name));
       const remaining = [...values.keys()].filter(
-        (name) => hasOldChannels && !isNew(name) && !inherited.has(name),
+        (name) => (hasOldChannels || !versions.has(name)) && !isNew(name) && !inherited.has(name),
       );
       const splitValues = [...newValues, ...(await splitChannels(remaining))];
       const isLatest = await this.#isLatest(scope, checkpoint.id, parent && parentId);
@@ -133,11 +136,14 @@ export class ScopeWriter {
         if (!current.stored) return false;
         scope = current.scope;
       }
+      // A queued checkpoint may create the fence, on which these writes can then be conditional.
+      if (this.#run?.thread.fenceVersion === 0) await this.#runInOrder([], async () => {});
       let sequence = 0;
       if (splitWrites.some(([index]) => index < 0)) {
         const snapshot = await this.#group.read([{ name, metadataOnly: true }]);
         sequence = snapshot.objects[name]?.traceLength ?? 0;
       }
+      if (scope && this.#run?.acceptsFence(scope.fence.version) === false) scope = undefined;
       const plan = new CommitPlan(
         scope ? [scope.items, ...this.#cache.listEnclosingItems(this.#group.name, scope)] : [],
       );
@@ -152,9 +158,10 @@ export class ScopeWriter {
         ]),
       });
       // The first writes of a thread can precede or follow the checkpoint that creates its fence.
-      const ifObjectVersions = scope?.fence.version
-        ? { [layout.FENCE]: scope.fence.version }
-        : undefined;
+      const ifObjectVersions = {
+        ...(scope?.fence.version ? { [layout.FENCE]: scope.fence.version } : {}),
+        ...this.#run?.getConditions(),
+      };
       await this.#group.commit({ appends: { [name]: layout.splitFrame(frame) }, ifObjectVersions });
       return true;
     };
@@ -171,13 +178,23 @@ export class ScopeWriter {
     requiredId: string | undefined,
     attemptCommit: (isRetry: boolean) => Promise<boolean>,
   ): Promise<void> {
-    const group = this.#group;
-    const queueKeys = [group.namespace, group.name, this.#namespace, ...keys];
-    if (await runInOrder(this.#client, queueKeys, () => retryConflicts(group, attemptCommit)))
-      return;
-    throw new ConflictError(
-      `checkpoint ${JSON.stringify(requiredId)} is not in ${group}; the thread may have been deleted`,
-    );
+    const [group, run] = [this.#group, this.#run];
+    // These conflicts are final, so they are returned instead of thrown.
+    const error = await this.#runInOrder(keys, async () => {
+      await run?.claimScope();
+      return await retryConflicts(group, async (isRetry) => {
+        if (isRetry && run && !(await run.verifyConditions())) return run.createConflictError();
+        return (await attemptCommit(isRetry))
+          ? undefined
+          : createMissingCheckpointError(group, requiredId);
+      });
+    });
+    if (error) throw error;
+  }
+
+  #runInOrder<Result>(keys: string[], task: () => Promise<Result>): Promise<Result> {
+    const { namespace, name } = this.#group;
+    return runInOrder(this.#client, [namespace, name, this.#namespace, ...keys], task);
   }
 
   /** Reads the parent with its items, so that the child can refer to them. */
@@ -207,6 +224,8 @@ export class ScopeWriter {
     plan: CommitPlan,
     isLatest: boolean,
   ): Promise<void> {
+    if (this.#run?.acceptsFence(scope.fence.version) === false)
+      throw this.#run.createConflictError();
     const token = randomUUID();
     const latestId = isLatest ? id : (scope.latestId ?? id);
     const frame = layout.encodeFrame(record);
@@ -225,12 +244,14 @@ export class ScopeWriter {
         ]),
       ),
       ifObjectVersions: {
+        ...this.#run?.getConditions(),
         [layout.FENCE]: scope.fence.version,
         [layout.HEADS + scope.prefix]: scope.head.version,
       },
     });
     scope.head = { version, token };
     if (scope.fence.version === 0) scope.fence = scope.head;
+    if (this.#run) this.#run.thread.fenceVersion ||= scope.fence.version;
     scope.latestId = latestId;
     scope.recent = { id, record, byteCount: frame.length };
     for (const [log, { items }] of plan.appended.logs) {

@@ -9,7 +9,15 @@ import { readRange, retryConflicts } from "../adapter.js";
 import { createTypeError } from "../arguments.js";
 import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
-import { decodeItem, encodeItems, ITEM_PREFIX, planReplacement, readTail } from "./history.js";
+import {
+  commitItems,
+  decodeItem,
+  encodeItems,
+  ITEM_PREFIX,
+  type ItemVersion,
+  planReplacement,
+  readTail,
+} from "./history.js";
 import { TiermemSession, type TiermemSessionOptions } from "./session.js";
 
 type Compactor = OpenAIResponsesCompactionOwnershipAwareSession;
@@ -22,6 +30,8 @@ export interface TiermemCompactionSessionOptions extends TiermemSessionOptions {
 /** A session that compacts a copy of its history, and stores the result with one commit. */
 export class TiermemCompactionSession extends TiermemSession implements Compactor {
   readonly #createCompactor: TiermemCompactionSessionOptions["createCompactor"];
+  /** By ownership, the newest item of each read and commit of its run. */
+  readonly #seenItems = new WeakMap<object, ItemVersion[]>();
 
   constructor(sessionId: string, client: Client, options: TiermemCompactionSessionOptions) {
     const { createCompactor, ...sessionOptions } = options ?? {};
@@ -33,11 +43,18 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
 
   /** With this method, the runner tells `runCompaction` which items the model has seen. */
   async getItemsWithCompactionOwnership(): Promise<{ items: AgentInputItem[]; ownership: object }> {
-    return { items: await this.getItems(), ownership: {} };
+    const { objects } = await retryConflicts(this.group, () => readTail(this.group));
+    const ownership = {};
+    this.#seenItems.set(ownership, objects.slice(-1));
+    return { items: objects.map(decodeItem), ownership };
   }
 
-  async addItemsWithCompactionOwnership(items: AgentInputItem[]): Promise<void> {
-    await this.addItems(items);
+  async addItemsWithCompactionOwnership(
+    items: AgentInputItem[],
+    ownership: object | null,
+  ): Promise<void> {
+    const stored = await this.appendItems(items);
+    if (ownership) this.#seenItems.get(ownership)?.push(...stored.slice(-1));
   }
 
   /**
@@ -48,6 +65,10 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
     ...[options, runContext, ownership, modelExchange]: Parameters<Compactor["runCompaction"]>
   ): Promise<OpenAIResponsesCompactionResult | null> {
     const { objects } = await retryConflicts(this.group, () => readTail(this.group));
+    // The provider summarizes what the model has seen, which would restore removed items.
+    const isPresent = (item: ItemVersion) =>
+      objects.some(({ name, version }) => name === item.name && version === item.version);
+    if (ownership && !this.#seenItems.get(ownership)?.every(isPresent)) return null;
     const copy = new MemorySession({
       sessionId: this.group.name,
       initialItems: objects.map(decodeItem),
@@ -64,7 +85,9 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
       const tail = await readRange(this.group, { prefix: ITEM_PREFIX, start: last?.name });
       const first = last && tail.objects.shift();
       if (first?.version !== last?.version) return false;
-      await this.group.commit(planReplacement(tail, Infinity, [...summary, ...tail.objects]));
+      const commit = planReplacement(tail, Infinity, [...summary, ...tail.objects]);
+      const stored = await commitItems(this.group, commit);
+      if (ownership) this.#seenItems.set(ownership, stored.slice(-1));
       return true;
     });
     if (isStored || ownership !== undefined) return result;

@@ -20,6 +20,9 @@ export type EncodedItem = { data: string | Buffer; metadata: Record<string, stri
 /** The newest items at one group version, oldest first. */
 export type Tail = { version: number; objects: StoredObject[] };
 
+/** Identifies a stored item. Items are removed only from the end, so it stands for all before it. */
+export type ItemVersion = Pick<StoredObject, "name" | "version">;
+
 /** JSON has no bytes, so they become strings with a random prefix that the metadata names. */
 export const encodeItems = listOf((name, item): EncodedItem => {
   if (!isPlainObject(item)) throw createTypeError(name, "a plain object", item);
@@ -84,4 +87,13 @@ export function planReplacement({ version, objects }: Tail, count: number, items
     deleteRanges: count > 0 ? [{ prefix: ITEM_PREFIX, start: formatName(start) }] : [],
     ifVersion: version,
   };
+}
+
+/** Commits a result of `planReplacement`, and returns the items that it has stored. */
+export async function commitItems(
+  group: Group,
+  commit: ReturnType<typeof planReplacement>,
+): Promise<ItemVersion[]> {
+  const { version } = await group.commit(commit);
+  return Array.from(commit.puts.keys(), (name) => ({ name, version }));
 }

@@ -16,10 +16,12 @@ import type { Client } from "../client.js";
 import { ConflictError, InvalidArgumentError } from "../errors.js";
 import type { Group } from "../group.js";
 import {
+  commitItems,
   decodeItem,
   digestItems,
   encodeItems,
   hasSuffix,
+  type ItemVersion,
   planReplacement,
   readTail,
 } from "./history.js";
@@ -65,11 +67,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
 
   /** Appends up to 10,000 items atomically. */
   async addItems(items: AgentInputItem[]): Promise<void> {
-    const encoded = encodeItems("items", items);
-    if (encoded.length === 0) return;
-    await this.runMutation(async () =>
-      this.group.commit(planReplacement(await readTail(this.group, 1, true), 0, encoded)),
-    );
+    await this.appendItems(items);
   }
 
   /** Removes and returns the newest item. Concurrent callers get different items. */
@@ -98,15 +96,12 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     return (await this.group.commit(commit)).version;
   }
 
-  /** The runner passes a compaction item, followed by the newest stored items. */
+  /**
+   * Appends a compaction item and its successors, at which the runner then starts the model input.
+   * The earlier items remain, because the call does not say which of them the model has seen.
+   */
   async replaceHistoryWithCompaction(items: AgentInputItem[]): Promise<void> {
-    const encoded = encodeItems("items", items);
-    await this.#replaceSuffix(async () => {
-      const tail = await readTail(this.group, encoded.length);
-      if (!hasSuffix(tail, encoded.slice(1))) return false;
-      await this.group.commit(planReplacement(tail, Infinity, encoded));
-      return true;
-    });
+    await this.addItems(items);
   }
 
   /** Applies a change at most once for each `operationId`. */
@@ -120,7 +115,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const suffix = encodeItems("expectedSuffix", isAppend ? [] : transaction.expectedSuffix);
     const items = encodeItems("items", isAppend ? transaction.items : transaction.replacement);
     const digest = computeDigest(transaction.type + digestItems(suffix) + digestItems(items));
-    await this.#replaceSuffix(async () => {
+    const isApplied = await this.runMutation(async () => {
       const tail = await readTail(this.group, suffix.length || 1);
       const appliedDigest = (await this.group.get(name))?.toString();
       if (appliedDigest === digest) return true;
@@ -135,18 +130,22 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       await this.group.commit(commit);
       return true;
     });
+    if (!isApplied)
+      throw new ConflictError(`the history in ${this.group} does not end with the expected items`);
+  }
+
+  protected async appendItems(items: AgentInputItem[]): Promise<ItemVersion[]> {
+    const encoded = encodeItems("items", items);
+    if (encoded.length === 0) return [];
+    return await this.runMutation(async () =>
+      commitItems(this.group, planReplacement(await readTail(this.group, 1, true), 0, encoded)),
+    );
   }
 
   protected runMutation<Result>(attempt: () => Promise<Result>): Promise<Result> {
     return runInOrder(this.#client, [this.group.namespace, this.group.name], () =>
       retryConflicts(this.group, attempt),
     );
-  }
-
-  /** `attempt` returns whether the history ends with the expected items. */
-  async #replaceSuffix(attempt: () => Promise<boolean>): Promise<void> {
-    if (await this.runMutation(attempt)) return;
-    throw new ConflictError(`the history in ${this.group} does not end with the expected items`);
   }
 }
 
