@@ -36,13 +36,14 @@ build of the addon, 0.47 and 0.54. None ran on an idle machine.
 A one-off differential test found no difference from `MemorySaver` in 200 random runs, resumes, forks and updates, with subgraphs, `Send`s, a delta channel and two savers.
 A new saver read 800 messages in 72 ms from NVMe and 250 ms from the archive, in one measurement each. Unlike Python's, it does not merge old appends into pages.
 
-The Python saver tracks each run through private objects of LangGraph. This one has no state of a run. Three rules replace it:
+The Python saver tracks each run through private objects of LangGraph. This one first had no state of a run, but three rules:
 
 - A checkpoint is conditional on the head of its checkpoint namespace, and the cache is valid only for that head. This covers late commits, other workers and restores.
 - A checkpoint that inherits a channel needs its parent, so a run cannot restore a deleted thread.
 - Pending writes are an unconditional append, apart from the fence. An answer to an interrupt records the trace length that it has seen, and replaces only older ones.
 
-The price is one case: if the same saver reads a deleted thread while its run continues, it forgets the old fence, and later writes of that run can create the group again.
+They were not enough: a run could [restore its deleted thread](../bugs/js-1-run-restores-deleted-thread.md), and two runs could
+[mix their delta writes](../bugs/js-2-overlapping-runs-mix-delta-writes.md). Each run now keeps the fence and the owner that it has read.
 
 ## Store
 

@@ -1,6 +1,7 @@
 """`tiermem mcp`, through the official Python client."""
 
 import asyncio
+import json
 import os
 import subprocess
 from collections.abc import AsyncIterator
@@ -143,3 +144,19 @@ def test_server_without_input_exits(name: str, expected_code: int) -> None:
     command = [os.environ["TIERMEM_BINARY"], "mcp", "--namespace", name]
     result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=60)
     assert (result.returncode, result.stdout) == (expected_code, b"")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MCP-1")
+def test_request_with_an_unpaired_surrogate_gets_a_reply(cluster: Cluster, namespace: str) -> None:
+    host = {"protocolVersion": "2025-06-18", "clientInfo": {"name": "test", "version": "1"}}
+    call = {"name": "save_memory", "arguments": {"text": "cut \ud83d"}}
+    messages: list[dict[str, Any]] = [
+        {"id": 1, "method": "initialize", "params": host | {"capabilities": {}}},
+        {"method": "notifications/initialized"},
+        {"id": 2, "method": "tools/call", "params": call},
+    ]
+    lines = "".join(json.dumps({"jsonrpc": "2.0"} | message) + "\n" for message in messages)
+    command = [os.environ["TIERMEM_BINARY"], "mcp", f"--namespace={namespace}"]
+    command += [f"--endpoints={cluster.endpoints}"]
+    output = subprocess.check_output(command, input=lines, text=True, timeout=60)
+    assert [json.loads(line).get("id") for line in output.splitlines()] == [1, 2]
