@@ -9,3 +9,6 @@ It served no call in the remaining 3.5 minutes of the run. The repairs had then 
 
 **Test.** `history/snapshots_time_out_behind_repairs.py` lowers `scheduler.rate`. The second node had 0 of 11 active replicas after 91 s.
 A single wiped node had 2 after 90 s, because its first shards start the repairs.
+
+**Fix.** `Scheduler::acquire_step` ranks a step directly behind the first queued chunk. Snapshots, rewrites of the log, deletions and steps of CPU work use it.
+The script then had 11 active replicas after 4 s. `steps_alternate_with_a_backlog_of_repairs` is the unit test. The queue of repair reads itself is not bounded.

@@ -94,9 +94,64 @@ One full run with that order, and one of 4 GB with `--scheduler off`:
 Without the scheduler, the whole wave was slow, with a median of 8.3 ms. The new order puts discards into the wave, so it is a suspect. But earlier runs had stalls of 260 and 350 ms in quiet periods,
 without any discard. The logs of the nodes were not kept.
 
-## What remains
+## The stalls are those of the device
 
-1. Explain the stalls: keep the logs, and run a process with one synced write every 10 ms beside the benchmark, which tells the device from the nodes. Repeat with the key order.
-2. The truncation of a reused segment file and the deletion of index tables still free their blocks in one request.
-3. Index flushes and compactions still wait for the scheduler at most 10 ms a step, and not at all under a backlog.
-4. 5,000 turns/s, a killed node and a capped disk were not measured.
+Commit f95022b3 runs a wave beside separate processes that make a synced write, a direct read and a sleep every 10 ms, and beside a block trace. Commit 330f56f2 repeated that
+on another VM. Seven runs had no warning in any node log, and at most 13 MiB of dirty pages.
+
+| Episode | Period | Slowest sync; read; timer delay of the probes | Written in it; 2 s before | Discarded in it |
+|---|---|---|---|---|
+| 0.26 s | Quiet | 129; 154; 2 ms | 228; 314 MB/s | 0 |
+| 0.19 s | Reclamation | 128; 120; 3 ms | 112; 230 MB/s | 160 MB/s |
+| 1.38 s | Wave, at a third of its rate | 279; 321; 8 ms | 267; 286 MB/s | 0 |
+| 0.65 s | The same | 116; 80; 4 ms | 475; 285 MB/s | 0 |
+| 0.37 s | Wave, at half of its rate | 102; 75; 3 ms | 359; 350 MB/s | 0 |
+
+- A process outside the nodes waits as long as they do, while the CPUs are idle and timers are punctual. So no lock or event loop is the cause.
+- In the two traced episodes no request was large, and none was a slow discard. The device paused for 3 to 8 ms before ordinary reads and writes, again and again, and its queue filled.
+- They occur without a wave, without discards and at falling traffic. I infer that the host slows the device. The guest cannot show why.
+- The stall of 2.4 s did not recur, so its cause is inferred from these shorter ones.
+
+fio alone, at 500 MiB/s in writes of 256 KiB, on the first VM:
+
+| Writes go to | Sync p99; read p99 of the probes |
+|---|---|
+| Blocks that were written before | 1.5; 0.9 ms |
+| New blocks | 9.7; 4.9 ms |
+| New files of 64 MiB, each deleted at once | 46; 37 ms. One such discard took 60 to 72 ms. |
+
+So a new block costs the host much more than an overwrite, and any unpaced deletion is a stall. At 5,000 turns/s the second VM's disk was saturated before the wave, at 470 MB/s:
+the probe's read p99 was 37 ms, and recall p99 1.9 s.
+
+## Every deletion is paced
+
+- The unused end of a reused file, the spare files of an erasure and replaced index tables now shrink in steps too. Steps have 1 MiB instead of 2.
+- lsm-tree unlinks its tables itself. The index keeps a descriptor of each, and shrinks the file once its last name and reader are gone.
+- A file that awaits its deletion can be reused. During uploads it waits up to 60 s for that, within 4 GiB. It counts as used space, so the cost gate sees it. A longer wave gains only the reuse.
+- Scrubs, erasure and the planning of compactions moved to the background thread.
+
+Their separate gains in a wave were not measured. Index backlogs still bypass the scheduler, which bounds memory and read amplification; no episode had one as a visible cause.
+
+## Each factor by itself
+
+Runs differ more than the factors do. So commit 330f56f2 switches each factor on or off every 500 ms, by a hash of the time, and compares the recalls of both halves. It omits
+intervals with a recall over 60 ms. That build had the one-round commit, and used one thread for each node up to 85% of its time. Each pair is the recall p99 of one run in ms, without and with the factor.
+
+| Factor | In the wave | After the last upload |
+|---|---|---|
+| Uploads pause | 9.0, 9.0; 10.8, 8.3 on a slow disk | |
+| The reads of the demotion pause | 8.8, 9.1; 11.0, 8.4 on a slow disk | |
+| Deletion pauses | | 10.1, 10.6; 6.9, 7.4 |
+| Location changes pause, and with them compaction | 8.8, 9.3; 10.3, 9.2 | **11.2, 8.8; 8.3, 6.3** |
+| Request threads have time slices of 0.3 ms (not kept) | 9.4, 8.6; 9.0, 9.1 | 10.6, 10.0; 12.2, 9.0 |
+| Background threads and the archive have nice 5 and slices of 20 ms (not kept) | 9.2, 8.7; 9.0, 9.1 | 11.1, 9.1; 9.6, 11.7 |
+
+The noise is large: in two waves with almost no deletion, pausing it gave 8.7, 9.2 and 8.4, 11.5. Only compaction also moved the p90, from 6.6 to 4.4 and from 4.5 to 3.3 ms.
+On a healthy disk the uploads cost nothing measurable. In a profile they take 0.6 of the 8 vCPUs, the archive included, with no function above 0.04, so I left their copies and checksums alone.
+
+## Two errors of the controller
+
+- **A stall became the baseline.** It covers the last 1.6 s. After the episode in a quiet period, one wave ran at 267 MB/s with a commit p99 of 38 ms, against 161 and 166 MB/s with 16 and 18 ms.
+  A threshold above 1.25 times its median of 30 s is now replaced by that median. In a model, the rate then stays at its floor of 50 MiB/s instead of rising to 357.
+- **A quota with short stalls went unnoticed.** With disks capped at 42 MiB/s, recall p99 doubled. In periods of 100 ms, a stall reaches 40 ms only at 1.7 times the quota. Now 10 ms count, if
+  background requests have them too while most stay fast, and the limit then derives from the measured traffic. In a model of 120 s, 0.3% of the reads take over 10 ms instead of 2.1%, at 68% of the quota instead of 61%.
