@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{Location, PayloadId};
 use tiermem_shard::PayloadRecord;
+use tiermem_storage::segment::SegmentWrite;
 use tokio::sync::Notify;
 
 /// Where a replica has stored an attached payload.
@@ -54,6 +55,9 @@ impl AttachedCopies {
 pub struct AttachmentState {
     /// A copy is listed before its entry is acknowledged.
     pub copies: Mutex<AttachedCopies>,
+    /// The long-lived payloads whose copy is in a segment of short-lived ones. They are written again,
+    /// together, when the leader collects their locations. Otherwise a compaction moves them.
+    pub staged_writes: Mutex<BTreeMap<PayloadId, SegmentWrite>>,
     /// The payloads of the entries up to this index have their locations or are deleted, and this
     /// replica neither pins nor writes them any more.
     pub released_index: AtomicU64,

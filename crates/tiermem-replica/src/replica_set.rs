@@ -257,7 +257,7 @@ impl ReplicaSet {
             if let Some(write) = output.attachment_write.take() {
                 hosted.attachments.start_write(
                     &self.host,
-                    id,
+                    &hosted.shard,
                     hosted.replica.is_leader(),
                     write,
                 )?;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::stream::{FuturesUnordered, StreamExt};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Location, NodeId, Result};
-use tiermem_replica::{AttachedCopy, Shard, select_lifetime};
+use tiermem_replica::{Shard, select_lifetime};
 use tiermem_shard::{
     Command, PayloadLocations, Slot, UnlocatedPayload, create_lost_location, query,
     scan_unlocated_payloads, select_referenceable_segments,
@@ -20,6 +20,7 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_transport::split_by_size;
 use tokio::time::{Instant, timeout_at};
 
+use super::collection::CollectLocations;
 use super::schedule::{LocatorSchedule, POLL_INTERVAL};
 use super::write_back::WriteBack;
 use crate::replicate::{get_copy_count, summarize_errors};
@@ -28,7 +29,7 @@ use crate::timeouts::compute_transfer_timeout;
 
 /// The payload bytes that one holder copies with one call.
 const MAX_WRITE_BACK_BYTES: u64 = 1 << 20;
-/// Bounds the inline bytes in memory, and a reply with the copies in a log.
+/// Bounds the inline bytes in memory.
 const MAX_BATCH_BYTES: u64 = 4 << 20;
 /// Bounds the time for which applying the locations blocks the event loop.
 const MAX_BATCH_LENGTH: usize = 512;
@@ -151,15 +152,16 @@ impl Locator<'_> {
         let ids = Vec::from_iter(batch.iter().map(|candidate| candidate.payload.record.id));
         let mut holders = store.list_commit_holders(shard);
         holders.retain(|holder| store.member.get_peer_health(*holder).is_responsive);
-        let mut replies = store.find_attached_copies(shard.id, &ids, &holders);
+        let call = CollectLocations { shard: shard.id, ids };
+        let timeout = compute_transfer_timeout(MAX_WRITE_BACK_BYTES, Priority::Foreground);
+        let mut replies = FuturesUnordered::new();
+        for holder in holders {
+            replies.push(store.member.call(holder, call.clone(), timeout));
+        }
         while !batch.iter().all(Candidate::is_complete)
             && let Some(reply) = replies.next().await
         {
-            let locations = reply.unwrap_or_default().into_iter().map(|copy| match copy? {
-                AttachedCopy::Segment(location) => Some(location),
-                AttachedCopy::Log(_) => None,
-            });
-            self.add_locations(batch.iter_mut(), locations.collect())?;
+            self.add_locations(batch.iter_mut(), reply.unwrap_or_default())?;
         }
         Ok(())
     }

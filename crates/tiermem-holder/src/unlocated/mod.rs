@@ -10,9 +10,11 @@
 //! | `search` | Finds and reads copies by payload ID |
 //! | `schedule` | Decides when a leader commits locations |
 //! | `locator` | Collects and commits the locations of a led shard |
+//! | `collection` | Reports the locations on one holder |
 //! | `write_back` | Writes a missing copy on one holder |
 
 mod admission;
+mod collection;
 mod locator;
 mod schedule;
 mod search;
@@ -27,6 +29,7 @@ pub(crate) use write_back::RunningWriteBacks;
 use crate::store::PayloadStore;
 
 pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+    collection::register_calls(store);
     search::register_calls(store);
     write_back::register_calls(store);
 }

@@ -16,7 +16,7 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_storage::{Payload, StorageError};
 use tiermem_transport::{Lane, PeerCall};
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, RwLockReadGuard};
 use tokio::time::{Instant, timeout_at};
 
 use crate::store::PayloadStore;
@@ -29,6 +29,10 @@ const APPLY_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) struct RunningWriteBacks(RwLock<()>);
 
 impl RunningWriteBacks {
+    pub(super) async fn begin_write(&self) -> RwLockReadGuard<'_, ()> {
+        self.0.read().await
+    }
+
     /// Returns once this node can no longer write a payload back whose row it has deleted.
     pub async fn wait_for_completion(&self) {
         drop(self.0.write().await);
@@ -64,7 +68,7 @@ pub(super) fn register_calls(store: &Arc<PayloadStore>) {
 async fn write_copies(store: &PayloadStore, call: WriteBack) -> Result<Vec<Option<Location>>> {
     let version = call.payloads.last().map_or(0, |(slot, ..)| slot.version);
     let shard = wait_for_version(store, call.shard, version).await?;
-    let _guard = store.write_backs.0.read().await;
+    let _guard = store.write_backs.begin_write().await;
     let writes = load_writes(store, &shard, call).await?;
     let write_with =
         |priority| store.segments.write(writes.iter().flatten().cloned().collect(), priority);

@@ -14,6 +14,9 @@ use tiermem_storage::{Payload, Result, StorageError};
 /// turn more in fsyncs than it saves in compaction.
 pub const MIN_SEPARATED_BYTES: usize = 32 << 10;
 
+/// Up to this size, a second write of the long-lived payloads of a batch costs less than a second sync.
+const MAX_STAGED_BYTES: usize = 8 << 10;
+
 /// How long a new payload of `kind` is expected to live.
 pub fn select_lifetime(kind: ObjectKind) -> Lifetime {
     match kind {
@@ -100,4 +103,23 @@ pub(super) fn create_writes(
     let (id, data) = (create_record_id(shard, entry.term, entry.index), entry.data.clone());
     let payload = Payload { id, checksum: codec::compute_checksum(&data), data };
     Ok((writes, SegmentWrite { group: commit.group, lifetime, payload }))
+}
+
+/// Moves few long-lived bytes among `payloads`, and all `records`, to the segment of the short-lived ones,
+/// so that one sync stores them all. Returns the original writes of the moved payloads.
+pub(super) fn stage_writes(
+    payloads: &mut [SegmentWrite],
+    records: &mut [SegmentWrite],
+) -> Vec<SegmentWrite> {
+    let long_lived = payloads.iter().filter(|write| write.lifetime != Lifetime::Short);
+    if long_lived.clone().map(|write| write.payload.data.len()).sum::<usize>() > MAX_STAGED_BYTES {
+        return Vec::new();
+    }
+    let mut staged = Vec::from_iter(long_lived.cloned());
+    for SegmentWrite { payload, .. } in &mut staged {
+        // A slice would keep the whole message in memory.
+        payload.data = Bytes::copy_from_slice(&payload.data);
+    }
+    payloads.iter_mut().chain(records).for_each(|write| write.lifetime = Lifetime::Short);
+    staged
 }

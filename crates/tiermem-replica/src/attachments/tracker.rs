@@ -18,7 +18,7 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{SegmentPin, SegmentWrite};
 use tiermem_storage::{Result, StorageError};
 
-use super::format::create_writes;
+use super::format::{create_writes, stage_writes};
 use super::{AttachedCopies, AttachedCopy, recovery};
 use crate::host::ReplicaHost;
 use crate::input::Input;
@@ -79,20 +79,26 @@ impl AttachmentTracker {
     pub fn start_write(
         &mut self,
         host: &Arc<ReplicaHost>,
-        shard: ShardId,
+        shard: &Shard,
         is_leader: bool,
         AttachmentWrite { token, entries }: AttachmentWrite,
     ) -> Result<()> {
         let mut batch = Batch { token, first_index: entries[0].index, ..Batch::default() };
         let mut records = Vec::with_capacity(entries.len());
         for entry in &entries {
-            let (writes, record) = create_writes(shard, entry, is_leader)?;
+            let (writes, record) = create_writes(shard.id, entry, is_leader)?;
             batch.ids.extend(writes.iter().map(|write| write.payload.id));
             batch.unwritten.extend(writes);
             records.push(record);
             (batch.last_index, batch.term) = (entry.index, entry.term);
         }
-        batch.spawn_write(host, shard, records, Priority::Foreground);
+        let staged = stage_writes(&mut batch.unwritten, &mut records).into_iter();
+        shard
+            .attachments
+            .staged_writes
+            .lock()
+            .extend(staged.map(|write| (write.payload.id, write)));
+        batch.spawn_write(host, shard.id, records, Priority::Foreground);
         self.batches.push_back(batch);
         Ok(())
     }
@@ -220,7 +226,8 @@ impl AttachmentTracker {
                 || is_planted(Bug::UnpinnedRecord);
             if is_located && is_logged && !batch.is_writing {
                 let mut copies = shard.attachments.copies.lock();
-                batch.ids.iter().for_each(|id| drop(copies.0.remove(id)));
+                let mut staged = shard.attachments.staged_writes.lock();
+                batch.ids.iter().for_each(|id| drop((copies.0.remove(id), staged.remove(id))));
                 return false;
             }
             released_index = released_index.min(batch.first_index.saturating_sub(1));

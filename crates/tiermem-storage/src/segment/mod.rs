@@ -184,6 +184,21 @@ impl SegmentStore {
         writes: Vec<SegmentWrite>,
         priority: Priority,
     ) -> Result<(Vec<Location>, Vec<SegmentPin>)> {
+        self.write_parts(writes, priority, true).await
+    }
+
+    /// As a foreground [`Self::write`] that no similar write follows soon, so that zeros after it would
+    /// be wasted.
+    pub async fn write_without_padding(&self, writes: Vec<SegmentWrite>) -> Result<Vec<Location>> {
+        Ok(self.write_parts(writes, Priority::Foreground, false).await?.0)
+    }
+
+    async fn write_parts(
+        &self,
+        writes: Vec<SegmentWrite>,
+        priority: Priority,
+        allows_padding: bool,
+    ) -> Result<(Vec<Location>, Vec<SegmentPin>)> {
         writes.iter().try_for_each(validate_write)?;
         let part_bytes = CHUNK_BYTES.min(self.segment_bytes / 4);
         let (parts, positions) = part::split_into_parts(&writes, priority, part_bytes);
@@ -192,7 +207,7 @@ impl SegmentStore {
         let submissions = parts.into_iter().map(|part| {
             let reservation = reservation.split_off(part.compute_max_charge());
             self.call_writer(part.writer_index, move |reply| {
-                Message::Write(WriteRequest { part, priority, reservation, reply })
+                Message::Write(WriteRequest { part, priority, allows_padding, reservation, reply })
             })
         });
         let submissions: Vec<_> = submissions.collect();

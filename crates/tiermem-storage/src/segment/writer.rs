@@ -49,6 +49,7 @@ type WriteReply = oneshot::Sender<Result<(Location, SegmentPin)>>;
 pub(super) struct WriteRequest {
     pub part: Part,
     pub priority: Priority,
+    pub allows_padding: bool,
     pub reservation: Reservation,
     pub reply: WriteReply,
 }
@@ -208,7 +209,7 @@ impl Writer {
         {
             let mut catalog = self.files.catalog.lock();
             // The batch is still reserved, so the padding takes only unreserved space.
-            if is_foreground && !is_overwrite {
+            if is_foreground && !is_overwrite && requests.iter().any(|r| r.allows_padding) {
                 let available_bytes = catalog.get_available_bytes(priority);
                 let batch_range = header.offset..segment.end_offset;
                 padding = create_padding(batch_range, self.segment_bytes, available_bytes);

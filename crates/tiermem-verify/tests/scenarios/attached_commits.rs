@@ -1,12 +1,14 @@
 //! The rules of the commit in one round. Each planted bug removes one of them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::fault::Bug;
 use tiermem_proto::{ShardId, api};
-use tiermem_replica::{AttachedCopy, Shard};
+use tiermem_replica::{AttachedCopy, Shard, select_lifetime};
 use tiermem_shard::Command;
+use tiermem_storage::segment::Lifetime;
 use tiermem_verify::simulation::ClusterOptions;
 use tokio::time::{sleep, timeout};
 
@@ -93,6 +95,27 @@ fn each_byte_is_written_once_on_three_nodes() -> Result<()> {
         scenario.put_object("large", vec![1; 300 << 10]).await?;
         ensure!(scenario.count_unlocated_payloads() == 0, "a large value is attached");
         scenario.wait_for_released_attachments().await
+    })
+}
+
+#[test]
+fn turn_takes_one_segment_write_and_its_record_moves_before_it_is_located() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let mut files = BTreeSet::new();
+        for holder in scenario.write_unhedged_turn().await? {
+            for copy in scenario.list_attached_copies(holder) {
+                let AttachedCopy::Segment(location) = copy else { anyhow::bail!("copy={copy:?}") };
+                files.insert(location.file);
+            }
+        }
+        ensure!(files.len() == 3, "the three holders have written to files={files:?}");
+        scenario.wait_for_released_attachments().await?;
+        for (_, payload) in scenario.cluster.list_live_payloads() {
+            let kept_count = payload.locations.iter().filter(|l| files.contains(&l.file)).count();
+            let expected = if select_lifetime(payload.kind) == Lifetime::Short { 3 } else { 0 };
+            ensure!(kept_count == expected, "kept_count={kept_count} for {payload:?}");
+        }
+        Ok(())
     })
 }
 
