@@ -249,30 +249,3 @@ pub fn reach_failpoint(node: NodeId, name: impl Display) -> Failpoint {
         HANDLER.with_borrow(|handler| handler.as_ref()?(node, &name.to_string())),
     )
 }
-
-/// Whether the environment variable `COMMIT_SWITCHES` lists `name`.
-pub fn has_switch(name: &str) -> bool {
-    static SWITCHES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("COMMIT_SWITCHES").unwrap_or_default());
-    SWITCHES.split(',').any(|switch| switch == name)
-}
-
-/// Adds to a counter, which a thread writes to a file in the directory `COMMIT_COUNTERS`.
-#[allow(clippy::disallowed_methods)]
-pub fn add_count(index: usize, value: u64) {
-    use std::sync::atomic::{AtomicU64, Ordering};
-    static COUNTERS: [AtomicU64; 12] = [const { AtomicU64::new(0) }; 12];
-    static START: std::sync::Once = std::sync::Once::new();
-    COUNTERS[index].fetch_add(value, Ordering::Relaxed);
-    START.call_once(|| {
-        let Ok(directory) = std::env::var("COMMIT_COUNTERS") else { return };
-        std::thread::spawn(move || {
-            loop {
-                let path = format!("{directory}/{}", std::process::id());
-                let _ = std::fs::write(format!("{path}.new"), format!("{COUNTERS:?}"));
-                let _ = std::fs::rename(format!("{path}.new"), format!("{path}.json"));
-                std::thread::sleep(std::time::Duration::from_millis(100));
-            }
-        });
-    });
-}

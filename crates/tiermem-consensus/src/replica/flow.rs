@@ -38,8 +38,7 @@ impl Replica {
             let acknowledged_index = peer.acknowledged.get().map_or(0, |(_, index)| index);
             let lag_bytes = self.raw.store().measure_bytes_after(acknowledged_index)
                 + peer.attachments.acknowledge_appends(acknowledged_index);
-            let is_lagging = lag_bytes
-                > WINDOW_BYTES * if tiermem_proto::fault::has_switch("wide") { 8 } else { 1 };
+            let is_lagging = lag_bytes > WINDOW_BYTES;
             if let Some(progress) = self.raw.raft.mut_prs().get_mut(node.0.into()) {
                 progress.ins.set_cap(match is_lagging {
                     true => (WINDOW_BYTES / MAX_APPEND_BYTES) as usize,

@@ -66,13 +66,7 @@ impl Replica {
     /// attachment cannot help while this leader waits for its own write.
     pub fn hedge_proposals(&mut self) {
         let log = &self.raw.raft.raft_log;
-        self.send_append_prefixes(
-            if log.persisted > log.committed && !tiermem_proto::fault::has_switch("nohedge") {
-                u64::MAX
-            } else {
-                0
-            },
-        );
+        self.send_append_prefixes(if log.persisted > log.committed { u64::MAX } else { 0 });
     }
 
     /// Tells all members of the commit index now, if this replica leads.

@@ -38,8 +38,7 @@ impl AttachmentUsage {
     /// copies first, which yields an exact `TIER_FULL`.
     fn is_within_limits(&self) -> bool {
         let space_limit = self.available_bytes / (2 * self.shard_count.max(1));
-        (self.proposed_bytes <= MAX_PROPOSED_BYTES || tiermem_proto::fault::has_switch("unlimited"))
-            && !tiermem_proto::fault::has_switch("tworounds")
+        self.proposed_bytes <= MAX_PROPOSED_BYTES
             && self.proposed_bytes + self.unlocated_bytes <= space_limit.min(MAX_UNLOCATED_BYTES)
     }
 }
@@ -102,7 +101,6 @@ impl PayloadStore {
             available_bytes: spaces.min().unwrap_or(0),
             shard_count: self.replicas.count_shards() as u64,
         };
-        tiermem_proto::fault::add_count(7, 1024 * u64::from(usage.is_within_limits()));
         Ok(usage.is_within_limits().then_some(reservation))
     }
 }

@@ -112,9 +112,7 @@ pub(super) fn stage_writes(
     records: &mut [SegmentWrite],
 ) -> Vec<SegmentWrite> {
     let long_lived = payloads.iter().filter(|write| write.lifetime != Lifetime::Short);
-    if long_lived.clone().map(|write| write.payload.data.len()).sum::<usize>() > MAX_STAGED_BYTES
-        || tiermem_proto::fault::has_switch("nostage")
-    {
+    if long_lived.clone().map(|write| write.payload.data.len()).sum::<usize>() > MAX_STAGED_BYTES {
         return Vec::new();
     }
     let mut staged = Vec::from_iter(long_lived.cloned());
@@ -123,6 +121,5 @@ pub(super) fn stage_writes(
         payload.data = Bytes::copy_from_slice(&payload.data);
     }
     payloads.iter_mut().chain(records).for_each(|write| write.lifetime = Lifetime::Short);
-    staged.retain(|_| !tiermem_proto::fault::has_switch("merge"));
     staged
 }

@@ -200,13 +200,6 @@ impl Disk for DirectDisk {
         buffers: Vec<Bytes>,
         durability: Durability,
     ) -> Result<()> {
-        if !matches!(name, FileName::Segment(_)) {
-            tiermem_proto::fault::add_count(
-                4,
-                (buffers.iter().map(Bytes::len).sum::<usize>() as u64).next_multiple_of(4096),
-            );
-            tiermem_proto::fault::add_count(6, 1024);
-        }
         self.run_blocking(move |directory| {
             let file = directory.open_file(name)?;
             (directory.reserve.run_write(|| write_aligned(&file, offset, &buffers)))
@@ -221,13 +214,6 @@ impl Disk for DirectDisk {
 
     async fn overwrite(&self, name: FileName, offset: u64, buffers: Vec<Bytes>) -> Result<()> {
         if let Some((queue, file)) = self.prepare_aio(name, buffers.iter().map(Bytes::len).sum()) {
-            if !matches!(name, FileName::Segment(_)) {
-                tiermem_proto::fault::add_count(
-                    4,
-                    (buffers.iter().map(Bytes::len).sum::<usize>() as u64).next_multiple_of(4096),
-                );
-                tiermem_proto::fault::add_count(6, 1024);
-            }
             let mut buffer = AlignedBuffer::default();
             buffer.copy_buffers(&buffers);
             match queue.overwrite_blocks(&file, offset, buffer).await {

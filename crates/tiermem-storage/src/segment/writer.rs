@@ -209,11 +209,7 @@ impl Writer {
         {
             let mut catalog = self.files.catalog.lock();
             // The batch is still reserved, so the padding takes only unreserved space.
-            if !tiermem_proto::fault::has_switch("nopad")
-                && is_foreground
-                && !is_overwrite
-                && requests.iter().any(|r| r.allows_padding)
-            {
+            if is_foreground && !is_overwrite && requests.iter().any(|r| r.allows_padding) {
                 let available_bytes = catalog.get_available_bytes(priority);
                 let batch_range = header.offset..segment.end_offset;
                 padding = create_padding(batch_range, self.segment_bytes, available_bytes);
@@ -225,15 +221,6 @@ impl Writer {
         let is_small = is_foreground && batch_bytes < MIN_PIPELINED_BYTES;
         self.in_flight_limit = if is_small || !padding.is_empty() { 1 } else { PIPELINE_DEPTH };
 
-        if is_overwrite && is_foreground && tiermem_proto::fault::has_switch("overlap") {
-            self.in_flight_limit = 3;
-        }
-        tiermem_proto::fault::add_count(
-            [0, 1, 1, 2][requests[0].part.writer_index],
-            header.get_end_offset() - header.offset,
-        );
-        tiermem_proto::fault::add_count(3, padding.len() as u64);
-        tiermem_proto::fault::add_count(5, 1024);
         let mut buffers = vec![descriptor];
         let mut replies = Vec::with_capacity(requests.len());
         let mut offset = header.get_payload_offset();
