@@ -12,3 +12,4 @@ Cluster version 6 proposes no inline payload. The simulation still does below th
 | `accepted_loss_of_an_archive_service_restores_earlier_backups`, the expected failure of BACKUP-54 | It writes turns after the first backup, tries up to eight seeds, and accepts the state of either backup. | The first backup now copies the payloads into a pack, which later backups reuse, so the bug no longer showed. It is still open. |
 | `failed_invariant_in_a_query_fails_only_that_query` | Its value has 300 KiB. | The locations of a small value were applied while the bug was planted, which rightly halts the shard. |
 | `slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group` | It closes the open segments between the two groups. | Their inline payloads shared no segment. An export delays the erasure of a segment that it holds, as before for located payloads. |
+| `erase_removes_text_from_compressed_index_blocks_and_backup_rows` | Before the deletion, segments may have the plain metadata. The check after the erasure is unchanged. | The record of an entry has the metadata of its commit. |

@@ -203,7 +203,8 @@ fn each_removed_cutover_rule_has_a_counterexample() {
 fn commit_in_one_round_is_safe_and_converges() {
     let no_faults = one_round::Bounds::default();
     let bounds = [
-        one_round::Bounds { losses: 2, elections: 1, ..no_faults },
+        one_round::Bounds { losses: 2, elections: 1, power_cuts: 1, ..no_faults },
+        one_round::Bounds { losses: 2, restarts: 1, ..no_faults },
         one_round::Bounds { power_cuts: 1, split: true, erasure: true, ..no_faults },
         one_round::Bounds { full_disks: 3, ..no_faults },
         one_round::Bounds { replacement: true, ..no_faults },

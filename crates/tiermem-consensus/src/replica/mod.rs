@@ -1,6 +1,7 @@
 //! The replica: its inputs from the driver, and its queries.
 
 mod attachments;
+mod copy_budget;
 mod core_quorum;
 mod floor;
 mod flow;
@@ -338,7 +339,10 @@ impl Replica {
             context: attachment,
             ..Entry::default()
         });
-        self.propose_entries(entries.collect())
+        let entries = Vec::from_iter(entries);
+        let attached_bytes = entries.iter().map(|entry| entry.context.len()).sum();
+        self.preferred_quorum.copy_budget.record_proposal(attached_bytes);
+        self.propose_entries(entries)
     }
 
     fn propose_entries(&mut self, entries: Vec<Entry>) -> Option<u64> {

@@ -222,6 +222,7 @@ impl Replica {
 
     pub(super) fn send_raft_message(&mut self, mut message: Message) {
         let attached_bytes = remove_committed_attachments(&mut message);
+        self.preferred_quorum.copy_budget.record_send(attached_bytes);
         if attached_bytes > 0
             && let Some(peer) = self.peers.get_mut(&NodeId(message.to as u32))
         {

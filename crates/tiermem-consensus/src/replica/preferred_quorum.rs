@@ -12,6 +12,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{NodeId, VOTER_COUNT};
 
+use super::copy_budget::CopyBudget;
 use super::{Replica, has_attachment, remove_attachment};
 use crate::RecoveryState;
 
@@ -29,12 +30,22 @@ pub(super) struct PreferredQuorum {
     pub deferred_appends: BTreeMap<NodeId, (Message, usize)>,
     /// The persisted index at an earlier tick, and the tick from which its entries are overdue.
     overdue_deadline: (u64, u64),
+    pub copy_budget: CopyBudget,
 }
 
 impl Replica {
-    /// Sets the order in which the other members are preferred. Without one, no voter is lazy.
+    /// Sets the order in which the other members are preferred. Without one, no voter is lazy. A new
+    /// preferred voter needs all uncommitted attachments, so the call has no effect beyond the `CopyBudget`.
     pub fn set_ranked_peers(&mut self, ranked_peers: Vec<NodeId>) {
-        self.preferred_quorum.ranked_peers = ranked_peers;
+        let (quorum, log) = (&mut self.preferred_quorum, &self.raw.raft.raft_log);
+        // An order without a current voter may leave no voter lazy, so the debt would never fall.
+        let has_new_peer = ranked_peers.iter().any(|peer| !quorum.ranked_peers.contains(peer));
+        if has_new_peer
+            || log.committed == log.last_index()
+            || quorum.copy_budget.allows_ranking_change()
+        {
+            quorum.ranked_peers = ranked_peers;
+        }
     }
 
     /// The other voters that are active and get each entry, the most preferred first. Any two of
@@ -66,7 +77,9 @@ impl Replica {
     /// attachment cannot help while this leader waits for its own write.
     pub fn hedge_proposals(&mut self) {
         let log = &self.raw.raft.raft_log;
-        self.send_append_prefixes(if log.persisted > log.committed { u64::MAX } else { 0 });
+        let can_help =
+            log.persisted > log.committed && self.preferred_quorum.copy_budget.allows_hedge();
+        self.send_append_prefixes(if can_help { u64::MAX } else { 0 });
     }
 
     /// Tells all members of the commit index now, if this replica leads.
@@ -98,7 +111,10 @@ impl Replica {
             let next_tick = self.tick_count + self.timeouts.write_ticks.min(MAX_OVERDUE_TICKS);
             self.preferred_quorum.overdue_deadline = (self.raw.raft.raft_log.persisted, next_tick);
         }
-        self.send_append_prefixes(if is_due { index } else { 0 });
+        let (budget, log) = (&mut self.preferred_quorum.copy_budget, &self.raw.raft.raft_log);
+        budget.record_tick(log.committed, log.persisted);
+        let is_hedged = is_due && budget.allows_hedge();
+        self.send_append_prefixes(if is_hedged { index } else { 0 });
     }
 
     fn send_append_prefixes(&mut self, overdue_index: u64) {

@@ -94,7 +94,7 @@ async fn failed_invariant_in_a_query_fails_only_that_query() {
     let error = failing.read().object("object").await.unwrap_err();
     assert!(error.message.contains("absent payload row"), "{error}");
     assert!(count_conditions(&nodes, "query_failed", "absent payload row") > 0);
-    client.commit(create_commit("other", Bytes::from("data"))).await.unwrap();
+    client.commit(create_commit("other", data.clone())).await.unwrap();
 
     fault::plant(None);
     assert_eq!(group.read().object("object").await.unwrap().data("object").unwrap()[..], data[..]);

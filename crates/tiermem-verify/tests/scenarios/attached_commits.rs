@@ -9,7 +9,7 @@ use tiermem_proto::{ShardId, api};
 use tiermem_replica::{AttachedCopy, Shard, select_lifetime};
 use tiermem_shard::Command;
 use tiermem_storage::segment::Lifetime;
-use tiermem_verify::simulation::ClusterOptions;
+use tiermem_verify::simulation::{ClusterOptions, Slowdown};
 use tokio::time::{sleep, timeout};
 
 use crate::breakpoint::Breakpoint;
@@ -115,6 +115,52 @@ fn turn_takes_one_segment_write_and_its_record_moves_before_it_is_located() -> R
             let expected = if select_lifetime(payload.kind) == Lifetime::Short { 3 } else { 0 };
             ensure!(kept_count == expected, "kept_count={kept_count} for {payload:?}");
         }
+        Ok(())
+    })
+}
+
+#[test]
+fn many_uncommitted_attachments_get_few_further_copies() -> Result<()> {
+    const WRITER_COUNT: usize = 16;
+    const COMMIT_COUNT: usize = 640;
+    const COMMIT_BYTES: usize = 100 << 10;
+    let mut options = ClusterOptions::new(0);
+    options.config.nvme.capacity = bytesize::ByteSize::gib(1);
+    check_run(Bug::UnlimitedAttachmentCopies, "copy_count", || {
+        run_script_once(options.clone(), async |scenario| {
+            scenario.cluster.skip_deletion_audits();
+            let slowdown = Slowdown::Disk(Duration::from_millis(90));
+            (0..5).for_each(|machine| scenario.cluster.slow_down_machine(machine, slowdown));
+            let run_writer = async |first_index| {
+                for index in (first_index..COMMIT_COUNT).step_by(WRITER_COUNT) {
+                    scenario.put_object(&format!("{index}"), vec![1; COMMIT_BYTES]).await?;
+                }
+                anyhow::Ok(())
+            };
+            futures::future::try_join_all((0..WRITER_COUNT).map(run_writer)).await?;
+            let payloads = scenario.cluster.list_live_payloads();
+            let stored_bytes: f64 =
+                payloads.iter().map(|(_, payload)| f64::from(payload.size)).sum();
+            let copy_count = scenario.sum_segment_bytes() as f64 / stored_bytes;
+            println!("copy_count={copy_count}");
+            ensure!((3.0..3.3).contains(&copy_count), "copy_count={copy_count}");
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn wiped_holder_is_unhealthy_until_its_copies_are_replaced() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let holders = scenario.write_unhedged_turn().await?;
+        let locators = scenario.suspend_locators();
+        scenario.cluster.wipe(holders[0]);
+        scenario.cluster.heal();
+        sleep_seconds(30).await;
+        ensure!(!scenario.cluster.is_healthy(), "the cluster is healthy with two copies");
+        drop(locators);
+        scenario.wait_until_healthy().await?;
+        holders[1..].iter().for_each(|holder| scenario.cluster.wipe(*holder));
         Ok(())
     })
 }

@@ -240,7 +240,9 @@ async fn erase_removes_text_from_compressed_index_blocks_and_backup_rows() {
     }
     cluster.client.erase_within(TIMEOUT, |_| {}).await.unwrap();
     command_line.get_text(&["backup"]).await;
-    assert!(find_files(cluster.data_directory(), metadata.as_bytes()).is_empty());
+    // Only the record of the entry of a commit is not compressed.
+    let paths = find_files(cluster.data_directory(), metadata.as_bytes());
+    assert!(paths.iter().all(|path| path.iter().any(|part| part == "segments")), "{paths:?}");
     for marker in &markers {
         let paths = find_marker(&cluster, marker);
         for directory in ["index", "buckets"] {
