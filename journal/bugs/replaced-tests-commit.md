@@ -13,3 +13,4 @@ Cluster version 6 proposes no inline payload. The simulation still does below th
 | `failed_invariant_in_a_query_fails_only_that_query` | Its value has 300 KiB. | The locations of a small value were applied while the bug was planted, which rightly halts the shard. |
 | `slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group` | It closes the open segments between the two groups. | Their inline payloads shared no segment. An export delays the erasure of a segment that it holds, as before for located payloads. |
 | `erase_removes_text_from_compressed_index_blocks_and_backup_rows` | Before the deletion, segments may have the plain metadata. The check after the erasure is unchanged. | The record of an entry has the metadata of its commit. |
+| `deposed_leader_does_not_revive_three_empty_voters` | It waits for the locations of the first turn too. | It wipes three disks, and assumed that both turns have the same holders, as after one write-back. Otherwise it can destroy all three copies. |

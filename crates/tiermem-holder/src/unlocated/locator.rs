@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Location, NodeId, Result};
@@ -154,14 +155,22 @@ impl Locator<'_> {
         holders.retain(|holder| store.member.get_peer_health(*holder).is_responsive);
         let call = CollectLocations { shard: shard.id, ids };
         let timeout = compute_transfer_timeout(MAX_WRITE_BACK_BYTES, Priority::Foreground);
-        let mut replies = FuturesUnordered::new();
+        let (mut replies, mut received) = (FuturesUnordered::new(), Vec::new());
+        let mut awaits_own_reply = holders.contains(&store.member.id);
         for holder in holders {
-            replies.push(store.member.call(holder, call.clone(), timeout));
+            replies.push(
+                store.member.call(holder, call.clone(), timeout).map(move |reply| (holder, reply)),
+            );
         }
         while !batch.iter().all(Candidate::is_complete)
-            && let Some(reply) = replies.next().await
+            && let Some((holder, reply)) = replies.next().await
         {
-            self.add_locations(batch.iter_mut(), reply.unwrap_or_default())?;
+            received.push(reply.unwrap_or_default());
+            // After a hedge, the three selected copies must include that of the leader, for its reads.
+            awaits_own_reply &= holder != store.member.id;
+            while !awaits_own_reply && let Some(locations) = received.pop() {
+                self.add_locations(batch.iter_mut(), locations)?;
+            }
         }
         Ok(())
     }

@@ -107,6 +107,8 @@ fn run_deposed_leader(is_leader_kept: bool) -> Result<()> {
         let (cluster, mut followers) = (&scenario.cluster, scenario.list_followers()?);
         let old_leader = scenario.find_leader()?;
         scenario.write_turn(0).await?;
+        // The first turn survives through the copy of the old leader.
+        scenario.wait_for_locations().await?;
         cluster.get_machine(old_leader).set_paused(true);
         cluster.partition(&[old_leader]);
         scenario.write_turn(1).await?;
