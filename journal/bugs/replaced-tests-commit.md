@@ -14,3 +14,4 @@ Cluster version 6 proposes no inline payload. The simulation still does below th
 | `slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group` | It closes the open segments between the two groups. | Their inline payloads shared no segment. An export delays the erasure of a segment that it holds, as before for located payloads. |
 | `erase_removes_text_from_compressed_index_blocks_and_backup_rows` | Before the deletion, segments may have the plain metadata. The check after the erasure is unchanged. | The record of an entry has the metadata of its commit. |
 | `deposed_leader_does_not_revive_three_empty_voters` | It waits for the locations of the first turn too. | It wipes three disks, and assumed that both turns have the same holders, as after one write-back. Otherwise it can destroy all three copies. |
+| The audit of attached copies | It excuses the copies of a machine whose index and log a fault has discarded, as for a wiped disk. | Seed 7400017: that node no longer knows its unlocated copies, and reclaims their segment. It is one of the two failures that the guarantee allows. |

@@ -91,3 +91,6 @@ voters rotate every 250 ms; a new one needs all uncommitted attachments. The fur
    an event loop for 3 ms. Smaller batches in a pipeline would solve both.
 7. `warm_files_fill_nodes_in_proportion_to_their_capacity` fails at its third seed, by one point. It attaches no payload. Of further seeds, 3 of 23
    fail with this design, and 1 of 27 without. Preferred voters now avoid overfilled nodes; whether that matters is unknown.
+8. With 90 ms for each disk operation, 16 writers still cause 3.87 copies (ATTACHMENTS-2). Probably 200 ms without a commit are then normal, and lift
+   the budget; that limit should grow with the duration of a write.
+9. A node that discards its index and its log also loses its unlocated copies, although its segments are intact.

@@ -57,8 +57,6 @@ pub enum Bug {
     ErasureBeforeAttachments,
     /// A child that resumes after an accepted loss does not know the attached copies of its parent.
     UninheritedAttachments,
-    /// Hedges and changes of the preferred voters send any number of further attachments.
-    UnlimitedAttachmentCopies,
     /// A voter is removed while payloads have no location.
     RemovalBeforeLocations,
     /// A shard splits while payloads have no location.

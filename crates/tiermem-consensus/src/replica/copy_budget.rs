@@ -4,8 +4,6 @@
 //! saturation that would be nearly every attachment, on disks that are already the bottleneck. No guarantee
 //! depends on the limit, and it does not apply while the preferred voters make no progress.
 
-use tiermem_proto::fault::{Bug, is_planted};
-
 /// The copies of an attachment that a leader must send.
 const REQUIRED_COPY_COUNT: i64 = 2;
 /// The proposed bytes that allow one further byte.
@@ -54,9 +52,7 @@ impl CopyBudget {
     }
 
     fn allows_debt(&self, max_debt_bytes: i64) -> bool {
-        self.debt_bytes < max_debt_bytes
-            || self.waiting_ticks >= STALL_TICKS
-            || is_planted(Bug::UnlimitedAttachmentCopies)
+        self.debt_bytes < max_debt_bytes || self.waiting_ticks >= STALL_TICKS
     }
 }
 

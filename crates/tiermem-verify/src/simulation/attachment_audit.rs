@@ -3,7 +3,7 @@
 //! A replica only says where to look. The audit remembers that after the replica has forgotten it, and
 //! reads the durable bytes itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use tiermem_proto::{Location, PayloadId};
@@ -13,22 +13,34 @@ use tiermem_shard::PayloadRecord;
 use super::Machine;
 use super::auditor::REQUIRED_COPY_COUNT;
 
-/// The latest copy that each machine has listed of each attached payload.
 #[derive(Clone, Default)]
-pub(super) struct AttachmentAudit(BTreeMap<PayloadId, BTreeMap<usize, AttachedCopy>>);
+pub(super) struct AttachmentAudit {
+    /// The latest copy that each machine has listed of each attached payload.
+    copies: BTreeMap<PayloadId, BTreeMap<usize, AttachedCopy>>,
+    excused_locations: BTreeSet<Location>,
+}
 
 impl AttachmentAudit {
     pub fn observe_machine(&mut self, machine: &Machine) {
         let Some(service) = machine.get_service() else { return };
         for shard in service.get_node().iter().flat_map(|node| node.replicas.list_shards()) {
             for (id, copy) in &shard.attachments.copies.lock().0 {
-                self.0.entry(*id).or_default().insert(machine.index, copy.clone());
+                self.copies.entry(*id).or_default().insert(machine.index, copy.clone());
+            }
+        }
+    }
+
+    /// Counts the listed copies of `machine_index` as destroyed. Only its index and its log know them.
+    pub fn excuse_machine(&mut self, machine_index: usize) {
+        for copies in self.copies.values() {
+            if let Some(AttachedCopy::Segment(location)) = copies.get(&machine_index) {
+                self.excused_locations.insert(*location);
             }
         }
     }
 
     pub fn has_all_copies(&self, id: PayloadId) -> bool {
-        self.0.get(&id).is_some_and(|copies| copies.len() >= REQUIRED_COPY_COUNT)
+        self.copies.get(&id).is_some_and(|copies| copies.len() >= REQUIRED_COPY_COUNT)
     }
 
     /// `is_accounted_for` tells whether a location is intact, or has been destroyed by a fault.
@@ -37,9 +49,11 @@ impl AttachmentAudit {
         payload: &PayloadRecord,
         mut is_accounted_for: impl FnMut(Location) -> bool,
     ) -> Result<()> {
-        let copies = self.0.get(&payload.id).into_iter().flat_map(BTreeMap::values);
+        let copies = self.copies.get(&payload.id).into_iter().flat_map(BTreeMap::values);
         let valid = copies.filter(|copy| match copy {
-            AttachedCopy::Segment(location) => is_accounted_for(*location),
+            AttachedCopy::Segment(location) => {
+                self.excused_locations.contains(location) || is_accounted_for(*location)
+            }
             AttachedCopy::Log(_) => true,
         });
         let count = valid.count();

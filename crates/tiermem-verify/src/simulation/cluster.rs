@@ -358,6 +358,7 @@ impl Cluster {
     pub fn wipe_metadata(&self, index: usize) {
         tracing::info!(index, "discarding the metadata");
         self.power_off(index);
+        self.auditor.lock().attachments.excuse_machine(index);
         let machine = self.get_machine(index);
         let disk = machine.get_storage().disk;
         *machine.storage.lock() = DiskImage { disk, ..DiskImage::create_empty(self.draw_seed()) };
