@@ -27,6 +27,9 @@ use crate::warnings::{Warning, Warnings};
 pub const START_HOLD_CODE: &str = "start_unconfirmed";
 /// Exceeds the duration of the start hold if all control replicas run.
 const HOLD_REPORT_DELAY: Duration = Duration::from_secs(3);
+/// After this long, the start hold waits for a node or an operator, so frequent polls gain nothing.
+const FAST_POLL_PERIOD: Duration = Duration::from_secs(10);
+const FAST_POLL_DIVISOR: u32 = 5;
 
 /// The ownership state of `map`, or the default if it has none yet.
 pub fn get_ownership(map: &ClusterMap) -> &ArchiveOwnership {
@@ -38,6 +41,7 @@ pub fn get_ownership(map: &ClusterMap) -> &ArchiveOwnership {
 pub struct DirectoryHistory {
     /// The adoption of a map takes this lock, so its holder must not read the map.
     identity: RwLock<BootIdentity>,
+    boot_time: Instant,
     hold_start_time: OnceLock<Instant>,
     /// Messages of peers suggest that the directory has run in another copy of the cluster.
     pub contradiction: Notify,
@@ -80,6 +84,7 @@ impl DirectoryHistory {
         };
         Ok(Self {
             identity: RwLock::new(BootIdentity::new(directory, peer_address, &stored)),
+            boot_time: Instant::now(),
             hold_start_time: OnceLock::new(),
             contradiction: Notify::new(),
         })
@@ -103,6 +108,13 @@ impl DirectoryHistory {
         {
             batch.messages.retain(|(shard, _)| *shard == ShardId::CONTROL);
         }
+    }
+
+    /// Shortens the `interval` of a loop whose rounds end the start hold, during that hold.
+    pub fn shorten_interval(&self, interval: Duration) -> Duration {
+        let is_starting = self.boot_time.elapsed() < FAST_POLL_PERIOD
+            && !self.query_identity(BootIdentity::has_start_hold_ended);
+        if is_starting { interval / FAST_POLL_DIVISOR } else { interval }
     }
 
     /// Reports the start hold in `warnings` while it has delayed a shard for longer than usual.

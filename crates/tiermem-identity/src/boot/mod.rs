@@ -237,6 +237,11 @@ impl BootIdentity {
         self.start_hold == StartHold::Ended && self.may_run_data_shards()
     }
 
+    /// Whether the start hold has ended.
+    pub fn has_start_hold_ended(&self) -> bool {
+        self.start_hold == StartHold::Ended
+    }
+
     /// Whether a data shard waits for the end of the start hold.
     pub fn is_delaying_shards(&self) -> bool {
         self.start_hold == StartHold::DroppingMessages

@@ -41,7 +41,11 @@ pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {
     let mut comparison = FingerprintComparison::default();
     let mut has_requested_check = false;
     loop {
-        manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
+        manager
+            .member
+            .activity
+            .sleep_until_tick(cluster.history.shorten_interval(TICK_INTERVAL))
+            .await;
         cluster.history.flush_changes(cluster, &*environment.index).await;
         cluster.history.update_hold_problem(&manager.member.warnings);
         // This precedes the first message of a data shard, so a copy is never healthy before it.

@@ -258,7 +258,8 @@ async fn run_heartbeats(node: Arc<Node>) {
         if is_lost() {
             break;
         }
-        let interval = compute_heartbeat_interval(&node);
+        let interval =
+            node.member.cluster.history.shorten_interval(compute_heartbeat_interval(&node));
         // The search for the control leader must not slow down.
         let idle_interval = hint.map_or(interval, |_| compute_idle_heartbeat_interval(&node));
         node.member.activity.sleep_for_period(interval, idle_interval).await;
