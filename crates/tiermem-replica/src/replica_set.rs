@@ -149,8 +149,11 @@ impl ReplicaSet {
                 }
             }
             Input::Persisted(token) => {
-                if let Some(hosted) = self.get_replica(id) {
+                // After its repair, a halted replica would send no vote before this confirmation.
+                if let Some(hosted) = self.replicas.get_mut(&id) {
                     hosted.replica.confirm_update(token);
+                }
+                if let Some(hosted) = self.get_replica(id) {
                     hosted.claim_inherited_leadership(&host);
                 }
             }

@@ -2,7 +2,7 @@
 
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_storage::index::Direction;
-use tiermem_verify::simulation::CopyKind;
+use tiermem_verify::simulation::{CopyKind, Slowdown};
 use tiermem_verify::workload::Store;
 
 use super::*;
@@ -97,4 +97,50 @@ fn lossy_repair_of_a_shard_of_version_4_needs_a_finalized_map() -> Result<()> {
         .with_context(|| format!("initial_version={initial_version}"))?;
     }
     Ok(())
+}
+
+/// QUORUM-78. The votes of a replica wait for its earlier log writes.
+#[test]
+fn replicas_that_halt_during_a_log_write_elect_a_leader_after_the_repair() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        sleep_seconds(10).await;
+        scenario.cluster.power_off_all();
+        let twin = scenario.cluster.create_copy(CopyKind::Identical);
+        twin.heal();
+        sleep_seconds(20).await;
+        put_value(&twin).await?;
+        sleep_seconds(3).await;
+        let leader = twin.find_leader(DATA_SHARD).context("no leader")?;
+        let services = Vec::from_iter(twin.list_machines().iter().filter_map(|m| m.get_service()));
+        for (machine, service) in twin.list_machines().iter().zip(&services) {
+            let keys = list_row_keys(service, PAYLOAD_TABLE)?;
+            service.environment.index.write(keys.into_iter().map(|key| (key, None)).collect());
+            twin.slow_down_machine(machine.index, Slowdown::Disk(Duration::from_millis(30)));
+        }
+        let commits = (0..20).map(async |index| {
+            tokio::time::sleep(Duration::from_millis(10 * index)).await;
+            let request =
+                api::CommitRequest { deletes: vec!["value".into()], ..build_empty_commit() };
+            SimulatedClient::new(twin.clone()).commit(request).await
+        });
+        let results = futures::future::join_all(commits).await;
+        ensure!(results.iter().all(Result::is_err), "the shard has not halted");
+        twin.power_off(leader);
+
+        let mut request =
+            api::RepairShardRequest { shard_id: DATA_SHARD, log_index: 0, accept_data_loss: true };
+        wait_until("the shard has resumed", 60, async || {
+            let Ok(response) = services[(leader + 1) % 5].repair_shard(request).await else {
+                return false;
+            };
+            request.log_index = response.log_index;
+            response.halted_count == 0
+        })
+        .await?;
+        put_value(&twin).await?;
+        let violation = tiermem_proto::fault::take_violation().unwrap_or_default();
+        ensure!(violation.contains("absent payload row"), "violation: {violation}");
+        twin.power_off_all();
+        Ok(())
+    })
 }
