@@ -68,6 +68,8 @@ The journal records how each decision was reached, with the options that failed.
 - [Small payloads in the Raft entry, io_uring, and one hot group](design/inline-payloads.md)
 - [I/O scheduler](design/io-scheduler.md)
 - [Maps with 10,000 shards](design/large-maps.md)
+- [Sentinel groups](design/sentinel-groups.md)
+- [A faster start of all nodes](design/faster-start.md)
 - [COPY-9 and COPY-10 are limits of the fault model](design/limit-copy-9-copies-that-have-not-run.md)
 - [The local cluster launcher](design/local-cluster.md)
 - [How a group migrates while it is written](design/migration-method.md)

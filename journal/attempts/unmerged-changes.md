@@ -2,7 +2,6 @@
 
 | Commits | Change | What remains |
 |---|---|---|
-| 45e856ac | A [faster start of all nodes](faster-start-hold.md) | Four scenarios fail with it. |
 | bad69db5 | The switches of the [wave experiments](../design/wave-stalls.md) | Nothing; they only repeat those measurements. |
 
 A merge without their content keeps them reachable, so apply them with `git cherry-pick`.

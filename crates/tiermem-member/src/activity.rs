@@ -55,7 +55,7 @@ impl Default for Activity {
 }
 
 impl Activity {
-    /// A caller looks for a leader or asks for the health, so all local replicas must wake.
+    /// A caller looks for a leader or asks for the health, so this node must detect the failures of its peers promptly.
     pub fn record_demand(&self) {
         *self.demand_time.lock() = Instant::now();
         self.demand.notify_one();

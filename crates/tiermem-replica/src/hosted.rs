@@ -196,9 +196,7 @@ impl HostedReplica {
             let running = desired_voters.iter().filter(|node| !map.has_planned_stop(**node));
             self.replica.resign(&Vec::from_iter(running.copied()));
         }
-        if host.member.activity.has_demand() {
-            self.replica.wake_group();
-        }
+
         let desired_voters = match self.replica.is_leader() {
             true => order_desired_voters(&host.member, desired_voters),
             false => desired_voters.into(),

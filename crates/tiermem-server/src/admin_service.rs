@@ -219,7 +219,8 @@ impl Admin for Gateway {
 
 /// Counting the migration backlog reads the index, so it stays off the threads of requests.
 async fn describe_process(service: Arc<NodeService>) -> Result<NodeStatus, Error> {
-    let status = tokio::task::spawn_blocking(move || add_cpu_time(service.get_node_status()));
+    let status =
+        tokio::task::spawn_blocking(move || add_cpu_time(tiermem_node::observe_node(&service)));
     status.await.map_err(|error| Error::unavailable(format!("cannot describe the node: {error}")))
 }
 
@@ -232,6 +233,8 @@ async fn collect_cluster_status(
     service: Arc<NodeService>,
     credentials: &ClientCredentials,
 ) -> Result<ClusterStatus, Error> {
+    // The other nodes stay idle. They detect the failures that this one cannot see within four seconds.
+    service.get_node().iter().for_each(|node| node.member.activity.record_demand());
     let (local, config) =
         (describe_process(service.clone()).await?, service.get_effective_config());
     let Ok(map) = service.fetch_client_map().await else {

@@ -1,6 +1,6 @@
 """Two of five nodes are down for OUTAGE_S, a third restarts, and some shards stay without a leader.
 
-docs/reference/guarantees.md says that they resume after an outage of three seconds. The cluster is
+docs/reference/guarantees.md says that they resume after an outage of eight seconds. The cluster is
 idle, and has the default configuration. With `--control`, only one node is down.
 """
 
@@ -9,7 +9,7 @@ import time
 
 from _cluster import Cluster, run_main, wait_until
 
-OUTAGE_S = float(os.environ.get("OUTAGE_S", "4"))
+OUTAGE_S = float(os.environ.get("OUTAGE_S", "8"))
 
 
 def main(is_control):

@@ -22,7 +22,7 @@ pub(super) struct CoreState {
     is_allowed: bool,
     /// The changes that this replica has proposed or received. Its log may not have them.
     changes: BTreeMap<LogPosition, Option<Core>>,
-    /// The only active voters of this leader, and the tick since which they are.
+    /// The only active voters of this leader, and for how many ticks they have been.
     candidate: Option<(Core, u64)>,
 }
 
@@ -39,6 +39,13 @@ impl CoreState {
 
     pub fn record_change(&mut self, position: LogPosition, core: Option<Core>) {
         self.changes.insert(position, core);
+    }
+
+    /// Counts `tick_count` ticks toward `CORE_DELAY_TICKS`.
+    pub fn advance_delay(&mut self, tick_count: u64) {
+        if let Some((_, age_ticks)) = &mut self.candidate {
+            *age_ticks += tick_count;
+        }
     }
 }
 
@@ -67,8 +74,9 @@ impl Replica {
         let has_three_voters = self.is_leader() && self.count_active_voters() == 3;
         let active = has_three_voters.then(|| Vec::from_iter(self.list_active_voters()));
         let core = active.and_then(|voters| Core::try_from(voters).ok());
+        self.core.advance_delay(1);
         if core != self.core.candidate.map(|(core, _)| core) {
-            self.core.candidate = core.map(|core| (core, self.tick_count));
+            self.core.candidate = core.map(|core| (core, 0));
         }
     }
 
@@ -80,7 +88,7 @@ impl Replica {
             let may_start =
                 self.core.is_allowed && membership.outgoing_voters.is_empty() && !is_swap;
             return match self.core.candidate {
-                Some((core, tick)) if may_start && self.tick_count - tick >= CORE_DELAY_TICKS => {
+                Some((core, age_ticks)) if may_start && age_ticks >= CORE_DELAY_TICKS => {
                     Some(Step::Propose(Change::SetCore(Some(core))))
                 }
                 _ => step,

@@ -3,7 +3,8 @@
 
 use raft::StateRole;
 
-use super::Replica;
+use super::{ELECTION_TICKS, Replica};
+use crate::RecoveryState;
 
 /// A leader steps down after this many ticks without heartbeat responses of a quorum.
 const QUORUM_TIMEOUT_TICKS: u64 = 20;
@@ -37,11 +38,22 @@ impl Replica {
         if election_count == 0 || self.raw.raft.state == StateRole::PreCandidate {
             return true;
         }
+        if self.recovery_state() == RecoveryState::Recovering {
+            self.select_distinct_timeout();
+        }
         let factor = (write_ticks / WRITE_TICKS_PER_FACTOR)
             .clamp(1, MAX_WRITE_FACTOR)
             .saturating_mul(2u64.saturating_pow(election_count - 1));
         self.pending_updates.is_empty()
             && self.tick_count.is_multiple_of(factor.min(MAX_TIMEOUT_FACTOR))
+    }
+
+    /// Gives each voter another election timeout. An election among recovering voters needs all votes, so
+    /// any second candidate makes it fail, and random timeouts collide in a third of the terms.
+    fn select_distinct_timeout(&mut self) {
+        let rank = self.applied.membership.voters.range(..self.options.node).count();
+        let offset = (rank + self.term() as usize) % ELECTION_TICKS.len();
+        self.raw.raft.set_randomized_election_timeout(ELECTION_TICKS.start + offset);
     }
 
     /// Ends the role of a leader that can neither commit nor confirm reads. raft-rs also counts

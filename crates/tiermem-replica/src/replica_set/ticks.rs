@@ -1,26 +1,63 @@
 //! Advances the Raft clocks of the replicas of one event loop.
+//!
+//! The cost of a tick follows the peers of the node and its groups with work, but not its idle groups. Of
+//! the groups that it shares with a peer, the first is a *sentinel*: only that one wakes for a demand, and
+//! stays awake while the peer is absent. See `journal/design/sentinel-groups.md`.
 
-use tiermem_consensus::IDLE_TICK_DIVISOR;
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use tiermem_consensus::{IDLE_TICK_DIVISOR, Replica};
 use tiermem_control::ClusterMap;
+use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::log::StoredLog;
 
 use super::ReplicaSet;
 use crate::input::LifecycleRequest;
 
-/// A new cluster map keeps the node from being idle for this many ticks, so that all its loops see it.
-const MAP_CHANGE_TICKS: u64 = 40;
+/// A change keeps the node from being idle for this many ticks, so that all its loops see it.
+const CHANGE_TICKS: u64 = 40;
 
 #[derive(Default)]
 pub(super) struct TickClock {
     tick_count: u64,
     map_version: u64,
-    /// The tick in which `map_version` last changed.
-    map_change_tick: u64,
+    /// The last tick in which `map_version` changed, or a led group other than a sentinel was awake.
+    change_tick: u64,
+}
+
+/// The peers for which one tick has found a sentinel so far.
+#[derive(Default)]
+struct MonitoredPeers {
+    leaders: BTreeSet<NodeId>,
+    followers: BTreeSet<NodeId>,
+}
+
+impl MonitoredPeers {
+    /// Whether sentinels exchange heartbeats with all nodes with which `replica` does.
+    fn covers_replica(&self, replica: &Replica) -> bool {
+        match replica.is_leader() {
+            true => replica
+                .applied()
+                .membership
+                .members
+                .keys()
+                .all(|node| self.followers.contains(node)),
+            false => replica.leader().is_some_and(|leader| self.leaders.contains(&leader)),
+        }
+    }
+
+    fn add_sentinel(&mut self, replica: &Replica) {
+        match replica.is_leader() {
+            true => self.followers.extend(replica.applied().membership.members.keys()),
+            false => self.leaders.extend(replica.leader()),
+        }
+    }
 }
 
 impl ReplicaSet {
     pub fn is_idle(&self) -> bool {
-        self.clock.tick_count >= self.clock.map_change_tick + MAP_CHANGE_TICKS
+        self.clock.tick_count >= self.clock.change_tick + CHANGE_TICKS
             && self.replicas.values().all(|hosted| hosted.replica.is_idle() || hosted.is_halted())
     }
 
@@ -40,33 +77,71 @@ impl ReplicaSet {
 
     /// An idle replica is ticked only if `is_slow_tick`, or if it may have to wake.
     fn tick(&mut self, is_slow_tick: bool) {
-        let map = self.host.member.get_map();
+        let (member, map) = (self.host.member.clone(), self.host.member.get_map());
         let is_new_map = map.version != self.clock.map_version;
         if is_new_map {
-            (self.clock.map_version, self.clock.map_change_tick) =
-                (map.version, self.clock.tick_count);
+            (self.clock.map_version, self.clock.change_tick) = (map.version, self.clock.tick_count);
         }
-        if self.host.member.slowness.is_slow() {
-            self.replicas.values_mut().for_each(|hosted| hosted.replica.delay_campaign());
+        if is_slow_tick || is_new_map {
+            self.close_orphaned_replicas(&map);
         }
-        let ticks_all = is_slow_tick || is_new_map || self.host.member.activity.has_demand();
-        self.close_orphaned_replicas(&map);
+        self.share_suspects();
+        let (has_demand, is_slow) = (member.activity.has_demand(), member.slowness.is_slow());
+        let ticks_leaders = is_new_map || member.is_stopping.load(Ordering::Relaxed);
+        let may_be_dropped =
+            (is_slow_tick || is_new_map || has_demand) && map.extension.resume_term > 0;
+        let mut monitored_peers = MonitoredPeers::default();
         for (id, hosted) in &mut self.replicas {
-            if ticks_all && map.extension.resume_term > 0 && hosted.is_dropped(&map) {
+            if may_be_dropped && hosted.is_dropped(&map) {
                 self.lifecycle_requests.push((*id, LifecycleRequest::RemoveDropped));
                 self.changed.remove(id);
                 continue;
             }
             let was_idle = hosted.replica.is_idle();
-            if was_idle && !ticks_all || hosted.is_halted() {
+            let is_due = !was_idle || is_slow_tick || ticks_leaders && hosted.replica.is_leader();
+            if !is_due && !has_demand {
                 continue;
+            }
+            let is_monitored = monitored_peers.covers_replica(&hosted.replica);
+            if !is_due && is_monitored || hosted.is_halted() {
+                continue;
+            }
+            if is_monitored {
+                hosted.replica.record_sentinels();
+            } else if has_demand {
+                hosted.replica.wake_group();
             }
             if is_slow_tick {
                 hosted.replica.skip_idle_ticks();
             }
+            if is_slow {
+                hosted.replica.delay_campaign();
+            }
             hosted.tick(&self.host, &map);
-            if !was_idle || !hosted.replica.is_idle() || hosted.replica.has_output() {
+            let is_awake = !hosted.replica.is_idle();
+            // The start hold drops the messages of the data shards, but not those of the control group.
+            if is_awake && !is_monitored && *id != ShardId::CONTROL {
+                monitored_peers.add_sentinel(&hosted.replica);
+            } else if is_awake && is_monitored && hosted.replica.is_leader() {
+                self.clock.change_tick = self.clock.tick_count;
+            }
+            if !was_idle || is_awake || hosted.replica.has_output() {
                 self.changed.insert(*id);
+            }
+        }
+    }
+
+    /// Tells the idle replicas of the peers that the awake ones have missed.
+    fn share_suspects(&mut self) {
+        let awake = self
+            .replicas
+            .values()
+            .filter(|hosted| !hosted.replica.is_idle() && !hosted.is_halted());
+        for node in BTreeSet::from_iter(awake.flat_map(|hosted| hosted.replica.list_new_suspects()))
+        {
+            for (id, hosted) in self.replicas.iter_mut().filter(|(_, hosted)| !hosted.is_halted()) {
+                hosted.replica.suspect_peer(node);
+                self.changed.extend(hosted.replica.has_output().then_some(*id));
             }
         }
     }

@@ -35,6 +35,8 @@ pub struct NetworkFaults {
     pub duplication_rate: f64,
     /// The share of messages that take up to 8 s instead of up to 2 ms.
     pub delay_rate: f64,
+    /// The Raft messages of all groups since the last [`Cluster::heal`], lost ones included.
+    pub raft_message_count: usize,
     /// By machine; see [`Cluster::limit_bandwidth`].
     slow_links: BTreeMap<usize, Arc<SlowLink>>,
     /// By machine; see [`Cluster::slow_down_machine`].
@@ -123,6 +125,7 @@ impl SimulatedNetwork {
 impl Network for SimulatedNetwork {
     fn send_raft(&self, address: &str, batch: RaftBatch) {
         let Some((cluster, to)) = self.connect(address) else { return };
+        cluster.network.lock().raft_message_count += batch.messages.len();
         let delays = cluster.draw_delays((Some(self.index), Some(to)));
         for (batch, delay) in std::iter::repeat_n(batch, delays.len()).zip(delays) {
             for batch in batch.split_into_frames() {

@@ -268,6 +268,7 @@ fn node_that_has_run_in_a_copy_stops_in_the_original() -> Result<()> {
                 change_copy(scenario, &copy).await?;
                 sleep_seconds(COLLECTION_SECONDS).await;
                 copy.power_off_all();
+                cluster.set_foreign_machine(Some(0));
                 cluster.restore_image(0, &copy.capture_image(0));
                 cluster.power_on(0);
                 sleep_seconds(10).await;

@@ -26,6 +26,7 @@ mod fixture;
 mod full_tiers;
 mod inline_commits;
 mod known_faults;
+mod many_shards;
 mod membership;
 mod namespace_overrides;
 mod open_loop;

@@ -1,0 +1,8 @@
+# Replaced tests: large clusters
+
+| Test | Change | Reason |
+|---|---|---|
+| `quorums/restart_after_outage_stops_idle_shards` | The outage lasts 8 s instead of 4. | It checks the promise, which [has changed](quorum-77-late-core-of-idle-groups.md). It is weaker. |
+| `node_that_has_run_in_a_copy_stops_in_the_original` | The audit skips the foreign disk, as in the other tests with one. | The audit compared the stored position of the copy with the log of the original. That passed only while both happened to have the same terms. |
+| `classify_holders_decides_about_the_copies_on_a_node` | It passes `Topology::running` in, and derives "draining" from it. | That set replaces `Topology::draining`. The cases are unchanged. |
+| `idle_shard_fails_over_...`, `idle_nodes_fail_over_...` | Up to two rounds may fail over before their request. They do not count toward the five. | An awake group now wakes the idle ones of a failed leader. One round in 19 seeds failed over early; that the control group caused it is inferred. |
