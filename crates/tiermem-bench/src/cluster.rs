@@ -117,6 +117,17 @@ impl ClusterArguments {
         timeout: Duration,
         benchmark: impl AsyncFnOnce(&mut Cluster) -> Result<T>,
     ) -> Result<T> {
+        self.run_with_options(|options| options.node_count = node_count, config, timeout, benchmark)
+    }
+
+    /// [`Self::run_with_config`] with the options of the launcher that `configure` sets.
+    pub fn run_with_options<T>(
+        &self,
+        configure: impl FnOnce(&mut ClusterOptions),
+        config: Option<Config>,
+        timeout: Duration,
+        benchmark: impl AsyncFnOnce(&mut Cluster) -> Result<T>,
+    ) -> Result<T> {
         // A benchmark writes data and changes the aging clock, so it never selects a cluster
         // implicitly.
         if self.endpoints.is_none() && std::env::var_os("TIERMEM_ENDPOINTS").is_some() {
@@ -127,7 +138,7 @@ impl ClusterArguments {
         }
         let cpus = self.assign_cpus()?;
         create_generator_runtime(&cpus)?.block_on(async {
-            let cluster = self.open_cluster(node_count, config, &cpus, timeout);
+            let cluster = self.open_cluster(configure, config, &cpus, timeout);
             let mut cluster = run_until_signal(cluster).await?;
             let result = benchmark(&mut cluster).await;
             if let Some(Err(error)) = cluster.local.as_mut().map(LocalCluster::check_alive) {
@@ -150,7 +161,7 @@ impl ClusterArguments {
 
     async fn open_cluster(
         &self,
-        node_count: Option<usize>,
+        configure: impl FnOnce(&mut ClusterOptions),
         config: Option<Config>,
         cpus: &CpuAssignment,
         timeout: Duration,
@@ -158,7 +169,8 @@ impl ClusterArguments {
         let (endpoints, credentials, local) = match &self.endpoints {
             Some(endpoints) => (endpoints.clone(), self.access.resolve()?, None),
             None => {
-                let options = ClusterOptions { node_count, ..self.create_options(config, cpus)? };
+                let mut options = self.create_options(config, cpus)?;
+                configure(&mut options);
                 let local = LocalCluster::start(options).await?;
                 (local.endpoints().join(","), local.get_credentials().clone(), Some(local))
             }

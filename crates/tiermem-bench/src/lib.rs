@@ -7,6 +7,7 @@ mod affinity;
 mod aging;
 mod cluster;
 mod compression;
+mod control_plane;
 mod convergence;
 mod counters;
 mod delay;
@@ -51,6 +52,8 @@ pub enum Command {
     Interference(interference::InterferenceArguments),
     /// Run one load generator of a test of a large cluster
     Scale(scale::ScaleArguments),
+    /// Measure the idle cost, a zone outage and a restart of many local nodes with many shards
+    ControlPlane(control_plane::ControlPlaneArguments),
     /// Add up the results of the generators of one `scale` run
     ScaleMerge(scale::MergeArguments),
     /// Measure the storage cost while groups of all ages are overwritten and deleted
@@ -92,6 +95,7 @@ impl Command {
             Self::Wave(arguments) => wave::run_benchmark(&arguments, output),
             Self::Interference(arguments) => interference::run_benchmark(&arguments, output),
             Self::Scale(arguments) => scale::run_benchmark(&arguments, output),
+            Self::ControlPlane(arguments) => control_plane::run_benchmark(&arguments, output),
             Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
             Self::Churn(arguments) => wave::churn::run_benchmark(&arguments, output),
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),

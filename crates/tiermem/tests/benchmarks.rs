@@ -376,3 +376,12 @@ async fn search_matches_a_brute_force_scan() {
     assert_eq!(report["measurements"][0]["recall"], 1.0);
     assert!(report["measurements"][1]["recall"].as_f64().unwrap() >= 0.95, "{report}");
 }
+
+#[tokio::test]
+async fn control_plane_verifies_its_turns_through_a_zone_outage_and_a_restart() {
+    let options = ["control-plane", "--nodes", "9", "--shards", "300", "--window", "1s"];
+    let (report, error) = run_command(&[&options, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["phases"][6]["name"], "restart of all nodes");
+    assert!(report["phases"][6]["longest_turn_seconds"].as_f64() > Some(0.0), "{report}");
+}
