@@ -194,9 +194,8 @@ impl Client {
         // A sample implies an earlier complete routing, which the selection of an identity needs.
         let bounds = self.time_cache.lock().bounds;
         let has_sample = bounds.is_some_and(|b| b.get_current_time(MAX_ESTIMATE_AGE).is_some());
-        let known_map_version =
-            if has_sample { self.router.select_request_version(true) } else { 0 };
-        let request = GetRoutingRequest { known_map_version, verify_time };
+        let request = has_sample.then(|| self.router.create_routing_request(true));
+        let request = GetRoutingRequest { verify_time, ..request.unwrap_or_default() };
         let state = RetryState::new(Semantics::Read, None);
         self.call_unary(target, state, |attempt| async move {
             let start_time = Instant::now();

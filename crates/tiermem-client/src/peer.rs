@@ -268,7 +268,7 @@ impl Peer {
 
 impl Probe {
     /// Asks the peer for its routing, and updates its reachability.
-    pub async fn fetch_routing(&self, known_map_version: u64) -> Option<Routing> {
+    pub async fn fetch_routing(&self, request: GetRoutingRequest) -> Option<Routing> {
         let peer = &self.0;
         let start = Instant::now();
         let timeout_count = peer.state.lock().count_recent_timeouts();
@@ -286,7 +286,7 @@ impl Probe {
             MemoryClient::new(channel.clone()).max_decoding_message_size(limits::MAX_MESSAGE_BYTES);
         let result = tokio::select! {
             biased;
-            result = stub.get_routing(GetRoutingRequest { known_map_version, verify_time: false }) => result,
+            result = stub.get_routing(request) => result,
             () = peer.wait_for_inactivity(start, timeout) => {
                 let mut state = peer.state.lock();
                 // A peer that does not answer on a new connection either is down, and not slow.

@@ -10,7 +10,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_proto::api::Routing;
+use tiermem_proto::api::{GetRoutingRequest, Routing};
 use tiermem_proto::boundary::is_owner_hidden;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -30,8 +30,10 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// A node that is unreachable for longer than an election takes, yet still leads, is unreachable
 /// only from this client.
 const FORWARDING_DELAY: Duration = Duration::from_millis(700);
-/// The seeds that are probed in one `PROBE_INTERVAL`. Each may answer with the whole map.
+/// Up to this many seeds are probed together.
 const MAX_PROBED_SEED_COUNT: usize = 16;
+/// Of more seeds, this many are probed in one `PROBE_INTERVAL`, because each may answer with a large map.
+const SEED_SAMPLE_LENGTH: usize = 3;
 
 /// The destination of one attempt.
 #[derive(Clone)]
@@ -139,9 +141,14 @@ impl Router {
         self.get_cluster_time_us().filter(|_| is_confirmed)
     }
 
-    /// See [`ShardMap::select_request_version`].
-    pub fn select_request_version(&self, is_connected: bool) -> u64 {
-        self.state.write().map.select_request_version(Instant::now(), is_connected)
+    /// A request for what the map lacks; see [`ShardMap::select_request_version`].
+    pub fn create_routing_request(&self, is_connected: bool) -> GetRoutingRequest {
+        let map = &mut self.state.write().map;
+        GetRoutingRequest {
+            known_map_version: map.select_request_version(Instant::now(), is_connected),
+            base_map_version: map.get_base_version(),
+            verify_time: false,
+        }
     }
 
     pub fn set_cluster_time_us(&self, time_us: u64) {
@@ -274,11 +281,11 @@ impl Router {
             let (seeds, others) = state.peers.split_at(self.seed_count);
             let sample = rotate(others, rand::random::<u32>() as usize).take(4);
             let round = self.creation_time.elapsed().div_duration_f64(PROBE_INTERVAL) as usize;
-            let first_index = match seeds.len() > MAX_PROBED_SEED_COUNT {
-                true => self.seed_offset + round * MAX_PROBED_SEED_COUNT,
-                false => 0,
+            let seeds = match seeds.len() > MAX_PROBED_SEED_COUNT {
+                true => rotate(seeds, self.seed_offset + round * SEED_SAMPLE_LENGTH)
+                    .take(SEED_SAMPLE_LENGTH),
+                false => rotate(seeds, 0).take(seeds.len()),
             };
-            let seeds = rotate(seeds, first_index).take(MAX_PROBED_SEED_COUNT);
             seeds.chain(sample).for_each(|peer| self.start_probe(peer, interval));
         }
     }
@@ -288,11 +295,11 @@ impl Router {
         let router = self.clone();
         tokio::spawn(async move {
             // The selection of another identity needs a complete routing.
-            let known_version = match probe.0.has_foreign_identity() {
-                true => 0,
-                false => router.select_request_version(probe.0.get_connection().is_some()),
+            let request = match probe.0.has_foreign_identity() {
+                true => GetRoutingRequest::default(),
+                false => router.create_routing_request(probe.0.get_connection().is_some()),
             };
-            if let Some(routing) = probe.fetch_routing(known_version).await {
+            if let Some(routing) = probe.fetch_routing(request).await {
                 router.merge_routing(&probe.0, &routing);
             }
             drop(probe);
@@ -312,7 +319,7 @@ impl Router {
             state.clock = Some((crate::cluster_time::estimate_request_time_us(routing), now));
             state.is_clock_confirmed = !routing.is_time_unconfirmed;
         }
-        if routing.is_partial {
+        if routing.is_partial && routing.base_map_version == 0 {
             return;
         }
         let previous = std::mem::take(&mut state.peers_by_node);

@@ -65,6 +65,10 @@ impl Shard {
     }
 }
 
+fn find_node_id(address: &str, routing: &Routing) -> Option<u32> {
+    routing.nodes.iter().find(|node| node.endpoint == address).map(|node| node.node_id)
+}
+
 #[derive(Default)]
 pub(crate) struct ShardMap {
     version: u64,
@@ -103,18 +107,29 @@ impl ShardMap {
         self.get_known_version(now)
     }
 
+    /// The `base_map_version` of a request.
+    pub fn get_base_version(&self) -> u64 {
+        let accepts_changes = self.shards.len() >= MIN_LIMITED_SHARD_COUNT && !self.is_contradicted;
+        if accepts_changes { self.version } else { 0 }
+    }
+
     /// Records the leaders that a replica reports. A node may know of a split before the map does.
     fn merge_partial_routing(&mut self, address: &Arc<str>, routing: &Routing, now: Instant) {
+        let node_id = find_node_id(address, routing);
         for route in &routing.shards {
             let mut shard = self.indexes.get(&route.shard_id).map(|index| &mut self.shards[*index]);
             if let Some(shard) = shard.as_mut().filter(|_| routing.map_version > self.version) {
                 shard.route.replica_ids.clone_from(&route.replica_ids);
             }
+            let is_from_replica = routing.base_map_version == 0
+                || node_id.is_some_and(|id| route.replica_ids.contains(&id));
             match shard.filter(|shard| shard.route.replica_ids == route.replica_ids) {
-                Some(shard) => {
+                Some(shard) if is_from_replica || route.leader_id != 0 => {
                     let (reporter, leader_id) = (address.clone(), route.leader_id);
                     shard.record_report(LeaderReport { reporter, leader_id, time: now });
                 }
+                Some(shard) if route.replica_ids.contains(&shard.route.leader_id) => {}
+                Some(shard) => shard.route.leader_id = 0,
                 None => self.is_contradicted = true,
             }
         }
@@ -123,17 +138,27 @@ impl ShardMap {
     /// Merges the reply of the peer at `address`. Returns false if the reply is outdated.
     pub fn merge_routing(&mut self, address: &Arc<str>, routing: &Routing, now: Instant) -> bool {
         if routing.is_partial {
+            let has_all_changes = routing.base_map_version > 0;
+            if has_all_changes
+                && !(routing.base_map_version..=routing.map_version).contains(&self.version)
+            {
+                return false;
+            }
             self.merge_partial_routing(address, routing, now);
+            if has_all_changes && self.is_contradicted {
+                // A split needs the whole map, and the changes have not used up the limit of downloads.
+                self.download_time = None;
+            } else if has_all_changes {
+                self.confirm_version(routing, now);
+            }
             return true;
         }
         let is_confirmed = self.confirmation_time.is_some_and(|time| now - time < MAP_LIFETIME);
         if routing.shards.is_empty() || (routing.map_version < self.version && is_confirmed) {
             return false;
         }
-        (self.version, self.confirmation_time) = (routing.map_version, Some(now));
-        self.is_contradicted = false;
-        self.deduplication_window_us = routing.deduplication_window_us;
-        let node_id = routing.nodes.iter().find(|n| n.endpoint == **address).map(|n| n.node_id);
+        self.confirm_version(routing, now);
+        let node_id = find_node_id(address, routing);
         let mut previous: BTreeMap<u32, Shard> =
             self.shards.drain(..).map(|shard| (shard.route.shard_id, shard)).collect();
         for route in &routing.shards {
@@ -152,6 +177,12 @@ impl ShardMap {
         }
         self.indexes = routing.shards.iter().map(|route| route.shard_id).zip(0..).collect();
         true
+    }
+
+    fn confirm_version(&mut self, routing: &Routing, now: Instant) {
+        (self.version, self.confirmation_time) = (routing.map_version, Some(now));
+        self.is_contradicted = false;
+        self.deduplication_window_us = routing.deduplication_window_us;
     }
 
     /// Applies a `NotLeader` reply, which is newer than all reports.
@@ -260,6 +291,30 @@ mod tests {
         partial.shards[0].replica_ids[4] = 6;
         map.merge_routing(&"2".into(), &partial, start);
         assert_eq!(map.find_shard(Target::Shard(1)).unwrap().replica_ids, [1, 2, 3, 4, 6]);
+    }
+
+    #[test]
+    fn changes_confirm_a_large_map_unless_they_have_a_new_shard() {
+        let (mut map, now) = (ShardMap::default(), Instant::now());
+        let mut whole = create_routing(9, 5);
+        whole.shards = (1..=300)
+            .map(|shard_id| routing::Shard { shard_id, ..whole.shards[0].clone() })
+            .collect();
+        map.merge_routing(&"1".into(), &whole, now);
+        let mut changes =
+            Routing { is_partial: true, base_map_version: 9, ..create_routing(12, 0) };
+        changes.shards[0].replica_ids[4] = 6;
+        assert!(map.merge_routing(&"7".into(), &changes, now));
+        assert_eq!(map.find_shard(Target::Shard(1)), Some(&changes.shards[0]));
+        assert_eq!(map.find_shard(Target::Shard(2)), Some(&whole.shards[1]));
+        assert_eq!(map.get_base_version(), 12);
+        for (base_map_version, map_version) in [(9, 11), (13, 14)] {
+            let routing = Routing { base_map_version, map_version, ..changes.clone() };
+            assert!(!map.merge_routing(&"7".into(), &routing, now), "map_version={map_version}");
+        }
+        (changes.map_version, changes.shards[0].shard_id) = (13, 301);
+        map.merge_routing(&"7".into(), &changes, now);
+        assert_eq!((map.get_base_version(), map.select_request_version(now, true)), (0, 0));
     }
 
     #[test]

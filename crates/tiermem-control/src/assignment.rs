@@ -150,13 +150,13 @@ impl ClusterMap {
     /// fewest shards.
     pub(crate) fn replace_unavailable_leaders(&mut self) {
         let mut leader_counts = self.count_replicas(1);
-        for shard in self.shards.values_mut() {
+        for (id, shard) in self.shards.clone().iter() {
             let candidates = shard.replicas.iter().filter(|node| leader_counts.contains_key(node));
             if !leader_counts.contains_key(&shard.replicas[0])
                 && !self.extension.outages.awaited_nodes.contains(&shard.replicas[0])
                 && let Some(&leader) = candidates.min_by_key(|node| leader_counts[node])
             {
-                shard.set_leader(leader);
+                self.change_shard(*id, ShardChange::SetLeader(leader));
                 leader_counts.entry(leader).and_modify(|count| *count += 1);
             }
         }

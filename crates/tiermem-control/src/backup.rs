@@ -65,8 +65,8 @@ impl ClusterMap {
     pub fn assign_to_founders(mut self, founders: &[Founder], version: u64) -> Result<Self, Error> {
         let shard_count = self.data_shards().count() as u32;
         let layout = Self::create(self.cluster_id, founders, shard_count, 0, 1.0)?;
-        for (shard, assignment) in self.shards.values_mut().zip(layout.shards.into_values()) {
-            shard.replicas = assignment.replicas;
+        for (shard, assignment) in self.shards.values_mut().zip(layout.shards.values()) {
+            shard.replicas.clone_from(&assignment.replicas);
         }
         (self.nodes, self.version) = (layout.nodes, version);
         self.record_first_version();

@@ -91,6 +91,8 @@ pub enum Command {
     AdvanceLossHold(crate::LossHold),
     /// Records failed nodes, or a planned stop.
     Outage(crate::OutageCommand),
+    /// As `Register` for each node, except that it skips the lost ones. It needs `Feature::LARGE_MAPS`.
+    RegisterNodes(Vec<NodeInfo>),
 }
 
 impl ClusterMap {
@@ -118,6 +120,9 @@ impl ClusterMap {
                 }
             }
             Command::Register(info) => self.register(info)?,
+            Command::RegisterNodes(nodes) => {
+                nodes.into_iter().for_each(|info| _ = self.register(info))
+            }
             Command::MarkDown(node) if self.is_up(node) => self.set_state(node, NodeState::Down),
             Command::MarkDown(_) => {}
             Command::Outage(command) => self.change_outages(command),

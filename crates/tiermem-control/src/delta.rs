@@ -11,15 +11,15 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{CommitFloors, NodeId, ShardId};
+use tiermem_proto::{CommitFloors, NodeId, ShardId, ShardTable};
 
-use crate::ClusterMap;
+use crate::{ClusterMap, MapExtension};
 
 /// The map version in which each entry last changed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryVersions {
     nodes: BTreeMap<NodeId, u64>,
-    shards: BTreeMap<ShardId, u64>,
+    shards: ShardTable<u64>,
 }
 
 /// Brings any map of `base_version` or later up to a newer version.
@@ -30,31 +30,32 @@ pub struct MapDelta {
     changes: ClusterMap,
 }
 
-fn record_versions<K: Ord + Copy, V: PartialEq>(
-    versions: &mut BTreeMap<K, u64>,
-    (previous, current): (&BTreeMap<K, V>, &BTreeMap<K, V>),
-    version: u64,
-) {
-    let changed = current.iter().filter(|(key, value)| previous.get(key) != Some(value));
-    versions.extend(changed.map(|(key, _)| (*key, version)));
+fn select_newer<'a, K: Copy + 'a>(
+    versions: impl Iterator<Item = (&'a K, &'a u64)>,
+    base_version: u64,
+) -> impl Iterator<Item = (K, u64)> {
+    versions
+        .map(|(key, version)| (*key, *version))
+        .filter(move |(_, version)| *version > base_version)
 }
 
-fn select_newer<K: Ord + Copy>(versions: &BTreeMap<K, u64>, base_version: u64) -> BTreeMap<K, u64> {
-    let newer = versions.iter().filter(|(_, version)| **version > base_version);
-    newer.map(|(key, version)| (*key, *version)).collect()
-}
-
-fn select_entries<'a, K: Ord + Copy + 'a, V: Clone>(
-    entries: &BTreeMap<K, V>,
-    keys: impl Iterator<Item = &'a K>,
-) -> BTreeMap<K, V> {
-    keys.filter_map(|key| Some((*key, entries.get(key)?.clone()))).collect()
+fn select_entries<'a, V: Clone>(
+    entries: &ShardTable<V>,
+    ids: impl Iterator<Item = &'a ShardId>,
+) -> ShardTable<V> {
+    ids.filter_map(|id| Some((*id, entries.get(id)?.clone()))).collect()
 }
 
 /// Adds the entries of `old` that `new` lacks.
-fn add_missing<K: Ord + Copy, V: Clone>(new: &mut BTreeMap<K, V>, old: &BTreeMap<K, V>) {
+fn add_missing_nodes<V: Clone>(new: &mut BTreeMap<NodeId, V>, old: &BTreeMap<NodeId, V>) {
     let changes = std::mem::replace(new, old.clone());
     new.extend(changes);
+}
+
+/// Adds the entries of `old` that `new` lacks. The result shares the unchanged chunks with `old`.
+fn add_missing_shards<V: Clone>(new: &mut ShardTable<V>, old: &ShardTable<V>) {
+    let changes = std::mem::replace(new, old.clone());
+    new.insert_all(&changes);
 }
 
 impl ClusterMap {
@@ -70,8 +71,12 @@ impl ClusterMap {
         if self != previous {
             self.version += 1;
             let EntryVersions { nodes, shards } = &mut self.entry_versions;
-            record_versions(nodes, (&previous.nodes, &self.nodes), self.version);
-            record_versions(shards, (&previous.shards, &self.shards), self.version);
+            let changed =
+                self.nodes.iter().filter(|(id, node)| previous.nodes.get(id) != Some(node));
+            nodes.extend(changed.map(|(id, _)| (*id, self.version)));
+            shards.extend(
+                self.shards.iterate_changes(&previous.shards).map(|(id, _)| (*id, self.version)),
+            );
             if self.supports_large_maps() {
                 self.record_floor_changes(previous);
             }
@@ -80,11 +85,13 @@ impl ClusterMap {
 
     /// At the activation, all floors count as changed, because their earlier changes have no version.
     fn record_floor_changes(&mut self, previous: &Self) {
-        for (id, floor) in &self.extension.commit_floors.0 {
-            if !previous.supports_large_maps()
-                || previous.extension.commit_floors.0.get(id) != Some(floor)
-            {
-                self.entry_versions.shards.entry(*id).and_modify(|version| *version = self.version);
+        let previous_floors = match previous.supports_large_maps() {
+            true => &previous.extension.commit_floors.0,
+            false => &ShardTable::default(),
+        };
+        for (id, _) in self.extension.commit_floors.0.iterate_changes(previous_floors) {
+            if let Some(version) = self.entry_versions.shards.get_mut(id) {
+                *version = self.version;
             }
         }
     }
@@ -94,21 +101,52 @@ impl ClusterMap {
         self.entry_versions.shards.get(&shard).copied().unwrap_or(0)
     }
 
+    /// The shards that have changed after `base_version`, or `None` if a node has changed too, or if
+    /// this map has not reached that version.
+    pub fn list_shards_changed_after(&self, base_version: u64) -> Option<Vec<ShardId>> {
+        let EntryVersions { nodes, shards } = &self.entry_versions;
+        (base_version <= self.version && nodes.values().all(|version| *version <= base_version))
+            .then(|| select_newer(shards.iter(), base_version).map(|(id, _)| id).collect())
+    }
+
+    /// The shards whose assignment or floor differs from that in `previous`, with duplicates. It is
+    /// `None` after any change that may concern all shards.
+    pub fn list_affected_shards(&self, previous: &Self) -> Option<Vec<ShardId>> {
+        let extract_shared_state = |map: &Self| {
+            let mut extension =
+                MapExtension { commit_floors: Default::default(), ..map.extension.0.clone() };
+            (extension.archive.sequence, extension.archive.markers) = Default::default();
+            let (version, shards, entry_versions) = Default::default();
+            Self { version, shards, entry_versions, extension: extension.into(), ..map.clone() }
+        };
+        let (floors, previous_floors) =
+            (&self.extension.commit_floors, &previous.extension.commit_floors);
+        let assignment_ids = self.shards.iterate_changes(&previous.shards).map(|(id, _)| *id);
+        let floor_ids = floors.0.iterate_changes(&previous_floors.0).map(|(id, _)| *id);
+        (self.shards.len() == previous.shards.len()
+            && !floors.has_newer_loss(previous_floors)
+            && extract_shared_state(self) == extract_shared_state(previous))
+        .then(|| assignment_ids.chain(floor_ids).collect())
+    }
+
     /// The changes after `base_version`, if there are any.
     pub fn extract_delta(&self, base_version: u64) -> Option<MapDelta> {
         if self.version <= base_version {
             return None;
         }
         let entry_versions = EntryVersions {
-            nodes: select_newer(&self.entry_versions.nodes, base_version),
-            shards: select_newer(&self.entry_versions.shards, base_version),
+            nodes: select_newer(self.entry_versions.nodes.iter(), base_version).collect(),
+            shards: select_newer(self.entry_versions.shards.iter(), base_version).collect(),
         };
+        let commit_floors = self.select_floors(&entry_versions);
         let changes = Self {
-            nodes: select_entries(&self.nodes, entry_versions.nodes.keys()),
+            nodes: (entry_versions.nodes.keys())
+                .filter_map(|id| Some((*id, self.nodes.get(id)?.clone())))
+                .collect(),
             shards: select_entries(&self.shards, entry_versions.shards.keys()),
             split_requests: self.split_requests.clone(),
             access: self.access.clone(),
-            extension: self.extension.clone_with_floors(self.select_floors(&entry_versions)).into(),
+            extension: MapExtension { commit_floors, ..self.extension.0.clone() }.into(),
             entry_versions,
             key_index: Default::default(),
             ..*self
@@ -123,11 +161,7 @@ impl ClusterMap {
             return self.extension.commit_floors.clone();
         }
         let floors = &self.extension.commit_floors.0;
-        let mut versioned_ids = self.entry_versions.shards.keys().peekable();
-        let unversioned_ids = floors.keys().filter(|id| {
-            while versioned_ids.next_if(|other| other < id).is_some() {}
-            versioned_ids.peek() != Some(id)
-        });
+        let unversioned_ids = floors.iterate_missing(&self.entry_versions.shards).map(|(id, _)| id);
         CommitFloors(select_entries(floors, changed.shards.keys().chain(unversioned_ids)))
     }
 
@@ -144,12 +178,15 @@ impl ClusterMap {
             .iter()
             .all(|(id, shard)| self.shards.get(id).is_some_and(|known| known.range == shard.range));
         if is_incremental {
-            add_missing(&mut map.nodes, &self.nodes);
-            add_missing(&mut map.entry_versions.nodes, &self.entry_versions.nodes);
-            add_missing(&mut map.shards, &self.shards);
-            add_missing(&mut map.entry_versions.shards, &self.entry_versions.shards);
+            add_missing_nodes(&mut map.nodes, &self.nodes);
+            add_missing_nodes(&mut map.entry_versions.nodes, &self.entry_versions.nodes);
+            add_missing_shards(&mut map.shards, &self.shards);
+            add_missing_shards(&mut map.entry_versions.shards, &self.entry_versions.shards);
             if map.supports_large_maps() {
-                add_missing(&mut map.extension.commit_floors.0, &self.extension.commit_floors.0);
+                add_missing_shards(
+                    &mut map.extension.commit_floors.0,
+                    &self.extension.commit_floors.0,
+                );
             }
         }
         if is_incremental && has_same_ranges && map.shards.len() == map.entry_versions.shards.len()
@@ -164,7 +201,7 @@ impl ClusterMap {
 
     /// Extends each data shard to the start of the next one.
     fn close_range_gaps(&mut self) {
-        let shards = self.shards.range_mut(ShardId(1)..);
+        let shards = self.shards.iter_mut().filter(|(id, _)| **id != ShardId::CONTROL);
         let mut ranges: Vec<_> = shards.map(|(_, shard)| &mut shard.range).collect();
         ranges.sort_by(|left, right| right.start.cmp(&left.start));
         let mut end = Default::default();

@@ -117,7 +117,9 @@ impl Declaration<'_> {
             }
             let resumed = assessment.newest.filter(|_| floor.is_resuming);
             resumed_ranges.extend(resumed.and_then(|replica| replica.range.as_ref()));
-            floors.0.entry(id).or_insert(floor);
+            if !floors.0.contains_key(&id) {
+                floors.0.insert(id, floor);
+            }
             self.check_holders(id, &assessment)?;
         }
         Ok(floors)

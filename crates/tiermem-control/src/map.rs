@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId, VOTER_COUNT};
+use tiermem_proto::{
+    AgingClock, AgingTime, BootId, Error, KeyRange, NodeId, ShardId, ShardTable, VOTER_COUNT,
+};
 
 use crate::SplitRequest;
 
@@ -87,7 +89,7 @@ pub struct ClusterMap {
     /// The registry.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// The control group, then the data shards.
-    pub shards: BTreeMap<ShardId, ShardAssignment>,
+    pub shards: ShardTable<ShardAssignment>,
     /// The splits that have been requested and not reported yet, by parent.
     pub split_requests: BTreeMap<ShardId, SplitRequest>,
     /// The ratio of shards to nodes with which the cluster was created.
@@ -171,7 +173,7 @@ impl ClusterMap {
 
     /// The data shards, in the order of their IDs. After a split, that is not the key order.
     pub fn data_shards(&self) -> impl Iterator<Item = (ShardId, &ShardAssignment)> {
-        self.shards.range(ShardId(1)..).map(|(id, shard)| (*id, shard))
+        self.shards.iter().map(|(id, shard)| (*id, shard)).filter(|(id, _)| *id != ShardId::CONTROL)
     }
 
     pub(crate) fn supports_large_maps(&self) -> bool {

@@ -54,23 +54,3 @@ pub struct MapExtension {
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub cluster_version: tiermem_proto::codec::version::ClusterVersion,
 }
-
-impl MapExtension {
-    /// A clone with `commit_floors` in place of its own, which may have an entry for every shard.
-    pub(crate) fn clone_with_floors(&self, commit_floors: tiermem_proto::CommitFloors) -> Self {
-        Self {
-            ownership: self.ownership.clone(),
-            archive: self.archive.clone(),
-            policy: self.policy.clone(),
-            tenant_deletions: self.tenant_deletions.clone(),
-            request_log: self.request_log.clone(),
-            backups: self.backups.clone(),
-            restore_origin: self.restore_origin.clone(),
-            row_repairs: self.row_repairs.clone(),
-            complete_row_repairs: self.complete_row_repairs.clone(),
-            outages: self.outages.clone(),
-            commit_floors,
-            ..*self
-        }
-    }
-}

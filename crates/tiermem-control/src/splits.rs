@@ -51,11 +51,8 @@ impl ClusterMap {
 
     /// Adds the shards that only `other`, a map of the same cluster, has.
     pub fn merge_shards(&mut self, other: &Self) {
-        if self.shards.keys().eq(other.shards.keys()) {
-            return;
-        }
-        for (id, shard) in other.data_shards() {
-            self.insert_shard(id, &shard.range.start);
+        for (id, shard) in Vec::from_iter(other.shards.iterate_missing(&self.shards)) {
+            self.insert_shard(*id, &shard.range.start);
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tiermem_proto::api::ScrubCounters;
 use tiermem_proto::{Error, FileId, Result, SegmentId};
 use tiermem_replica::Shard;
@@ -15,6 +16,7 @@ use tiermem_storage::{DirectoryEntry, StorageError};
 use crate::store::{PayloadStore, list_references};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_PROPOSAL_COUNT: usize = 64;
 /// The longest pause of the scrub while there is no closed segment.
 const MAX_IDLE_PAUSE: Duration = Duration::from_secs(60);
 /// The longest pause of the scrub before each segment.
@@ -25,12 +27,25 @@ const MAX_SEGMENT_PAUSE: Duration = Duration::from_secs(3600);
 pub(crate) async fn run_restart_check(store: Arc<PayloadStore>) {
     let mut valid_lengths = BTreeMap::new();
     loop {
-        let mut is_complete = true;
+        // The proposals run together, so that a shard applies those of its members in one batch.
+        let (mut results, mut proposals) = (Vec::new(), Vec::new());
         for shard in store.replicas.list_data_shards() {
-            if let Err(error) = check_shard(&store, &shard, &mut valid_lengths).await {
-                tracing::debug!(shard = %shard.id, %error, "cannot finish the segment check");
-                is_complete = false;
+            let known_count = valid_lengths.len();
+            match check_shard(&store, &shard, &mut valid_lengths).await {
+                Ok(command) => proposals
+                    .extend(command.map(|command| store.replicas.propose(shard.id, command))),
+                Err(error) => results.push(Err(error)),
             }
+            // A check that reads segments may take long, and so may the next one.
+            if valid_lengths.len() > known_count || proposals.len() == MAX_PROPOSAL_COUNT {
+                results.extend(join_all(std::mem::take(&mut proposals)).await);
+            }
+        }
+        results.extend(join_all(proposals).await);
+        let mut is_complete = true;
+        for error in results.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "cannot finish the segment check");
+            is_complete = false;
         }
         if is_complete {
             valid_lengths.clear();
@@ -41,18 +56,19 @@ pub(crate) async fn run_restart_check(store: Arc<PayloadStore>) {
     }
 }
 
+/// Returns the command that records the check, unless that is not due.
 async fn check_shard(
     store: &Arc<PayloadStore>,
     shard: &Shard,
     valid_lengths: &mut BTreeMap<SegmentId, u64>,
-) -> Result<()> {
+) -> Result<Option<Command>> {
     let snapshot = shard.take_snapshot();
     if !snapshot.applied.membership.has_rejoined(store.member.id, store.member.boot) {
-        return Ok(());
+        return Ok(None);
     }
     let record = store.member.check_index(query::get_shard(&snapshot.rows))?;
     if record.checked_boots.get(&store.member.id) == Some(&store.member.boot) {
-        return Ok(());
+        return Ok(None);
     }
     // An earlier boot may have had a copy of any payload without locations.
     let rejoin_index = snapshot.applied.membership.members[&store.member.id].index;
@@ -81,7 +97,7 @@ async fn check_shard(
     }
     let command =
         Command::FinishSegmentCheck { node: store.member.id, boot: store.member.boot, damaged };
-    store.replicas.propose(shard.id, command).await.map(drop)
+    Ok(Some(command))
 }
 
 /// The end of the last payload that the segment still has.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{KeyRange, Result, SegmentId, ShardId};
+use tiermem_proto::{KeyRange, LogPosition, Result, SegmentId, ShardId};
 use tiermem_shard::{Command, Outcome, SegmentFence};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::SegmentSummary;
@@ -30,6 +30,9 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 /// The live bytes of each shard in each referenced segment.
 pub(crate) type References = BTreeMap<SegmentId, BTreeMap<ShardId, u64>>;
 
+/// For each shard, the applied position of its last scan, and its live bytes in each segment then.
+type ReferenceScans = BTreeMap<ShardId, (LogPosition, Vec<(SegmentId, u64)>)>;
+
 pub(crate) fn is_quiescent(segment: &SegmentSummary) -> bool {
     !segment.is_open && !segment.is_pinned && segment.idle_time >= HOLD_PERIOD
 }
@@ -44,9 +47,10 @@ struct Candidate {
 pub(crate) async fn run(store: Arc<PayloadStore>) {
     let mut compactor = Compactor::default();
     let mut candidates = BTreeMap::<SegmentId, Candidate>::new();
+    let mut scans = ReferenceScans::new();
     loop {
         let segments = store.segments.list_segments();
-        let Ok(references) = collect_references(&store) else {
+        let Ok(references) = collect_references(&store, &mut scans) else {
             tokio::time::sleep(RETRY_INTERVAL).await;
             continue;
         };
@@ -79,12 +83,22 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
     }
 }
 
-fn collect_references(store: &PayloadStore) -> Result<References> {
-    let mut references = References::new();
+/// Scans only the shards that have applied an entry since `scans`.
+fn collect_references(store: &PayloadStore, scans: &mut ReferenceScans) -> Result<References> {
+    let (mut references, mut previous_scans) = (References::new(), std::mem::take(scans));
     for shard in store.replicas.list_data_shards() {
-        for (segment, file) in list_references(store, &shard.take_snapshot())? {
-            references.entry(segment).or_default().insert(shard.id, file.live_bytes);
+        let position = shard.get_view().applied.get_position();
+        let live_bytes = match previous_scans.remove(&shard.id) {
+            Some((scan_position, live_bytes)) if scan_position == position => live_bytes,
+            _ => {
+                let files = list_references(store, &shard.take_snapshot())?.into_iter();
+                files.map(|(segment, file)| (segment, file.live_bytes)).collect()
+            }
+        };
+        for (segment, bytes) in &live_bytes {
+            references.entry(*segment).or_default().insert(shard.id, *bytes);
         }
+        scans.insert(shard.id, (position, live_bytes));
     }
     Ok(references)
 }

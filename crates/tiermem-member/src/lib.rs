@@ -10,6 +10,7 @@ mod client_identity;
 mod cluster_time;
 mod environment;
 mod history;
+mod map_log;
 mod member;
 pub mod node_rows;
 mod peers;

@@ -12,10 +12,11 @@ use tiermem_control::{ClusterMap, MapDelta, NodeState};
 use tiermem_proto::codec::version::{Feature, check_readable};
 use tiermem_proto::{BootId, CommitFloor, CommitFloors, NodeId, ShardId, codec};
 use tiermem_storage::Result;
-use tiermem_storage::index::{Index, IndexRead};
+use tiermem_storage::index::{Index, IndexRead, WriteBatch};
 
 use crate::addresses::AddressBook;
 use crate::history::{DirectoryHistory, get_ownership};
+use crate::map_log::MapLog;
 use crate::node_rows::{CLUSTER_KEY, encode_row};
 use crate::prepared_loss::PreparedLoss;
 
@@ -37,6 +38,11 @@ pub struct ClusterRecord {
     /// Caches `sum_resume_terms` of the floors, which the tasks of every shard ask for.
     #[serde(skip)]
     resume_term_sum: OnceLock<u64>,
+    /// Caches [`ClusterView::get_running_nodes`].
+    #[serde(skip)]
+    running_nodes: OnceLock<Arc<BTreeSet<NodeId>>>,
+    #[serde(skip)]
+    map_log: MapLog,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,36 +61,54 @@ struct RecordExtension {
 impl ClusterRecord {
     /// Creates the record of a new member.
     pub fn new(node_id: NodeId, map: ClusterMap) -> Self {
-        let mut record = Self {
-            node_id,
-            map: Arc::new(map),
-            lost: Arc::default(),
-            resume_term_sum: OnceLock::new(),
-            extension: Default::default(),
-        };
+        let mut record = Self::from_fields(node_id, map, Arc::default());
         let map = record.map.clone();
         record.merge_declarations(&map);
         record
     }
 
+    fn from_fields(node_id: NodeId, map: ClusterMap, lost: Arc<LostNodes>) -> Self {
+        let (extension, resume_term_sum, running_nodes, map_log) = Default::default();
+        Self {
+            node_id,
+            map: Arc::new(map),
+            lost,
+            extension,
+            resume_term_sum,
+            running_nodes,
+            map_log,
+        }
+    }
+
     /// Reads the stored record, if the node has ever been a member.
     pub fn load(index: &dyn IndexRead) -> Result<Option<Self>> {
         let Some(row) = index.get(CLUSTER_KEY)? else { return Ok(None) };
-        if let Some(record) = row.strip_prefix(&ROW_HEADER) {
-            return Ok(Some(codec::decode(record)?));
+        let mut record = Self::decode_row(&row)?;
+        record.map_log.reset(row.len());
+        while let Some(map) = record.map_log.load_next_map(index, &record.map)? {
+            record.replace_map(Arc::new(map));
         }
-        let (node_id, remainder) = codec::decode_prefix(&row)?;
-        let (map, remainder) = ClusterMap::decode_format_3_prefix(remainder)?;
-        Ok(Some(Self {
-            node_id,
-            map: Arc::new(map),
-            lost: codec::decode(remainder)?,
-            resume_term_sum: OnceLock::new(),
-            extension: Default::default(),
-        }))
+        Ok(Some(record))
     }
 
-    /// The element of a `WriteBatch` that stores this record.
+    fn decode_row(row: &[u8]) -> Result<Self> {
+        if let Some(record) = row.strip_prefix(&ROW_HEADER) {
+            return Ok(codec::decode(record)?);
+        }
+        let (node_id, remainder) = codec::decode_prefix(row)?;
+        let (map, remainder) = ClusterMap::decode_format_3_prefix(remainder)?;
+        Ok(Self::from_fields(node_id, map, codec::decode(remainder)?))
+    }
+
+    /// The writes that replace the stored record and its [`MapLog`].
+    fn create_checkpoint(&mut self) -> WriteBatch {
+        let row = self.to_row();
+        let mut rows = self.map_log.reset(row.1.as_ref().map_or(0, Bytes::len));
+        rows.push(row);
+        rows
+    }
+
+    /// The element of a `WriteBatch` that stores the record of a new member.
     pub fn to_row(&self) -> (Bytes, Option<Bytes>) {
         encode_row(CLUSTER_KEY, &(ROW_HEADER, self))
     }
@@ -141,6 +165,7 @@ impl ClusterRecord {
     }
 
     fn add_lost_nodes(&mut self, declared: impl IntoIterator<Item = (NodeId, bool)>) {
+        self.running_nodes.take();
         for (node, accept_data_loss) in declared {
             *Arc::make_mut(&mut self.lost).entry(node).or_default() |= accept_data_loss;
         }
@@ -203,6 +228,16 @@ impl ClusterView {
     /// The nodes that an operator has declared lost, recorded in the map or not.
     pub fn get_lost_nodes(&self) -> Arc<LostNodes> {
         self.record.read().lost.clone()
+    }
+
+    /// The nodes that are up or draining, and not declared lost.
+    pub fn get_running_nodes(&self) -> Arc<BTreeSet<NodeId>> {
+        let record = self.record.read();
+        let nodes = record.map.nodes.iter().filter(|(id, node)| {
+            matches!(node.state, NodeState::Up | NodeState::Draining)
+                && !record.lost.contains_key(id)
+        });
+        record.running_nodes.get_or_init(|| Arc::new(nodes.map(|(id, _)| *id).collect())).clone()
     }
 
     /// The lost nodes and the floor with which the replicas of `shard` compute a quorum. From
@@ -326,8 +361,10 @@ impl ClusterView {
                     }
                 }
             }
+            let ClusterRecord { map: previous, map_log, .. } = &mut *record;
+            let delta_rows = map_log.append_map(previous, &map);
             record.replace_map(Arc::new(map));
-            let mut rows = vec![record.to_row()];
+            let mut rows = delta_rows.unwrap_or_else(|| record.create_checkpoint());
             if get_ownership(&record.map).lineage.position.generation != position.generation {
                 rows.push(self.history.enter_new_history());
             }
@@ -340,7 +377,7 @@ impl ClusterView {
         let mut record = self.record.write();
         if !record.map.shards.contains_key(&id) {
             Arc::make_mut(&mut record.map).insert_shard(id, start_key);
-            self.index.write(vec![record.to_row()]);
+            self.index.write(record.create_checkpoint());
         }
     }
 
@@ -353,7 +390,7 @@ impl ClusterView {
                 Arc::make_mut(&mut record.map).merge_shards(declared);
             }
             record.merge_declarations(declared);
-            self.index.write(vec![record.to_row()]);
+            self.index.write(record.create_checkpoint());
         }
         self.index.flush().await
     }
@@ -373,7 +410,7 @@ impl ClusterView {
             && !aborted_losses.contains(&(loss.request_id, loss.coordinator))
         {
             prepared_losses.push(loss);
-            self.index.write(vec![record.to_row()]);
+            self.index.write(record.create_checkpoint());
         }
     }
 
@@ -392,7 +429,7 @@ impl ClusterView {
             prepared_losses.retain(|prepared| prepared.request_id != request_id);
             aborted_losses.push((request_id, coordinator));
             aborted_losses.drain(..aborted_losses.len().saturating_sub(MAX_ABORTED_LOSS_COUNT));
-            self.index.write(vec![record.to_row()]);
+            self.index.write(record.create_checkpoint());
         }
     }
 
@@ -401,7 +438,7 @@ impl ClusterView {
         {
             let mut record = self.record.write();
             record.add_lost_nodes(declared);
-            self.index.write(vec![record.to_row()]);
+            self.index.write(record.create_checkpoint());
         }
         self.index.flush().await
     }

@@ -51,6 +51,11 @@ pub(crate) fn get_last_segment(node: NodeId) -> FileId {
 impl Engine {
     /// The nodes with a segment that the shard refers to. It reads one row for each.
     pub(crate) fn list_referenced_holders(&self, view: &View) -> Result<BTreeSet<NodeId>> {
+        if let Some((applied_index, holders)) = &*self.task_states.referenced_holders.lock()
+            && *applied_index == view.applied_index
+        {
+            return Ok(holders.clone());
+        }
         let (mut holders, mut after) = (BTreeSet::new(), None);
         while let [(FileId::Segment(first), _)] =
             self.member.check_index(query::list_files(&view.rows, after, 1))?[..]
@@ -58,6 +63,7 @@ impl Engine {
             holders.insert(first.node);
             after = Some(get_last_segment(first.node));
         }
+        *self.task_states.referenced_holders.lock() = Some((view.applied_index, holders.clone()));
         Ok(holders)
     }
 
@@ -187,11 +193,11 @@ impl Engine {
         if files.is_empty() {
             return self.forget_restored_groups(&view).map(|()| (files, TaskReport::DONE));
         }
-        let is_draining = |file: &FileId| {
-            file.segment().is_some_and(|segment| view.topology.draining.contains(&segment.node))
+        let is_running = |file: &FileId| {
+            file.segment().is_some_and(|segment| view.topology.running.contains(&segment.node))
         };
         let has_lost_copies =
-            files.iter().any(|(file, record)| record.is_damaged || !is_draining(file));
+            files.iter().any(|(file, record)| record.is_damaged || !is_running(file));
         self.is_restoring_redundancy.store(has_lost_copies, Ordering::Relaxed);
         let mut work =
             Vec::from_iter(files.iter().map(|(file, record)| (*file, record.live_bytes)));

@@ -21,6 +21,8 @@ use crate::engine::Engine;
 /// One snapshot, with everything that decisions about it need.
 pub(crate) struct View {
     pub rows: Keyspace,
+    /// `rows` may be newer.
+    pub applied_index: u64,
     pub policy: Policy,
     pub topology: Topology,
     pub utilization: f64,
@@ -62,7 +64,8 @@ impl Engine {
         };
         let damaged = self.get_damaged_files(&snapshot.rows, &shard)?;
         let warm_holder = migrator.store.find_warm_holder(&self.shard);
-        let mut topology = Topology { warm_holder, damaged, ..Topology::default() };
+        let running = self.member.cluster.get_running_nodes();
+        let mut topology = Topology { warm_holder, damaged, running, ..Topology::default() };
         let policy = self.policy.lock().clone();
         if policy.warm_copy_count() > 1 {
             let zones =
@@ -95,6 +98,7 @@ impl Engine {
         let extension = self.member.check_index(query::get_shard_extension(&snapshot.rows))?;
         Ok(View {
             cluster_version: extension.cluster_version,
+            applied_index: snapshot.applied.index,
             rows: snapshot.rows,
             policy,
             topology,
@@ -131,10 +135,10 @@ impl Engine {
             return TaskReport::FAILED;
         }
         let Topology {
-            eligible, retained, unresponsive, draining, full, exhausted, damaged, ..
+            eligible, retained, unresponsive, running, full, exhausted, damaged, ..
         } = &view.topology;
         let holders = (
-            [eligible, retained, unresponsive, draining, full, exhausted],
+            [eligible, retained, unresponsive, &**running, full, exhausted],
             view.get_pressure() as u8,
         );
         TaskReport::blocked(compute_fingerprint((work, holders, damaged)))
@@ -179,11 +183,10 @@ impl Nodes<'_> {
         let Self { map, members, lost } = self;
         for id in members.difference(lost) {
             let state = map.nodes.get(id).map(|node| node.state);
-            if state == Some(NodeState::Draining) {
-                topology.draining.insert(*id);
-            } else if holders.contains(id)
-                || map.is_awaited(*id)
-                || matches!(state, Some(NodeState::Up) | None)
+            if state != Some(NodeState::Draining)
+                && (holders.contains(id)
+                    || map.is_awaited(*id)
+                    || matches!(state, Some(NodeState::Up) | None))
             {
                 topology.retained.insert(*id);
             }
@@ -194,22 +197,13 @@ impl Nodes<'_> {
             desired.chain(map.list_reversible_moves(shard).map(|change| change.source))
         });
         topology.retained.extend(returning.filter(|id| !lost.contains(id)));
-        // A node that has left the shard serves its copies until it is down or lost.
-        let others = map.nodes.iter().filter(|(id, record)| {
-            matches!(record.state, NodeState::Up | NodeState::Draining)
-                && !members.contains(id)
-                && !lost.contains(id)
-                && !topology.retained.contains(id)
-        });
-        let mut others = BTreeSet::from_iter(others.map(|(id, _)| *id));
-        topology.draining.append(&mut others);
         for &ReplicaMove { source, target } in shard.iter().flat_map(|shard| &shard.moves) {
             topology.successors.insert(source, target);
             // The copies of a draining member are safe, so they can wait for its successor.
             let is_waiting = members.contains(&source)
                 && map.is_up(target)
                 && !topology.eligible.contains(&target);
-            if is_waiting && topology.draining.remove(&source) {
+            if is_waiting && topology.running.contains(&source) {
                 topology.retained.insert(source);
             }
         }
@@ -251,12 +245,14 @@ mod tests {
                 members: is_member.then_some(source).into_iter().collect(),
                 lost: is_lost.then_some(source).into_iter().collect(),
             };
-            let mut topology = Topology::default();
+            let running = BTreeSet::from_iter((state != Down && !is_lost).then_some(source)).into();
+            let mut topology = Topology { running, ..Topology::default() };
             let change = has_successor.then_some(ReplicaMove { source, target });
             let (range, replicas) = Default::default();
             let shard = ShardAssignment { range, replicas, moves: Vec::from_iter(change) };
             nodes.classify_holders(&mut topology, &[], Some(&shard));
-            let actual = (topology.retained.contains(&source), topology.draining.contains(&source));
+            let is_retained = topology.retained.contains(&source);
+            let actual = (is_retained, !is_retained && !topology.is_lost(source));
             assert_eq!(actual, expected, "case: {case_name}");
         }
     }

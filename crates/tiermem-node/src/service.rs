@@ -234,12 +234,12 @@ impl NodeService {
 
     /// Serves `Memory.GetRouting`.
     pub fn get_routing(&self) -> Result<api::Routing> {
-        self.get_routing_since(0)
+        self.get_routing_since(api::GetRoutingRequest::default())
     }
 
-    /// Serves `Memory.GetRouting` for a caller that has the map of `known_map_version`.
-    pub fn get_routing_since(&self, known_map_version: u64) -> Result<api::Routing> {
-        Ok(status::describe_routing(self.get_node()?, known_map_version))
+    /// Serves `Memory.GetRouting` for a caller that may have a map.
+    pub fn get_routing_since(&self, request: api::GetRoutingRequest) -> Result<api::Routing> {
+        Ok(status::describe_routing(self.get_node()?, request))
     }
 
     /// The `cluster_time_us` of the routing, if it is confirmed. It wakes no idle replica.
@@ -248,7 +248,7 @@ impl NodeService {
         Some(node.member.get_map().convert_to_request_time(node.member.get_confirmed_time_us()?))
     }
 
-    /// Serves `Admin.GetNodeStatus`, except for `cpu_time_us`.
+    /// As [`crate::observe_node`], and makes the node detect the failures of its peers promptly.
     pub fn get_node_status(&self) -> api::NodeStatus {
         status::describe_node(self)
     }

@@ -1,5 +1,7 @@
 //! Describes a node to clients and operators.
 
+use std::collections::BTreeSet;
+
 use tiermem_consensus::RecoveryState;
 use tiermem_control::{NodeState, RepairProgress};
 use tiermem_holder::get_scrub_status;
@@ -27,24 +29,33 @@ fn convert_ids(nodes: impl IntoIterator<Item = NodeId>) -> Vec<u32> {
     nodes.into_iter().map(|node| node.0).collect()
 }
 
-pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Routing {
+pub(crate) fn describe_routing(node: &Node, request: api::GetRoutingRequest) -> api::Routing {
     node.member.activity.record_demand();
     let identity = node.member.describe_identity();
     let map = hide_foreign_endpoints(node, node.member.get_map());
-    let is_partial = [map.version, tiermem_proto::ANY_MAP_VERSION].contains(&known_map_version);
+    let is_partial =
+        [map.version, tiermem_proto::ANY_MAP_VERSION].contains(&request.known_map_version);
+    let base_map_version =
+        Some(request.base_map_version).filter(|version| *version > 0 && !is_partial);
+    let changed_ids = base_map_version.and_then(|version| map.list_shards_changed_after(version));
     let members =
         map.nodes.iter().filter(|(_, node)| !matches!(node.state, NodeState::Lost { .. }));
-    let nodes = members.take_while(|_| !is_partial).map(|(id, record)| api::routing::Node {
+    let nodes = members.take_while(move |_| !is_partial).map(|(id, record)| api::routing::Node {
         node_id: id.0,
         name: record.info.name.clone(),
         endpoint: record.info.endpoint.clone(),
     });
-    let shards: Vec<_> = match is_partial {
-        true => (node.replicas.list_shards().iter())
-            .filter_map(|shard| Some((shard.id, map.shards.get(&shard.id)?)))
-            .filter(|(id, s)| *id != ShardId::CONTROL && s.replicas.contains(&node.member.id))
-            .collect(),
-        false => map.data_shards().collect(),
+    let is_partial = is_partial || changed_ids.is_some();
+    let shards: Vec<_> = if is_partial {
+        let is_assigned = |id: &ShardId| {
+            map.shards.get(id).is_some_and(|shard| shard.replicas.contains(&node.member.id))
+        };
+        let local_ids =
+            node.replicas.list_shards().into_iter().map(|shard| shard.id).filter(is_assigned);
+        let ids = BTreeSet::from_iter(local_ids.chain(changed_ids.iter().flatten().copied()));
+        ids.range(ShardId(1)..).filter_map(|id| Some((*id, map.shards.get(id)?))).collect()
+    } else {
+        map.data_shards().collect()
     };
     let shards = shards.into_iter().map(|(id, shard)| api::routing::Shard {
         shard_id: id.0,
@@ -84,6 +95,7 @@ pub(crate) fn describe_routing(node: &Node, known_map_version: u64) -> api::Rout
         nodes: nodes.collect(),
         shards,
         is_partial,
+        base_map_version: changed_ids.and(base_map_version).unwrap_or(0),
         identity: Some(identity),
     }
 }

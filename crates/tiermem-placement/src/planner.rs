@@ -24,8 +24,9 @@ pub struct Topology {
     pub unreachable: BTreeSet<NodeId>,
     /// Nodes that have reached [`MAX_REPAIR_UTILIZATION`](crate::space::MAX_REPAIR_UTILIZATION).
     pub exhausted: BTreeSet<NodeId>,
-    /// Nodes whose copies are readable and must move. Copies on all other nodes are lost.
-    pub draining: BTreeSet<NodeId>,
+    /// All nodes of the cluster that are up or draining. Unless such a node is retained, its copies are
+    /// readable and must move. Copies on all other nodes are lost.
+    pub running: std::sync::Arc<BTreeSet<NodeId>>,
     /// The node that replaces each node that has left the shard. It takes over its copies, or else
     /// the other members would get two thirds of them.
     pub successors: BTreeMap<NodeId, NodeId>,
@@ -52,14 +53,14 @@ impl Topology {
 
     /// Whether the copies on `node` cannot be read any more.
     pub fn is_lost(&self, node: NodeId) -> bool {
-        !self.retained.contains(&node) && !self.draining.contains(&node)
+        !self.retained.contains(&node) && !self.running.contains(&node)
     }
 
     /// Whether a copy of `payload` is damaged or on a failed node. A draining node has not failed.
     pub fn has_lost_copy(&self, payload: &PayloadRecord) -> bool {
         payload.locations.iter().any(|copy| {
-            let is_draining = copy.holder().is_some_and(|node| self.draining.contains(&node));
-            self.damaged.contains(&copy.file) || (self.needs_repair(copy.file) && !is_draining)
+            let is_running = copy.holder().is_some_and(|node| self.running.contains(&node));
+            self.damaged.contains(&copy.file) || (self.needs_repair(copy.file) && !is_running)
         })
     }
 
@@ -206,7 +207,7 @@ fn list_local_copies(
             () if is_retained && !is_replaced && !goal.compacted.contains(&copy.file) => {
                 Condition::Intact
             }
-            () if is_retained || topology.draining.contains(&node) => Condition::Leaving,
+            () if is_retained || topology.running.contains(&node) => Condition::Leaving,
             () => Condition::Lost,
         };
         Some((condition, node, *copy))

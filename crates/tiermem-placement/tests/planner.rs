@@ -92,7 +92,8 @@ fn planner_reaches_expected_copies() {
 
     let all = build_topology(&[1, 2, 3, 4, 5]);
     let (two_lost, three_lost) = (build_topology(&[2, 3, 4]), build_topology(&[2, 3]));
-    let draining = Topology { draining: [NodeId(1)].into(), ..build_topology(&[4]) };
+    let draining =
+        Topology { running: std::sync::Arc::new([NodeId(1)].into()), ..build_topology(&[4]) };
     let restarting = Topology { eligible: [NodeId(3)].into(), ..all.clone() };
     let mostly_full = Topology { full: [1, 2, 4, 5].map(NodeId).into(), ..all.clone() };
     let mostly_avoided = Topology { avoided: mostly_full.full.clone(), ..all.clone() };
@@ -319,8 +320,9 @@ fn two_warm_copies_are_in_distinct_zones() {
 
 #[test]
 fn copies_on_a_draining_node_are_not_lost() {
-    let (draining, damaged) = ([4, 6].map(NodeId).into(), [build_location(6, 0).file].into());
-    let topology = Topology { draining, damaged, ..build_topology(&[1, 2, 3]) };
+    let (running, damaged) =
+        (std::sync::Arc::new([4, 6].map(NodeId).into()), [build_location(6, 0).file].into());
+    let topology = Topology { running, damaged, ..build_topology(&[1, 2, 3]) };
     for (holder, expected) in [(3, false), (4, false), (5, true), (6, true)] {
         let payload = build_payload(ObjectKind::State, 100, &[1, 2, holder]);
         assert_eq!(topology.has_lost_copy(&payload), expected, "holder={holder}");

@@ -3,11 +3,11 @@
 //! A lost or empty voter cannot refuse a candidate whose log is outdated. The floor of the group
 //! does so in its place. It is part of the cluster map, and of each declaration of lost nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ShardId};
+use crate::{NodeId, ShardId, ShardTable};
 
 /// A log entry. The order is that in which an election compares two logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,7 +86,7 @@ impl CommitFloor {
 
 /// The floors of any number of groups. They omit default fields, so only an extension can hold them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommitFloors(pub BTreeMap<ShardId, CommitFloor>);
+pub struct CommitFloors(pub ShardTable<CommitFloor>);
 
 impl CommitFloors {
     /// The floor of `shard`, or the default.
@@ -101,14 +101,17 @@ impl CommitFloors {
 
     /// Returns the floors that supersede those in `other`.
     pub fn select_newer(&self, other: &Self) -> Self {
-        let newer = self.0.iter().filter(|(id, floor)| floor.supersedes(&other.get_floor(**id)));
+        let newer = self
+            .0
+            .iterate_changes(&other.0)
+            .filter(|(id, floor)| floor.supersedes(&other.get_floor(**id)));
         Self(newer.map(|(id, floor)| (*id, floor.clone())).collect())
     }
 
     /// Whether any group has an accepted loss that `other` lacks.
     pub fn has_newer_loss(&self, other: &Self) -> bool {
         self.0
-            .iter()
+            .iterate_changes(&other.0)
             .any(|(id, floor)| floor.get_resume_term() > other.get_floor(*id).get_resume_term())
     }
 
@@ -124,6 +127,10 @@ impl CommitFloors {
 
     /// Adopts the floors of `other` that supersede these.
     pub fn merge_floors(&mut self, other: &Self) {
-        self.0.extend(other.select_newer(self).0);
+        self.0.insert_all(&other.select_newer(self).0);
+        if self == other {
+            // The shared chunks make the next comparison with a successor of `other` cheap.
+            self.clone_from(other);
+        }
     }
 }

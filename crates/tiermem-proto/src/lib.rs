@@ -15,6 +15,7 @@ mod key;
 pub mod limits;
 mod membership;
 pub mod search_limits;
+mod shard_table;
 pub mod tags;
 mod time;
 mod time_bounds;
@@ -32,6 +33,7 @@ pub use error::{Error, Result, join_abbreviated};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};
 pub use membership::{Core, Member, Membership, VOTER_COUNT};
+pub use shard_table::ShardTable;
 pub use time::{AgingClock, AgingTime, TtlTime};
 pub use time_bounds::TimeBounds;
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_control::{ClusterMap, Command, NodeState};
+use tiermem_control::{ClusterMap, Command, MapDelta, NodeState};
+use tiermem_member::Member;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -28,6 +30,36 @@ impl PeerCall for AdoptMap {
     type Reply = ();
 }
 
+/// As [`AdoptMap`] for a node that has the base of the delta. The reply is its resulting map version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct AdoptDelta(Option<MapDelta>);
+
+impl PeerCall for AdoptDelta {
+    const NAME: &str = "AdoptDelta";
+    type Reply = u64;
+}
+
+/// A crash must not bring a revoked token back.
+async fn flush_token_changes(member: &Member) -> Result<()> {
+    if member.get_map().access.last_token_id > 0 {
+        member.environment.index.flush().await?;
+    }
+    Ok(())
+}
+
+/// Sends `map` to the node `id`, as a delta unless the node does not adopt that.
+async fn send_map(member: &Member, id: NodeId, map: &ClusterMap) -> Result<()> {
+    if map.extension.cluster_version.supports(Feature::LARGE_MAPS) {
+        let send_delta =
+            |version| member.call(id, AdoptDelta(map.extract_delta(version)), CALL_TIMEOUT);
+        let version = send_delta(map.version - 1).await?;
+        if version >= map.version || send_delta(version).await? >= map.version {
+            return Ok(());
+        }
+    }
+    member.call(id, AdoptMap(map.clone()), CALL_TIMEOUT).await
+}
+
 pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
     crate::floor_batches::register_calls(host);
     host.member.calls.register(host, |host, SubmitCommand(command)| async move {
@@ -35,13 +67,13 @@ pub(crate) fn register_calls(host: &Arc<ReplicaHost>) {
         Ok(ClusterMap::clone(&host.member.get_map()))
     });
     host.member.calls.register(&host.member, |member, AdoptMap(map)| async move {
-        let has_issued_tokens = map.access.last_token_id > 0;
         member.cluster.adopt_map(map);
-        if has_issued_tokens {
-            // A crash must not bring a revoked token back.
-            member.environment.index.flush().await?;
-        }
-        Ok(())
+        flush_token_changes(&member).await
+    });
+    host.member.calls.register(&host.member, |member, AdoptDelta(delta)| async move {
+        member.cluster.adopt_delta(delta);
+        let version = member.get_map().version;
+        flush_token_changes(&member).await.map(|()| version)
     });
 }
 
@@ -64,10 +96,7 @@ pub async fn submit_and_broadcast(host: &Arc<ReplicaHost>, command: Command) -> 
 pub async fn broadcast_map(host: &ReplicaHost, map: &ClusterMap) -> Result<Vec<NodeId>> {
     let is_running = |state| matches!(state, NodeState::Up | NodeState::Draining);
     let nodes = map.nodes.iter().filter(|(_, node)| is_running(node.state)).map(|(id, _)| id);
-    let adopt = async |id: &NodeId| {
-        let request = AdoptMap(map.clone());
-        host.member.call(*id, request, CALL_TIMEOUT).await.ok().map(|_| *id)
-    };
+    let adopt = async |id: &NodeId| send_map(&host.member, *id, map).await.ok().map(|()| *id);
     let adopted = Vec::from_iter(join_all(nodes.map(adopt)).await.into_iter().flatten());
     require_control_majority(map, adopted.iter().copied()).map(|()| adopted)
 }

@@ -57,6 +57,9 @@ pub struct ReplicaHost {
     pub(crate) unflushed_log_bytes: AtomicU64,
     /// The node asks for, or has, the permit to discard all its replicas.
     pub(crate) is_discarding: AtomicBool,
+    /// The last row that the control replica has written, and its decoded map. The next version then
+    /// shares its unchanged shards with the map of the node.
+    pub(crate) control_map: Mutex<Option<(bytes::Bytes, tiermem_control::ClusterMap)>>,
     inbox_budget: InboxBudget,
     /// Set once the index files have a pin checkpoint of this boot.
     pub(crate) first_pin_checkpoint: tokio::sync::OnceCell<()>,
@@ -77,6 +80,7 @@ impl ReplicaHost {
             log_floors: Mutex::default(),
             unflushed_log_bytes: AtomicU64::new(0),
             is_discarding: AtomicBool::new(false),
+            control_map: Mutex::default(),
             inbox_budget: InboxBudget::default(),
             first_pin_checkpoint: Default::default(),
         })

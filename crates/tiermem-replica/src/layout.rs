@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::{AppliedState, Tombstone};
 use tiermem_control::ClusterMap;
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_row, encode_shard_key};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BootId, NodeId, ShardId, codec};
+use tiermem_shard::Command;
 use tiermem_storage::index::{
     Direction, Index, IndexRead, Keyspace, MemoryIndex, Transaction, WriteBatch, compute_prefix_end,
 };
@@ -138,21 +140,26 @@ pub fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch {
     let mut batch = WriteBatch::new();
     for (id, keyspace) in list_initial_keyspaces(node, &genesis.map) {
         let shard = &genesis.map.shards[&id];
+        let founders = shard.replicas.iter().map(|id| (*id, genesis.boots[id.0 as usize - 1]));
+        let applied = AppliedState::create_initial(founders.clone());
         let mut transaction = Transaction::new(&*empty_index);
         match id {
             ShardId::CONTROL => transaction.put(MAP_KEY, codec::encode(&genesis.map)),
             _ if genesis.map.get_restore_id().is_some() => {}
             _ => {
                 tiermem_shard::initialize(&mut transaction, shard.range.clone());
-                let command =
-                    tiermem_shard::Command::ActivateVersion(genesis.map.extension.cluster_version);
-                tiermem_shard::apply(&mut transaction, &Default::default(), command)
-                    .expect("every founder supports the version of the genesis");
+                let version = genesis.map.extension.cluster_version;
+                // A founder has no earlier segment to check.
+                let checks = founders.filter(|_| version.supports(Feature::LARGE_MAPS)).map(
+                    |(node, boot)| Command::FinishSegmentCheck { node, boot, damaged: Vec::new() },
+                );
+                for command in [Command::ActivateVersion(version)].into_iter().chain(checks) {
+                    tiermem_shard::apply(&mut transaction, &applied.membership, command)
+                        .expect("every founder supports the version of the genesis");
+                }
             }
         }
         batch.extend(keyspace.qualify(transaction.into_batch()));
-        let founders = shard.replicas.iter().map(|id| (*id, genesis.boots[id.0 as usize - 1]));
-        let applied = AppliedState::create_initial(founders);
         batch.push(
             ReplicaRow { layers: keyspace.into(), applied, tombstone: Tombstone::default() }
                 .to_row(id),

@@ -69,7 +69,17 @@ impl dyn Network {
         call: &C,
         timeout: Duration,
     ) -> Result<C::Reply, CallError> {
-        let response = self.call(address, PeerRequest::new(None, call));
+        self.send_request::<C>(address, PeerRequest::new(None, call), timeout).await
+    }
+
+    /// As `probe_address`, for a call that has been encoded as `request`.
+    pub async fn send_request<C: PeerCall>(
+        &self,
+        address: &str,
+        request: PeerRequest,
+        timeout: Duration,
+    ) -> Result<C::Reply, CallError> {
+        let response = self.call(address, request);
         let response = tokio::time::timeout(timeout, response).await.map_err(|_| {
             Error::unavailable(format!("the node at {address} did not answer within {timeout:?}"))
         })?;

@@ -337,6 +337,19 @@ fn delta_holds_only_the_changed_floors_from_cluster_version_6() {
 }
 
 #[test]
+fn change_of_one_shard_affects_no_other() {
+    let previous = Model::new(30, 1000, 3).map;
+    let (mut map, id) = (previous.clone(), ShardId(700));
+    let changes = vec![(id, ShardChange::SetLeader(map.shards[&id].replicas[1]))];
+    map.apply(Command::ChangeShards { map_version: map.version, changes }).unwrap();
+    assert_eq!(map.list_affected_shards(&previous), Some(vec![id]));
+    assert_eq!(map.list_shards_changed_after(previous.version), Some(vec![id]));
+    map.apply(Command::MarkDown(NodeId(7))).unwrap();
+    assert_eq!(map.list_affected_shards(&previous), None);
+    assert_eq!(map.list_shards_changed_after(previous.version), None);
+}
+
+#[test]
 fn nodes_get_replicas_and_leaderships_in_proportion_to_their_capacity() {
     // Each case is (nodes, small nodes, shards, replicas of a small node, its leaderships).
     for case @ (node_count, small_count, shard_count, replicas, leaderships) in

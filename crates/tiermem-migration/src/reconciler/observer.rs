@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use tiermem_control::ClusterMap;
 use tiermem_placement::Policy;
-use tiermem_placement::reconciler::{HolderObservation, NodeObservation, compute_fingerprint};
+use tiermem_placement::reconciler::{
+    Event, HolderObservation, NodeObservation, compute_fingerprint,
+};
 
 use crate::engine::TICK;
 use crate::migrator::Migrator;
@@ -11,6 +14,7 @@ use crate::migrator::Migrator;
 /// Also drops idle groups from DRAM. It wakes together with the heartbeats of the node.
 pub(crate) async fn run_observer(migrator: Arc<Migrator>) {
     let (member, mut known) = (&migrator.member, NodeObservation::default());
+    let mut known_map = member.get_map();
     member.clock.wait_for_estimate().await;
     loop {
         member.activity.sleep_until_tick(TICK).await;
@@ -19,6 +23,26 @@ pub(crate) async fn run_observer(migrator: Arc<Migrator>) {
         for event in known.adopt_changes(observe_node(&migrator, policy)) {
             migrator.reconciler.update_queue(|queue, now| queue.record_node_event(event, now));
         }
+        let map = member.get_map();
+        if !Arc::ptr_eq(&map, &known_map) {
+            report_map_changes(&migrator, &known_map, &map);
+            known_map = map;
+        }
+    }
+}
+
+/// During a repair, the map changes several times a second, mostly in the shards of other nodes.
+fn report_map_changes(migrator: &Migrator, previous: &ClusterMap, map: &ClusterMap) {
+    let reconciler = &migrator.reconciler;
+    let Some(shard_ids) = map.list_affected_shards(previous) else {
+        return reconciler.update_queue(|queue, now| queue.record_node_event(Event::Cluster, now));
+    };
+    let engines = Vec::from_iter(
+        reconciler.engines.lock().iter().map(|(id, (engine, _))| (*id, engine.shard.id)),
+    );
+    for (engine_id, _) in engines.into_iter().filter(|(_, shard_id)| shard_ids.contains(shard_id)) {
+        reconciler
+            .update_queue(|queue, now| queue.record_shard_event(engine_id, Event::Cluster, now));
     }
 }
 
@@ -33,12 +57,10 @@ fn observe_node(migrator: &Migrator, mut policy: Policy) -> NodeObservation {
         (holder, HolderObservation { is_responsive, available_bytes })
     };
     let monotonic_time_us = migrator.reconciler.origin.elapsed().as_micros() as u64;
-    // New sequence markers raise both numbers by 1, and concern no task.
-    let map_version = map.version.wrapping_sub(map.extension.archive.sequence);
     NodeObservation {
         clock_offset_us: member.get_unix_time_us().wrapping_sub(monotonic_time_us),
         cluster_fingerprint: compute_fingerprint((
-            (map_version, member.cluster.get_lost_nodes()),
+            member.cluster.get_lost_nodes(),
             (member.policy.is_current(&map.extension.policy), policy.compute_fingerprint()),
             [clock.is_confirmed(), clock.is_undisputed(), clock.is_stable()],
         )),

@@ -31,6 +31,8 @@ pub(crate) struct TaskStates {
     pub repair_progress: parking_lot::Mutex<Option<tiermem_control::RepairProgress>>,
     /// Unreadable holders without which every fresh payload is known to have two copies.
     pub compensated_holders: parking_lot::Mutex<BTreeSet<NodeId>>,
+    /// The applied index and the result of the last scan of `list_referenced_holders`.
+    pub referenced_holders: parking_lot::Mutex<Option<(u64, BTreeSet<NodeId>)>>,
     pub rebuild: Mutex<RebuiltNodes>,
     pub active_namespaces: ActiveNamespaces,
     pub eviction: Mutex<Option<EvictionState>>,

@@ -11,6 +11,7 @@ use tiermem_control::{
     SHARDS_PER_NODE, ShardReport,
 };
 use tiermem_member::MAX_STORED_TIME_LEAD;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_replica::Shard;
 use tokio::time::Instant;
@@ -171,6 +172,7 @@ impl ControlLeader {
         if !floors.0.is_empty() {
             commands.push(Command::RaiseFloors(floors.into()));
         }
+        let mut registrations = Vec::new();
         for (&id, record) in &map.nodes {
             let contact_time = self.contact_times.entry(id).or_insert(self.now);
             if let Some(&accept_data_loss) = lost.get(&id) {
@@ -180,9 +182,14 @@ impl ControlLeader {
             } else if let Some(info) = senders.remove(&id) {
                 *contact_time = self.now;
                 if record.state == NodeState::Down || info != record.info {
-                    commands.push(Command::Register(info));
+                    registrations.push(info);
                 }
             }
+        }
+        if registrations.len() > 1 && map.extension.cluster_version.supports(Feature::LARGE_MAPS) {
+            commands.push(Command::RegisterNodes(registrations));
+        } else {
+            commands.extend(registrations.into_iter().map(Command::Register));
         }
         let Some(wall_time_us) = node.member.get_confirmed_time_us() else { return commands };
         if map.extension.outages.planned_stops.values().any(|end_us| *end_us <= wall_time_us) {

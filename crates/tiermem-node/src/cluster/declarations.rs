@@ -371,7 +371,7 @@ async fn execute_declaration(
         return Ok(());
     }
     let (mut previous_terms, mut survivors) = (BTreeMap::new(), BTreeSet::<NodeId>::new());
-    for (id, floor) in &floors.0 {
+    for (id, floor) in floors.0.iter() {
         let previous_term = map.extension.commit_floors.get_floor(*id).get_resume_term();
         if let Some(loss) = floor.losses.last().filter(|loss| loss.term > previous_term) {
             previous_terms.insert(*id, previous_term);

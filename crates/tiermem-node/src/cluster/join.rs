@@ -18,7 +18,7 @@ use tiermem_proto::{Error, NodeId, Result};
 use tiermem_replica::{Genesis, create_initial_rows};
 use tiermem_storage::StorageError;
 use tiermem_storage::index::WriteBatch;
-use tiermem_transport::{CALL_TIMEOUT, PeerCall};
+use tiermem_transport::{CALL_TIMEOUT, PeerCall, PeerRequest};
 
 use super::address_exchange::answer_address_exchange;
 use super::foreign_directory::ReportForeignNode;
@@ -279,18 +279,25 @@ impl NodeService {
             Some(genesis) => genesis.clone(),
             None => self.create_genesis(&descriptions, shard_count, init_token)?,
         };
-        let request = Bootstrap(genesis);
+        let cluster_id = genesis.map.cluster_id;
+        let request = PeerRequest::new(None, &Bootstrap(genesis));
+        let send_genesis = |address| {
+            self.environment.network.send_request::<Bootstrap>(
+                address,
+                request.clone(),
+                ADMISSION_TIMEOUT,
+            )
+        };
         // The first founder accepts one genesis only, which decides between concurrent calls.
         let mut addresses: Vec<_> =
             descriptions.iter().map(|d| d.identity.boot).zip(peer_addresses).collect();
         addresses.sort();
-        self.environment.network.call_address(addresses[0].1, &request, ADMISSION_TIMEOUT).await?;
-        let others = addresses[1..].iter();
-        try_join_all(others.map(|(_, address)| {
-            self.environment.network.call_address(address, &request, ADMISSION_TIMEOUT)
-        }))
+        send_genesis(addresses[0].1).await?;
+        try_join_all(Vec::from_iter(
+            addresses[1..].iter().map(|(_, address)| send_genesis(address)),
+        ))
         .await?;
-        Ok(request.0.map.cluster_id.to_string())
+        Ok(cluster_id.to_string())
     }
 
     fn create_genesis(

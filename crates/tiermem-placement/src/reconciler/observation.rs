@@ -28,7 +28,7 @@ pub struct HolderObservation {
 /// The inputs of the tasks that are not in the index of their shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeObservation {
-    /// A fingerprint of the cluster map, the policy and the lost nodes.
+    /// A fingerprint of the policy, the lost nodes and the state of the cluster time.
     pub cluster_fingerprint: u64,
     /// The offset of the cluster time from the monotonic clock.
     pub clock_offset_us: u64,

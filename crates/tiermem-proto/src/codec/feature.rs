@@ -170,8 +170,8 @@ impl Feature {
     /// Map: the control leader plans the replacement of replicas, and records outages in the map.
     pub const PLANNED_REPAIRS: Self = Self(ClusterVersion::V6);
 
-    /// Map: splits exceed 4,096 shards, a delta has only the changed floors, and the control leader
-    /// serves the peer call `RecordFloors`.
+    /// Map: splits exceed 4,096 shards, a delta has only the changed floors, and nodes store and broadcast
+    /// deltas. The control leader serves the peer call `RecordFloors`, and proposes `RegisterNodes`.
     pub const LARGE_MAPS: Self = Self(ClusterVersion::V6);
 
     /// Map: it keeps the IDs of all claims of its history.

@@ -145,10 +145,17 @@ fn apply_control(
     data: &[u8],
 ) -> Result<Result<Outcome, Error>> {
     let missing = || StorageError::Invariant("the control group has no cluster map".to_owned());
-    let mut map: ClusterMap = codec::decode(&transaction.get(MAP_KEY)?.ok_or_else(missing)?)?;
+    let (row, mut cache) =
+        (transaction.get(MAP_KEY)?.ok_or_else(missing)?, host.control_map.lock());
+    let mut map: ClusterMap = match cache.take().filter(|(cached_row, _)| *cached_row == row) {
+        Some((_, map)) => map,
+        None => codec::decode(&row)?,
+    };
     let result = map.apply(codec::decode(data)?);
     check_readable(map.extension.cluster_version).map_err(StorageError::Fatal)?;
-    transaction.put(MAP_KEY, codec::encode(&map));
+    let row = Bytes::from(codec::encode(&map));
+    transaction.put(MAP_KEY, &row);
+    *cache = Some((row, map.clone()));
     host.member.cluster.adopt_map(map);
     Ok(result.map(|()| Outcome::Done))
 }

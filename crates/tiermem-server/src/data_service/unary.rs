@@ -239,7 +239,7 @@ impl DataService {
             true => Some(member.clock.sample_bounds().await?.into()),
             false => None,
         };
-        let mut routing = self.service.get_routing_since(request.known_map_version)?;
+        let mut routing = self.service.get_routing_since(request)?;
         routing.time_bounds = sampled_bounds.or(routing.time_bounds);
         Ok(self.principal.redact_routing(&member.get_map(), routing))
     }

@@ -158,9 +158,9 @@ fn returning_zone_gets_its_replicas_back_and_keeps_its_copies() -> Result<()> {
     run_script_once(options, async |scenario| {
         write_files(scenario, "old", 54, Duration::ZERO).await?;
         let list_layout = || {
-            let shards = get_map(scenario)?.shards.into_values();
+            let shards = get_map(scenario)?.shards;
             anyhow::Ok(Vec::from_iter(
-                shards.map(|s| (s.replicas[0], BTreeSet::from_iter(s.replicas))),
+                shards.values().map(|s| (s.replicas[0], BTreeSet::from_iter(s.replicas.clone()))),
             ))
         };
         let (layout, holder_sets) = (list_layout()?, list_holder_sets(scenario));

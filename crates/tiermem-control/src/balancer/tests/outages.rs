@@ -48,7 +48,7 @@ impl OutageModel {
             for command in detector.plan_commands(map, measure_inactivity, FAILURE_TIMEOUT, *now) {
                 map.apply(command).unwrap();
             }
-            for (&shard, assignment) in &map.shards {
+            for (&shard, assignment) in map.shards.iter() {
                 // A shard without copies on a former member converges without it.
                 let has_copies = shard.0 % 2 == 1;
                 let is_waiting =
