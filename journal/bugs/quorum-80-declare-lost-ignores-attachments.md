@@ -5,3 +5,6 @@ committed, and full disks delayed the write-back. The third was then stopped wit
 `--accept-data-loss`, which made all 30 groups unreadable. With locations, the check of [QUORUM-18](quorum-18-declare-lost-ignores-holders.md) refuses that.
 
 **Test.** `history/declare_lost_ignores_unlocated_payloads.py`.
+
+**Fix.** Each node reports its unlocated rows and its attached copies. Without `--accept-data-loss`, a surviving node must have each such payload of the shards of a named node.
+Counting every member without a copy as damaged would have refused each declaration after a power cut, because two voters never have one.

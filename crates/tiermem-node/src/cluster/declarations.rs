@@ -23,6 +23,7 @@ use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::Instant;
 
+use super::attachment_reports::{AttachmentReport, check_attached_copies};
 use super::heartbeat::send_heartbeat;
 use super::prepared_losses::commit_loss;
 use super::unknown_nodes::{
@@ -126,6 +127,7 @@ struct PreparationReport {
 struct ReportExtension {
     /// Those of all replicas of the node.
     unapplied_splits: Vec<UnappliedSplit>,
+    attachments: AttachmentReport,
 }
 
 pub(super) fn register_calls(node: &Arc<Node>) {
@@ -158,7 +160,9 @@ pub(super) fn register_calls(node: &Arc<Node>) {
             let lost = LostNodes::clone(&node.member.cluster.get_lost_nodes());
             let replicas = node.replicas.summarize_replicas().await?;
             let splits = replicas.values().flat_map(|replica| &replica.unapplied_splits);
-            let extension = ReportExtension { unapplied_splits: splits.cloned().collect() }.into();
+            let unapplied_splits = splits.cloned().collect();
+            let attachments = AttachmentReport::collect(&node).await?;
+            let extension = ReportExtension { unapplied_splits, attachments }.into();
             Ok(PreparationReport { map_version, lost, pending, replicas, extension })
         }
     });
@@ -258,20 +262,20 @@ pub(crate) async fn declare_lost(node: &Arc<Node>, command: &DeclareLostRequest)
 }
 
 /// Asks all nodes, also those that only a newer map has, and adopts what they know of the cluster.
-/// Returns the nodes of concurrent requests, and the unapplied splits of all replicas.
+/// Returns the nodes of concurrent requests, the unapplied splits of all replicas, and their attachments.
 async fn collect_first_reports(
     node: &Node,
     request: &PrepareDeclaration,
     reports: &mut ReplicaReports,
-) -> Result<(BTreeSet<NodeId>, Vec<UnappliedSplit>)> {
-    let mut unapplied_splits = Vec::new();
+) -> Result<(BTreeSet<NodeId>, Vec<UnappliedSplit>, Vec<AttachmentReport>)> {
+    let (mut unapplied_splits, mut attachments) = (Vec::new(), Vec::new());
     let (mut asked, mut pending) = (request.nodes.clone(), BTreeSet::new());
     loop {
         asked.extend(node.member.cluster.get_lost_nodes().keys());
         let mut peers = Vec::from_iter(node.member.get_map().nodes.keys().copied());
         peers.retain(|peer| asked.insert(*peer));
         if peers.is_empty() {
-            return Ok((pending, unapplied_splits));
+            return Ok((pending, unapplied_splits, attachments));
         }
         let replies = call_peers(node, &peers, request).await;
         reports.extend(replies.iter().map(|(peer, report)| (*peer, report.replicas.clone())));
@@ -284,6 +288,7 @@ async fn collect_first_reports(
             adopt_lost_nodes(node, peer, report.lost).await?;
             pending.extend(report.pending);
             unapplied_splits.extend(report.extension.0.unapplied_splits);
+            attachments.push(report.extension.0.attachments);
             for (id, replica) in report.replicas {
                 if let Some(range) = replica.range
                     && !node.member.get_map().is_split_dropped(
@@ -312,11 +317,13 @@ async fn execute_declaration(
     let listing = async { if needs_listing { fetch_node_names(node).await } else { None } };
     let (listing, collected) =
         futures::join!(listing, collect_first_reports(node, request, first_reports));
-    let (mut lost, unapplied_splits) = collected?;
+    let (mut lost, unapplied_splits, first_attachments) = collected?;
     // A later floor may be newer than all reports.
     let mut earlier_map = cluster.get_map_with_lost_nodes();
     let replies = call_peers(node, first_reports.keys(), request).await;
-    let reports = &replies.into_iter().map(|(peer, report)| (peer, report.replicas)).collect();
+    let (reports, mut attachments): (ReplicaReports, BTreeMap<_, _>) = (replies.into_iter())
+        .map(|(peer, report)| ((peer, report.replicas), (peer, report.extension.0.attachments)))
+        .unzip();
     reach_failpoint(node.member.id, "Declaration.after_reports").await;
     let mut declared = LostNodes::clone(&cluster.get_lost_nodes());
     lost.extend(declared.keys());
@@ -330,11 +337,20 @@ async fn execute_declaration(
         return Err(Error::unavailable("another command has changed the cluster during this one"));
     }
     let plan_floors = |map: &ClusterMap| {
-        let lost = &lost;
+        let (lost, reports) = (&lost, &reports);
         Declaration { map, named, unknown_names, lost, accept_data_loss, first_reports, reports }
             .plan_floors()
     };
     let mut floors = plan_floors(&earlier_map)?;
+    if !accept_data_loss {
+        attachments.retain(|peer, _| !lost.contains(peer));
+        let new_ids = named.iter().copied().filter(|id| !declared.contains_key(id)).collect();
+        check_attached_copies(
+            &first_attachments,
+            &Vec::from_iter(attachments.into_values()),
+            &new_ids,
+        )?;
+    }
     if earlier_map.precedes_control_loss(&floors) {
         // The control group may have lost the requests of these splits, and their children need floors.
         earlier_map.insert_unapplied_splits(&unapplied_splits);

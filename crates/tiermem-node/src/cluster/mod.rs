@@ -2,6 +2,7 @@
 
 mod address_exchange;
 mod admin;
+mod attachment_reports;
 mod changes;
 mod control_leader;
 mod declarations;
