@@ -5,6 +5,7 @@ The journal records how each decision was reached, with the options that failed.
 | Location | Content |
 |---|---|
 | [design/](design) | One file for each design decision or measurement, listed below |
+| [mechanisms/](mechanisms) | The internal rules and thresholds behind the manual's page of the same name |
 | [bugs/](bugs) | One file for each fixed bug, named after its ID. `tester-*`, `leads-*` and `replaced-tests-*` are the reports of independent model testers. |
 | [attempts/](attempts) | Fixes that failed or were rejected, named after the ID of their bug |
 | [open-leads.md](open-leads.md) | Suspected bugs that nobody has reproduced |

@@ -1,0 +1,62 @@
+# Mechanisms of the archive tier
+
+These are the internal rules and thresholds behind [the manual's page](../../docs/operations/archive.md).
+
+## Requests of a node
+
+| Subject | Behavior |
+|---|---|
+| Ranges | One GET spans gaps of up to 1 MiB and reads up to 16 MiB, or 4 MiB of one large value. A larger read runs 16 GETs at a time. Concurrent readers of the same bytes share a GET. |
+| Hedging | A recall or promotion sends a second GET after twice the recent median latency, or the p90 if that is higher. Hedges add at most 10% to the GETs, after a burst of 10. |
+| Background reads | At most 16 MiB in flight on each node |
+| Concurrency | At most 128 GETs of recalls and promotions on each node, and 64 other GETs and DELETEs. A further request waits for up to 5 s. |
+| Retries | Up to 8 attempts, after a stall of at least 1 s, or after an error and an exponential backoff with jitter |
+| Timeout | The archive is unavailable when a request receives nothing for 5 s. A long PUT checks liveness with HEAD requests. |
+| Checksums | Every payload is verified before upload and after download. A mismatch is fetched once more before it counts as damage. |
+| Latency estimate | The median of the p99s of the last 45 windows, each of at least 20 s and 50 GETs. Failed requests do not count. |
+| Probes | Without other GETs, one every 9 s; one a second while the latency is unknown or changing |
+
+## Verification of uploads
+
+By default a PUT carries `x-amz-checksum-crc64nvme`. The service must have stored a pack durably when it answers the PUT.
+
+A new pack is read back before it replaces a local copy, unless the service proves that it verifies checksums. For that, it must return the checksum of
+the pack, and must have refused a PUT of `CLUSTER_ID/checksum-probe` with a wrong checksum in the last ten minutes. The node then checks only the size of
+the stored pack. The bundled service gives that proof. Concurrent demotions wait up to 6 s, so that they can share one listing for each shard.
+
+409 or 412 to a PUT: An earlier attempt may have succeeded, so the node compares the footer of the object.
+
+`tiermem status` counts each failed attempt of a move as an abandoned migration.
+
+## Versioned buckets
+
+If versioning is enabled or suspended, nodes delete every version of a deleted pack. That needs
+`s3:ListBucketVersions` and `s3:DeleteObjectVersion`, and no Object Lock. Otherwise the deletion fails,
+`status` warns, and `erase` does not complete. Without versioning, each deletion asks for that state: with a GET if
+`s3:GetBucketVersioning` is allowed, and otherwise with two LISTs, which cost more. If those are refused too, it sends a HEAD for
+the pack, which fails with SSE-C, and uploads and deletes an empty object `NAME.pack.probe`. The versions of deleted claims and sequence markers
+are deleted too, if the bucket permits that.
+
+## Sequence markers
+
+An outdated copy of the archive, such as the directory beneath a mount point, is refused too, whichever cluster has run on it.
+From cluster version 5 on, the cluster recognizes it by *sequence markers*: empty objects that it writes to every service and then
+records in the control group. A copy from before the latest marker is refused. A marker follows each change of the archive within
+about 10 s, and there is one at least every five minutes.
+
+No payload loses its last local copy or its previous pack until a marker has followed the upload of its new pack. One marker covers all
+earlier packs. If none can be recorded, the data stays where it is, and `status` shows `archive_write_failing`:
+
+| Cause | What waits | A move to the archive fails with |
+|---|---|---|
+| The control group has no quorum | Demotions, and the compaction and erasure of packs. A node that has not reached the control leader since its start uploads nothing. | `UNAVAILABLE` |
+| Any one service refuses even empty objects | Demotions, and the rewrites of packs | `TIER_FULL` |
+
+Other uploads slow down meanwhile, and commits fail with `TIER_FULL` once NVMe is full. A copy from such a period is accepted, because it
+lacks no pack that is the only copy of a payload. If the cluster has used such a copy, copy its objects into the real archive.
+
+## Tests
+
+`cargo xtask test-s3` starts SeaweedFS on loopback, checks the replies that nodes depend on with boto3, and runs the demo
+and three minutes of chaos with SeaweedFS as the archive. `cargo xtask test` makes the same boto3 checks
+against the bundled service, with and without TLS. No test has run against Amazon S3 itself.

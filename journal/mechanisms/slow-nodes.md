@@ -1,0 +1,40 @@
+# Mechanisms for slow nodes
+
+These are the internal rules and thresholds behind [the manual's page](../../docs/operations/slow-nodes.md).
+
+## Detection
+
+Each node compares itself with four peers, so detection needs no control group. It probes them 20 times a second,
+or once while it is idle, and scores these latencies:
+
+| Latency | Shows |
+|---|---|
+| An empty probe | Delay, packet loss, a process without CPU time |
+| A probe of 32 KiB, sent only by a slow node and its four peers | A lack of bandwidth, after the load has left |
+| Payload copies and Raft appends | A link that is too slow for the load |
+| Log fsyncs and segment reads | A slow disk |
+
+A score is the mean latency that four of the last ten windows of 500 ms reach, with most peers. A node is slow if a score exceeds three
+times the median of its peers, plus [`cluster.slow_node_margin`](../../docs/reference/configuration.md#replication).
+It takes ten times the median while spare capacity is in doubt: if one of those peers is slow, if the node leads shards for a slow
+or failed node, or if it serves over 1,000 requests a second. These cases evict no node:
+
+- A single stall. An fsync that still runs after about 3 s counts as a hung disk.
+- A cluster in which half or more of the peers are as slow.
+- A node that serves over 1,000 requests a second and over twice as many as its peers. Splits and the balancer relieve it.
+
+A node returns once all its scores have been below twice the median, plus the margin, for 10 s. That delay triples, up
+to 10 minutes, each time the node is slow again soon after a return.
+
+## Leaderships
+
+Each leadership of a slow node goes to the voter with the least load, and clients follow the redirect.
+
+The leaderships of a node that has failed also spread by load, within two seconds of their elections. They return
+once all its replicas have caught up.
+
+## Hedges
+
+A write or read of payloads is also sent to another holder after twice the 95th percentile of recent ones, plus
+2 ms and 10 ms a MB. A node hedges at most 5% of its transfers plus 10 a second, after a burst of 100. Replacing an
+unresponsive holder, or a slow one for a read, does not count.
