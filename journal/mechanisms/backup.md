@@ -27,9 +27,7 @@ The restore checks for old nodes at its start, and again after the replicas are 
 
 A node with a copied directory or a new address serves no shard until it has reached the control leader, which refuses a directory that has run in a drill.
 
-## Further figures
-
-If all of 2,000 shards always change, one LIST and two PUTs in 10 minutes project to $130 a month, or 0.7% of the storage bill. With all other requests, that is about 1.5%.
+## A larger, partly verified run
 
 With 10 million objects, all processes on one overloaded machine and their directories in tmpfs, a full backup took 63 s,
 111 PUTs and 1.25 GB, and the restored cluster was healthy after 108 s. That run verified the groups of the agents, but
