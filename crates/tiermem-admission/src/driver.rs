@@ -7,12 +7,13 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::controller::Controller;
 use crate::queue::{Grant, Request};
+use crate::task_group::{BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread};
 use crate::{CallKind, FlowId, QueueStatus, Rejection, RejectionReason, Resource, get_deadline};
 
 /// Work that takes longer waits for a leader, a peer, free space or the archive, not for its resource.
@@ -29,6 +30,7 @@ pub struct Permit {
     resource: Resource,
     grant: Grant,
     call_kind: Option<CallKind>,
+    _bulk_guard: Option<BulkGuard>,
 }
 
 /// A position in a queue, which is given up when this is dropped.
@@ -57,7 +59,9 @@ impl Admission {
         let (now, deadline) = (Instant::now(), get_deadline());
         let request = Request::new(flow, cost, deadline);
         let mut queued = match self.admit_or_enqueue(resource, request, true, now) {
-            Ok(permit) if permit.grant.start_time <= now => return Ok(permit),
+            Ok(permit) if permit.grant.start_time <= now && !resource.needs_bulk_thread(cost) => {
+                return Ok(permit);
+            }
             Ok(permit) => return Ok(Box::pin(permit.wait_for_start()).await),
             Err(None) => return Err(self.reject(resource, RejectionReason::Full)),
             Err(Some(queued)) => queued,
@@ -162,15 +166,24 @@ impl Admission {
         now: Instant,
     ) -> Result<Permit, Option<QueuedRequest<'_>>> {
         let mut controller = self.0.lock();
+        controller.record_arrival(resource, request, now);
         let queue = controller.get_queue(resource, now);
         if let Some(grant) = queue.try_admit(request, now) {
             return Ok(self.create_permit(resource, grant));
+        }
+        // Such a connection costs CPU time even for the calls that are never admitted.
+        if resource == Resource::SearchSteps || queue.is_throttled(request.flow, now) {
+            demote_task_group();
         }
         if is_bounded && queue.is_full(request.flow) {
             return Err(None);
         }
         let (sender, receiver) = oneshot::channel();
         let (ticket, expiry_reason) = (queue.enqueue(request, sender, now), None);
+        // A guaranteed rate admits waiters also while no permit is released.
+        if queue.has_backlogged_flows() {
+            self.admit_waiters(controller, resource, now);
+        }
         Err(Some(QueuedRequest {
             admission: self,
             resource,
@@ -181,8 +194,23 @@ impl Admission {
         }))
     }
 
+    fn admit_waiters(
+        &self,
+        mut controller: MutexGuard<'_, Controller<oneshot::Sender<Permit>>>,
+        resource: Resource,
+        now: Instant,
+    ) {
+        let queue = controller.get_queue(resource, now);
+        let admitted: Vec<_> = std::iter::from_fn(|| queue.admit_waiter(now)).collect();
+        // A permit whose receiver has just been dropped is dropped below, and takes the lock.
+        drop(controller);
+        for (sender, grant) in admitted {
+            let _ = sender.send(self.create_permit(resource, grant));
+        }
+    }
+
     fn create_permit(&self, resource: Resource, grant: Grant) -> Permit {
-        Permit { admission: self.clone(), resource, grant, call_kind: None }
+        Permit { admission: self.clone(), resource, grant, call_kind: None, _bulk_guard: None }
     }
 
     fn reject(&self, resource: Resource, reason: RejectionReason) -> Rejection {
@@ -272,23 +300,20 @@ impl Permit {
             sleep_until(self.grant.start_time).await;
             self.grant.start_time = Instant::now();
         }
+        if self.resource.needs_bulk_thread(self.get_cost()) {
+            self._bulk_guard = TaskGroup::get_current().map(|group| group.begin_bulk_work());
+            std::future::poll_fn(poll_bulk_thread).await;
+        }
         self
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let Self { ref admission, resource, grant, call_kind } = *self;
+        let Self { ref admission, resource, grant, call_kind, .. } = *self;
         let now = Instant::now();
-        let admitted: Vec<_> = {
-            let mut controller = admission.0.lock();
-            controller.release(resource, grant, call_kind, now);
-            let queue = controller.get_queue(resource, now);
-            std::iter::from_fn(|| queue.admit_waiter(now)).collect()
-        };
-        // Outside the lock, because a permit whose receiver has just been dropped is dropped here.
-        for (sender, grant) in admitted {
-            let _ = sender.send(admission.create_permit(resource, grant));
-        }
+        let mut controller = admission.0.lock();
+        controller.release(resource, grant, call_kind, now);
+        admission.admit_waiters(controller, resource, now);
     }
 }

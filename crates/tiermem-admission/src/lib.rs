@@ -6,24 +6,31 @@
 //! | `resource` | The table of resources and their limits |
 //! | `queue` | The fair queue of one resource, without I/O or a clock |
 //! | `throttle` | Lowers a capacity while its work delays small calls, without I/O or a clock |
-//! | `controller` | Connects the queues with the throttle, without I/O or a clock |
+//! | `backlog` | Finds the tenants that send more small calls than the node serves, without I/O or a clock |
+//! | `controller` | Connects the queues with the throttles, without I/O or a clock |
 //! | `driver` | Futures and permits, on Tokio time |
 //! | `deadline` | The deadline of the current call |
+//! | `task_group` | The tasks of a connection, which leave the request threads during bulk work |
 //!
 //! Invariant: a permit of [`Resource::Bulk`] is never held, or waited for, by a future whose polling
 //! depends on a client. A client that stops reading would otherwise stall the streams of all tenants.
 
+mod backlog;
 mod controller;
 mod deadline;
 mod driver;
 mod queue;
 mod rejection;
 mod resource;
+mod task_group;
 mod throttle;
 
 pub use deadline::{get_deadline, run_with_deadline};
 pub use driver::{Admission, Permit};
 pub use queue::{FlowId, QueueStatus};
 pub use rejection::{Rejection, RejectionReason};
-pub use resource::{BULK_STEP_BYTES, Resource, SMALL_CALL_BYTES, compute_call_cost};
+pub use resource::{
+    BULK_STEP_BYTES, Resource, SEARCH_STEP_COST, SMALL_CALL_BYTES, compute_call_cost,
+};
+pub use task_group::{BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread, take_cpu_time};
 pub use throttle::CallKind;

@@ -5,6 +5,7 @@
 //!   the newest goes first, because in arrival order every call would start too late.
 //! - A waiter that would miss its deadline is dropped, and its turn goes to the next arrival.
 //! - A flow whose work ends close to its deadlines gets a lower limit, which shortens that work.
+//! - The backlogged flows share a lower capacity, but each is admitted at its guaranteed rate.
 
 #[cfg(test)]
 mod tests;
@@ -15,15 +16,17 @@ use std::time::Duration;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::RejectionReason;
+use crate::{BULK_STEP_BYTES, RejectionReason};
 
 /// Timely work raises the limit of its flow by its cost divided by this, and late work lowers it by
 /// its cost. The limit therefore settles where about one in this many calls is late.
 const LIMIT_INCREASE_DIVISOR: f64 = 16.0;
 /// Bounds the pause after work that has waited for a slow peer instead of using the resource.
-const MAX_PAUSE: Duration = Duration::from_millis(10);
-/// Pauses end at this queueing delay, because the clients of slower streams would time out.
-const MAX_PAUSED_DELAY: Duration = Duration::from_millis(500);
+const MAX_PAUSE: Duration = Duration::from_millis(25);
+/// Pauses keep the queueing delay below this, because the clients of slower streams would time out.
+const MAX_PAUSED_DELAY: Duration = Duration::from_secs(2);
+/// A backlogged flow may save up its guaranteed rate for this long.
+const GUARANTEE_BURST_DURATION: Duration = Duration::from_millis(20);
 /// A timer has a resolution of 1 ms, so a pause that took too long shortens the next ones.
 const MAX_PAUSE_CREDIT: Duration = Duration::from_millis(2);
 
@@ -142,6 +145,19 @@ struct Flow<W> {
     waiters: BTreeMap<u64, Waiter<W>>,
 }
 
+/// A token bucket that admits the work of a backlogged flow beyond its part of the capacity.
+struct Guarantee {
+    cost_per_second: f64,
+    /// The time at which the bucket is full again.
+    full_time: Instant,
+}
+
+impl Guarantee {
+    fn has_tokens(&self, now: Instant) -> bool {
+        self.full_time < now + GUARANTEE_BURST_DURATION
+    }
+}
+
 /// The order in which flows are served.
 type Rank = (u64, u64, FlowId);
 
@@ -182,6 +198,9 @@ pub(crate) struct Queue<W> {
     /// Only the flows that have running or waiting work.
     flows: BTreeMap<FlowId, Flow<W>>,
     ranks: BTreeSet<Rank>,
+    backlogged_flows: BTreeMap<FlowId, Guarantee>,
+    /// The capacity for all of `backlogged_flows`, or `None` while there is no other flow to protect.
+    backlog_capacity: Option<u64>,
     /// The end of the pause that follows work above the capacity.
     resume_time: Option<Instant>,
     ticket_count: u64,
@@ -192,13 +211,52 @@ pub(crate) struct Queue<W> {
 impl<W> Queue<W> {
     pub fn new(limits: Limits) -> Self {
         let status = QueueStatus { capacity: limits.capacity, ..QueueStatus::default() };
-        let (flows, ranks) = Default::default();
-        Self { limits, flows, ranks, resume_time: None, ticket_count: 0, status }
+        let (flows, ranks, backlogged_flows, backlog_capacity) = Default::default();
+        Self {
+            limits,
+            flows,
+            ranks,
+            backlogged_flows,
+            backlog_capacity,
+            resume_time: None,
+            ticket_count: 0,
+            status,
+        }
     }
 
     /// Lowers the capacity, or with `None` restores it. Call [`Self::admit_waiter`] afterwards.
     pub fn set_throttle(&mut self, capacity: Option<u64>) {
         self.status.capacity = capacity.unwrap_or(self.limits.capacity);
+    }
+
+    /// Replaces the backlogged flows and their guaranteed `rates`.
+    pub fn set_backlogged_flows(&mut self, rates: &[(FlowId, f64)], now: Instant) {
+        let create_guarantee = |&(flow, cost_per_second): &(FlowId, f64)| {
+            let full_time = self.backlogged_flows.get(&flow).map_or(now, |old| old.full_time);
+            (flow, Guarantee { cost_per_second, full_time })
+        };
+        self.backlogged_flows = rates.iter().map(create_guarantee).collect();
+    }
+
+    pub fn has_backlogged_flows(&self) -> bool {
+        !self.backlogged_flows.is_empty()
+    }
+
+    /// Limits the backlogged flows, or with `None` ends that. Call [`Self::admit_waiter`] afterwards.
+    pub fn set_backlog_capacity(&mut self, capacity: Option<u64>) {
+        self.backlog_capacity = capacity;
+    }
+
+    /// Whether `flow` is backlogged, and has used up both its part of their capacity and its guarantee.
+    pub fn is_throttled(&self, flow: FlowId, now: Instant) -> bool {
+        let Some(capacity) = self.backlog_capacity else { return false };
+        self.backlogged_flows.get(&flow).is_some_and(|guarantee| !guarantee.has_tokens(now))
+            && self.get_flow_costs(flow).0 * self.backlogged_flows.len() as u64 >= capacity
+    }
+
+    /// The cost of the running and of the waiting work of `flow`.
+    pub fn get_flow_costs(&self, flow: FlowId) -> (u64, u64) {
+        self.flows.get(&flow).map_or((0, 0), |flow| (flow.used_cost, flow.queued_cost))
     }
 
     /// Admits `request` if it need not wait.
@@ -209,6 +267,7 @@ impl<W> Queue<W> {
                 (flow.waiters.is_empty() || flow.is_overloaded(now))
                     && flow.is_below_deadline_limit()
                     && self.has_room(flow.used_cost)
+                    && !self.is_throttled(request.flow, now)
             }
         };
         (is_admitted || self.fits_reserve(request)).then(|| self.grant(request, now))
@@ -243,7 +302,8 @@ impl<W> Queue<W> {
         let mut skipped_flows = Vec::new();
         loop {
             let mut ranks = self.ranks.iter().take_while(|(cost, ..)| self.has_room(*cost));
-            let &(_, _, flow) = ranks.find(|(.., id)| !skipped_flows.contains(id))?;
+            let &(_, _, flow) = ranks
+                .find(|(.., id)| !skipped_flows.contains(id) && !self.is_throttled(*id, now))?;
             let Flow { used_cost, mean_duration, .. } = self.flows[&flow];
             let ticket = self.flows[&flow].select_ticket(now).expect("a ranked flow has a waiter");
             let waiter = self.remove_waiter(flow, ticket).expect("the ticket is queued");
@@ -285,13 +345,13 @@ impl<W> Queue<W> {
         let (duration, capacity) = (now - start_time, self.status.capacity);
         self.status.used_cost -= request.cost;
         // Work that exceeds a lowered capacity is followed by a pause, so that its mean cost fits.
-        if request.cost > capacity
-            && capacity < self.limits.capacity
-            && self.get_flow_delay(request.flow, now) < MAX_PAUSED_DELAY
-        {
+        if request.cost > capacity && capacity < self.limits.capacity {
+            let step_count = self.status.queued_cost / request.cost.min(BULK_STEP_BYTES);
+            let max_interval = MAX_PAUSED_DELAY.div_f64(step_count.max(1) as f64);
+            let max_pause = MAX_PAUSE.min(max_interval.saturating_sub(duration));
             let pause = duration.mul_f64((request.cost - capacity) as f64 / capacity as f64);
             let idle_time = self.resume_time.map_or(Duration::ZERO, |time| start_time - time);
-            self.resume_time = Some(now + pause.min(MAX_PAUSE) - idle_time.min(MAX_PAUSE_CREDIT));
+            self.resume_time = Some(now + pause.min(max_pause) - idle_time.min(MAX_PAUSE_CREDIT));
         }
         let is_late = request.deadline.is_some_and(|time| 2 * duration > time - start_time);
         let (cost, min_limit) = (request.cost as f64, self.limits.min_share.max(1) as f64);
@@ -347,6 +407,12 @@ impl<W> Queue<W> {
             flow.used_cost += request.cost;
             flow.admission_index = admission_index;
         });
+        if let Some(guarantee) = self.backlogged_flows.get_mut(&request.flow)
+            && guarantee.has_tokens(now)
+        {
+            let duration = Duration::from_secs_f64(request.cost as f64 / guarantee.cost_per_second);
+            guarantee.full_time = guarantee.full_time.max(now) + duration;
+        }
         let resume_time = self.resume_time.filter(|time| *time > now);
         self.status.total_delay += resume_time.map_or(Duration::ZERO, |time| time - now);
         Grant { request, start_time: resume_time.unwrap_or(now) }

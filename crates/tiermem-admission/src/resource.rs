@@ -13,6 +13,8 @@ const SLOT_BYTES: u64 = 128 << 10;
 pub const SMALL_CALL_BYTES: u64 = 256 << 10;
 /// The size of one step of bulk work. A payload has one checksum, so a step cannot be smaller.
 pub const BULK_STEP_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
+/// The cost of one computation of a search. It is above 1, so that a throttle can allow a part of a thread.
+pub const SEARCH_STEP_COST: u64 = 100;
 
 /// The slots of [`Resource::Calls`] or [`Resource::Forwards`] for a call that moves `bytes`.
 pub fn compute_call_cost(bytes: u64) -> u64 {
@@ -46,7 +48,7 @@ pub enum Resource {
     ArchiveReads,
     /// The bytes of the running steps of streams and scans, which stand for their CPU and disk time.
     Bulk,
-    /// The running computations of searches, each of which occupies a thread.
+    /// The running computations of searches, in percent of a thread.
     SearchSteps,
     /// The payload bytes that migrations hold in memory for uploads.
     UploadMemory,
@@ -120,6 +122,20 @@ impl Resource {
         }
     }
 
+    /// Whether the unit of the resource is the slot of a small call.
+    pub(crate) fn has_call_slots(self) -> bool {
+        matches!(self, Self::Forwards | Self::Calls)
+    }
+
+    /// Whether work that holds `cost` of the resource runs on the bulk threads.
+    pub(crate) fn needs_bulk_thread(self, cost: u64) -> bool {
+        match self {
+            Self::Bulk => cost > SMALL_CALL_BYTES,
+            Self::ArchiveReads | Self::SearchMemory => cost >= BULK_STEP_BYTES,
+            _ => false,
+        }
+    }
+
     pub(crate) fn get_limits(self) -> Limits {
         match self {
             // The capacity is several times the concurrency at which a node reaches its peak rate.
@@ -164,10 +180,12 @@ impl Resource {
             },
             // A stream takes one step in each round of the queue, and a client gives up on a stream
             // that stalls for 10 s by default.
-            Self::Bulk => Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * MIB) },
+            Self::Bulk => Limits { max_delay: Duration::from_secs(3), ..Limits::new(32 * MIB) },
             Self::DeletionScans => Limits { max_delay: Duration::from_secs(3), ..Limits::new(1) },
             Self::SearchMemory => Limits::new(256 * MIB),
-            Self::SearchSteps => Limits { max_delay: Duration::from_secs(2), ..Limits::new(16) },
+            Self::SearchSteps => {
+                Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * SEARCH_STEP_COST) }
+            }
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

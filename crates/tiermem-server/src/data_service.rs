@@ -69,7 +69,7 @@ impl DataService {
     ) -> Result<()> {
         self.authorize("pipeline", None, Metering::Exempt).await?;
         let tasks = self.service.environment.tasks.clone();
-        tasks.spawn(serve_calls(self));
+        tasks.spawn_subtask(serve_calls(self));
         Ok(())
     }
 

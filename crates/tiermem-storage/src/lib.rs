@@ -20,6 +20,7 @@ mod scrub;
 mod scrub_tests;
 pub mod segment;
 mod tasks;
+mod thread_priority;
 mod workers;
 
 pub use error::{Result, StorageError};

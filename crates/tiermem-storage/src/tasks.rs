@@ -2,15 +2,15 @@
 
 use std::sync::{Arc, OnceLock};
 
+use tiermem_admission::TaskGroup;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
+use crate::thread_priority::lower_thread_priority;
 use crate::{StorageError, Workers};
 
 /// Bounds the concurrent file operations of background tasks, and the memory of their threads.
 const MAX_BACKGROUND_IO_THREAD_COUNT: usize = 16;
-/// With it, a computation gets a third of the CPU time of a request worker on the same core.
-const COMPUTATION_NICENESS: i32 = 5;
 
 /// Spawns the tasks of one node. A shutdown, a fatal error or a simulated crash stops them all.
 #[derive(Clone, Debug, Default)]
@@ -47,7 +47,7 @@ impl Tasks {
             let computation = Builder::new_current_thread()
                 .thread_name("computation")
                 .max_blocking_threads(std::thread::available_parallelism()?.get())
-                .on_thread_start(|| _ = rustix::process::nice(COMPUTATION_NICENESS))
+                .on_thread_start(lower_thread_priority)
                 .build()?;
             let handles = (runtime.handle().clone(), computation.handle().clone());
             let run = move || {
@@ -72,6 +72,23 @@ impl Tasks {
         }
     }
 
+    /// As [`Self::spawn`], for a task of `group`.
+    pub fn spawn_in_group(
+        &self,
+        group: Option<TaskGroup>,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) {
+        match self.runtimes.as_ref().zip(group) {
+            Some((runtimes, group)) => runtimes.foreground.spawn_in_group(group, self.bind(future)),
+            None => self.spawn(future),
+        }
+    }
+
+    /// As [`Self::spawn`], for work that serves only the connection of the running task.
+    pub fn spawn_subtask(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_in_group(TaskGroup::get_current(), future);
+    }
+
     /// As [`Self::spawn`], for work that no client waits for. On a foreground worker, each of its
     /// polls would also keep that worker from polling the sockets. See `journal/design/wave.md`.
     pub fn spawn_background(&self, future: impl Future<Output = ()> + Send + 'static) {
@@ -90,6 +107,8 @@ impl Tasks {
             tokio::task::yield_now().await;
             return Ok(work());
         };
+        let group = TaskGroup::get_current().unwrap_or_default();
+        let work = move || group.run_poll(std::time::Instant::now(), false, work);
         let result = runtimes.computation.spawn_blocking(work).await;
         result.map_err(|error| StorageError::Unavailable(format!("a computation failed: {error}")))
     }

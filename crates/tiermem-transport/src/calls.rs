@@ -4,13 +4,14 @@ use std::any::Any;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tiermem_admission::{SMALL_CALL_BYTES, TaskGroup};
 use tiermem_proto::{Error, Result, codec};
 
 use crate::messages::{Lane, Route, SenderExtension};
@@ -62,6 +63,18 @@ impl PeerRequest {
             arguments: encode_value(call),
             extension: SenderExtension::default(),
         }
+    }
+
+    /// Returns the lane of the connection. A large call of bulk work leaves that of the small calls.
+    pub(crate) fn assign_connection_lane(&mut self) -> Lane {
+        let is_bulk = self.lane == Lane::Foreground
+            && (self.arguments.len() + self.reply_bytes) as u64 > SMALL_CALL_BYTES
+            && TaskGroup::get_current().is_some_and(|group| group.is_bulk(Instant::now()));
+        if !is_bulk {
+            return self.lane;
+        }
+        self.lane = Lane::Background;
+        Lane::Bulk
     }
 
     /// Returns the call, if it is a valid `C`.

@@ -25,6 +25,8 @@ pub enum Lane {
     Background,
     /// The measurement of round trips.
     Probe,
+    /// The payloads of the large transfers of clients. Its requests name [`Self::Background`] as their lane.
+    Bulk,
 }
 
 impl From<Priority> for Lane {

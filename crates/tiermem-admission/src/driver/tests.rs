@@ -102,6 +102,35 @@ async fn bulk_work_yields_to_small_calls_and_keeps_half_of_its_rate() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backlogged_tenant_is_throttled_only_beside_another_tenant() {
+    let server = Server::new();
+    let (undisturbed_latency, _) = server.measure_quiet_tenant().await;
+    let _clients = server.spawn_loops(400, async |server, _| _ = server.serve_call("busy").await);
+    server.measure_quiet_tenant().await;
+    let (latency, call_rate) = server.measure_quiet_tenant().await;
+    assert!(latency <= 2 * undisturbed_latency && call_rate >= 800.0, "{latency:?}, {call_rate}");
+    sleep(3 * SECOND).await;
+    let status = server.admission.get_status(Resource::Calls);
+    assert_eq!((status.used_cost, status.queued_cost), (400, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slowdown_does_not_take_the_earlier_rate_from_the_largest_tenant() {
+    let (admission, mut calls) = (Admission::default(), JoinSet::new());
+    for time_ms in 0..12_000 {
+        let duration = if time_ms < 10_000 { MILLISECOND } else { 200 * MILLISECOND };
+        let tenant = if time_ms % 20 == 0 { "quiet" } else { "busy" };
+        let permit = admission.admit(Resource::Calls, FlowId::of_tenant(tenant), 1).await.unwrap();
+        calls.spawn(async move {
+            sleep(duration).await;
+            permit.finish_call(CallKind::Commit);
+        });
+        sleep(MILLISECOND).await;
+    }
+    assert_eq!(admission.get_status(Resource::Calls).total_delay, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
 async fn rejections_have_their_reason_and_leak_nothing() {
     let (admission, flow) = (Admission::default(), FlowId::NODE);
     let admit = async |call_timeout: Option<Duration>, cost| {

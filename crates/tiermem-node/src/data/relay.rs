@@ -30,7 +30,7 @@ pub(super) fn spawn_relay<T: Send + 'static>(
             }
         }
     };
-    tasks.spawn(async move {
+    tasks.spawn_subtask(async move {
         let error = tokio::select! {
             biased;
             error = cancellation => error,

@@ -11,7 +11,7 @@ pub(super) struct Subtask<T>(oneshot::Receiver<T>);
 impl<T: Send + 'static> Subtask<T> {
     pub fn spawn(tasks: &Tasks, future: impl Future<Output = T> + Send + 'static) -> Self {
         let (mut sender, receiver) = oneshot::channel();
-        tasks.spawn(async move {
+        tasks.spawn_subtask(async move {
             tokio::select! {
                 biased;
                 () = sender.closed() => {}

@@ -11,6 +11,10 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::stall::{CHECK_INTERVAL, STALL_THRESHOLD, TRANSFER_TIMEOUT};
 
+/// The task yields after it has read this much. It can then move to the bulk threads, and
+/// other connections get their turn.
+const SLICE_BYTES: usize = 256 << 10;
+
 /// One task must both read and write it.
 pub(crate) struct ClientSocket<Socket> {
     inner: Socket,
@@ -20,6 +24,8 @@ pub(crate) struct ClientSocket<Socket> {
     /// Since when writes have been blocked, and the next check.
     blocked_write: Option<(Instant, Pin<Box<Sleep>>)>,
     has_just_read: bool,
+    /// The bytes that have been read since a read was last pending.
+    slice_bytes: usize,
 }
 
 impl<Socket: Unpin> ClientSocket<Socket> {
@@ -29,7 +35,14 @@ impl<Socket: Unpin> ClientSocket<Socket> {
         is_node_saturated: impl Fn() -> bool + Send + 'static,
     ) -> Self {
         let is_node_saturated = Box::new(is_node_saturated);
-        Self { inner, connection, is_node_saturated, blocked_write: None, has_just_read: false }
+        Self {
+            inner,
+            connection,
+            is_node_saturated,
+            blocked_write: None,
+            has_just_read: false,
+            slice_bytes: 0,
+        }
     }
 
     fn poll_with_timeout<T>(
@@ -76,7 +89,15 @@ impl<Socket: AsyncRead + Unpin> AsyncRead for ClientSocket<Socket> {
                 return Poll::Pending;
             }
         }
+        if self.slice_bytes >= SLICE_BYTES {
+            self.slice_bytes = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let initial_length = buffer.filled().len();
         let result = Pin::new(&mut self.inner).poll_read(context, buffer);
+        let total_bytes = self.slice_bytes + buffer.filled().len() - initial_length;
+        self.slice_bytes = if result.is_ready() { total_bytes } else { 0 };
         self.has_just_read = result.is_ready();
         result
     }

@@ -12,6 +12,7 @@ use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
+use tiermem_admission::TaskGroup;
 use tiermem_member::Warning;
 use tiermem_proto::Error;
 use tiermem_proto::api::access_server::AccessServer;
@@ -56,12 +57,13 @@ const MAX_PENDING_RESET_STREAMS: usize = 16_384;
 /// and queues, so that a forwarded call does not wait behind those of another tenant.
 const MAX_CONCURRENT_STREAMS: u32 = 16_384;
 
+/// Runs the streams of one connection.
 #[derive(Clone)]
-struct Executor(Workers);
+struct Executor(Workers, TaskGroup);
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, future: F) {
-        self.0.spawn(run_until_stalled(future));
+        self.0.spawn_in_group(self.1.clone(), run_until_stalled(future));
     }
 }
 
@@ -74,7 +76,7 @@ pub(crate) async fn serve_clients(
     stop: CancellationToken,
 ) {
     let service = Authentication { gateway: gateway.clone(), inner: create_routes(&gateway) };
-    let (builder, shutdown) = (configure_http2(&workers), GracefulShutdown::new());
+    let shutdown = GracefulShutdown::new();
     let limit = compute_connection_limits().client_count;
     let listener = LimitedListener::new(listener, limit);
     while let Some((socket, permit)) = stop.run_until_cancelled(listener.accept()).await {
@@ -87,9 +89,11 @@ pub(crate) async fn serve_clients(
         let (service, connection) = (service.clone(), permit.get_handle());
         let service =
             service_fn(move |request| serve_call(service.clone(), connection.clone(), request));
-        let (acceptor, builder, watcher) = (acceptor.clone(), builder.clone(), shutdown.watcher());
+        let (acceptor, group, watcher) =
+            (acceptor.clone(), TaskGroup::default(), shutdown.watcher());
+        let builder = configure_http2(Executor(workers.clone(), group.clone()));
         let (gateway, connection) = (gateway.clone(), permit.get_handle());
-        workers.spawn(permit.run_until_evicted(async move {
+        let serve_connection = async move {
             let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket));
             let Ok(Ok(stream)) = handshake.await else { return };
             let stream =
@@ -99,7 +103,8 @@ pub(crate) async fn serve_clients(
             if let Err(error) = socket.run_connection(watcher.watch(connection)).await {
                 tracing::debug!(%error, "a client connection ended");
             }
-        }));
+        };
+        workers.spawn_in_group(group, permit.run_until_evicted(serve_connection));
     }
     drop(listener);
     shutdown.shutdown().await;
@@ -115,8 +120,8 @@ fn create_routes(gateway: &Arc<Gateway>) -> Routes {
         .prepare()
 }
 
-fn configure_http2(workers: &Workers) -> http2::Builder<Executor> {
-    let mut builder = http2::Builder::new(Executor(workers.clone()));
+fn configure_http2(executor: Executor) -> http2::Builder<Executor> {
+    let mut builder = http2::Builder::new(executor);
     builder
         .timer(TokioTimer::new())
         .max_frame_size(FRAME_BYTES)

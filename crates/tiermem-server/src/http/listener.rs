@@ -13,6 +13,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tiermem_admission::TaskGroup;
 use tiermem_security::{Acceptor, ConnectionHandle, LimitedListener};
 use tiermem_storage::Workers;
 use tiermem_transport::compute_connection_limits;
@@ -62,7 +63,10 @@ impl HttpServer {
             let connection =
                 self.clone().serve_connection(socket, permit.get_handle(), stop.child_token());
             let connection = connections.track_future(permit.run_until_evicted(connection));
-            workers.spawn(abort.child_token().run_until_cancelled_owned(connection));
+            workers.spawn_in_group(
+                TaskGroup::default(),
+                abort.child_token().run_until_cancelled_owned(connection),
+            );
         }
         drop(listener);
         connections.close();

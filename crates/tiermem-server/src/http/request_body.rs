@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use hyper::body::Body as _;
 use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE};
-use tiermem_admission::Resource;
+use tiermem_admission::{Resource, SMALL_CALL_BYTES, poll_bulk_thread};
 use tiermem_proto::limits::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, check_limit};
 use tiermem_proto::{Error, Result};
 
@@ -21,6 +21,7 @@ pub(super) struct RequestBody {
     frames: BodyDataStream,
     /// The `Content-Length`; `None` for a chunked body.
     pub declared_bytes: Option<u64>,
+    received_bytes: u64,
     /// The rest of the latest frame.
     unread: Bytes,
     account: Arc<StreamAccount>,
@@ -36,7 +37,7 @@ impl RequestBody {
         }
         let declared_bytes = request.body().size_hint().exact();
         let frames = request.into_body().into_data_stream();
-        Ok(Self { frames, declared_bytes, unread: Bytes::new(), account })
+        Ok(Self { frames, declared_bytes, received_bytes: 0, unread: Bytes::new(), account })
     }
 
     /// Returns 1 to `max_bytes` bytes, or `None` at the end. A truncated body is an error.
@@ -56,6 +57,10 @@ impl RequestBody {
             });
             let Some(frame) = frame.await? else { return Ok(None) };
             timer.record_transfer(frame.len());
+            self.received_bytes += frame.len() as u64;
+            if self.declared_bytes.unwrap_or(self.received_bytes) > SMALL_CALL_BYTES {
+                poll_fn(poll_bulk_thread).await;
+            }
             self.unread = frame;
         }
         Ok(Some(self.unread.split_to(self.unread.len().min(max_bytes))))

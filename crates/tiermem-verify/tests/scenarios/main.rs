@@ -44,6 +44,7 @@ mod slow_nodes;
 mod space_pressure;
 mod splits;
 mod stalled_streams;
+mod tenant_isolation;
 mod tenants;
 mod token_limits;
 mod unequal_nodes;

@@ -8,6 +8,7 @@ use tiermem_admission::{FlowId, Permit, Resource, get_deadline, run_with_deadlin
 use tiermem_holder::Pin;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Location, Result};
+use tiermem_shard::LOCAL_COPY_COUNT;
 
 use super::CommitTarget;
 use super::values::{Batch, Values};
@@ -56,7 +57,8 @@ impl Staging {
         let pin = self.pin.get_or_insert_with(|| Arc::new(Pin::new(&store, []))).clone();
         self.renew_pin();
         let write = run_with_deadline(get_deadline(), async move {
-            let permit = store.admission.admit_step(Resource::Bulk, flow, cost).await;
+            let copy_bytes = cost * LOCAL_COPY_COUNT as u64;
+            let permit = store.admission.admit_step(Resource::Bulk, flow, copy_bytes).await;
             let write_batch = async {
                 batch.compress_payloads(&store, &shard).await?;
                 store.write_copies(&shard, &batch.writes, || ()).await

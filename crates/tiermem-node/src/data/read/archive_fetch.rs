@@ -97,7 +97,7 @@ impl Reader {
         let _permit =
             self.node.store.admission.admit(Resource::ArchiveReads, self.flow, cost).await?;
         if let (Some(_), Some(fetch)) = (self.touch_time, guard.get_fetch()) {
-            self.node.member.tasks.spawn(fetch.map(drop));
+            self.node.member.tasks.spawn_subtask(fetch.map(drop));
         }
         self.update_locations(&mut slices, &record)?;
         let inline_source = InlineSource::new(&self.shard.take_snapshot().rows, &slices);

@@ -9,7 +9,7 @@ mod page_writer;
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
-use tiermem_admission::{FlowId, Resource};
+use tiermem_admission::{FlowId, Resource, SEARCH_STEP_COST};
 use tiermem_proto::search_limits::encode_search_start;
 use tiermem_proto::{Error, GroupKey, Result, api};
 use tiermem_replica::Shard;
@@ -43,7 +43,8 @@ async fn run_step<T: Send + 'static>(
     flow: FlowId,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let permit = node.store.admission.admit_step(Resource::SearchSteps, flow, 1).await;
+    let permit =
+        node.store.admission.admit_step(Resource::SearchSteps, flow, SEARCH_STEP_COST).await;
     node.store.admission.check_deadline(Resource::SearchSteps)?;
     let work = move || {
         let _held_even_if_the_caller_leaves = permit;

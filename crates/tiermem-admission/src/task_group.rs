@@ -1,0 +1,112 @@
+//! The tasks of one connection, which move to the bulk threads together and share an account of CPU time.
+//!
+//! They share the lock of their HTTP/2 state. A task on a request thread would block that thread while a
+//! preempted task of the same connection holds the lock, so a group is never split on purpose.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+/// A group stays on the bulk threads for this long after its bulk work. That covers the encoding and the
+/// transfer of the result.
+const BULK_LINGER_DURATION: Duration = Duration::from_millis(100);
+
+tokio::task_local! {
+    /// The group of the running task, and whether that task would change its thread for bulk work.
+    static CURRENT: (TaskGroup, bool);
+}
+
+/// Clones refer to the same group. The simulation has no groups.
+#[derive(Clone, Debug)]
+pub struct TaskGroup(Arc<State>);
+
+#[derive(Debug)]
+struct State {
+    creation_time: Instant,
+    bulk_guard_count: AtomicUsize,
+    /// Relative to `creation_time`.
+    bulk_end_time_ns: AtomicU64,
+    cpu_time_ns: AtomicU64,
+}
+
+/// Keeps a group on the bulk threads.
+#[derive(Debug)]
+pub struct BulkGuard(TaskGroup);
+
+impl Default for TaskGroup {
+    fn default() -> Self {
+        let (bulk_guard_count, bulk_end_time_ns, cpu_time_ns) = Default::default();
+        let creation_time = Instant::now();
+        Self(Arc::new(State { creation_time, bulk_guard_count, bulk_end_time_ns, cpu_time_ns }))
+    }
+}
+
+impl TaskGroup {
+    /// The group of the running task, if it has one.
+    pub fn get_current() -> Option<Self> {
+        CURRENT.try_with(|(group, _)| group.clone()).ok()
+    }
+
+    /// Whether the tasks belong on the bulk threads at `now`.
+    pub fn is_bulk(&self, now: Instant) -> bool {
+        self.0.bulk_guard_count.load(Relaxed) > 0
+            || self.convert_time(now) < self.0.bulk_end_time_ns.load(Relaxed)
+    }
+
+    /// Moves each task to the bulk threads before its next poll.
+    pub fn begin_bulk_work(&self) -> BulkGuard {
+        self.0.bulk_guard_count.fetch_add(1, Relaxed);
+        BulkGuard(self.clone())
+    }
+
+    /// Runs one `poll` of a task, which has begun at `start_time`. `can_move` is false on the bulk
+    /// threads, and in a process that has none.
+    pub fn run_poll<T>(&self, start_time: Instant, can_move: bool, poll: impl FnOnce() -> T) -> T {
+        let output = CURRENT.sync_scope((self.clone(), can_move), poll);
+        self.0.cpu_time_ns.fetch_add(start_time.elapsed().as_nanos() as u64, Relaxed);
+        output
+    }
+
+    fn extend_bulk_period(&self) {
+        let end_time_ns = self.convert_time(Instant::now() + BULK_LINGER_DURATION);
+        self.0.bulk_end_time_ns.store(end_time_ns, Relaxed);
+    }
+
+    fn convert_time(&self, time: Instant) -> u64 {
+        (time - self.0.creation_time).as_nanos() as u64
+    }
+}
+
+impl Drop for BulkGuard {
+    fn drop(&mut self) {
+        self.0.extend_bulk_period();
+        self.0.0.bulk_guard_count.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Sends the group of the running task to the bulk threads for a short time, from its next polls on.
+/// Returns whether the running task has yet to move.
+pub fn demote_task_group() -> bool {
+    let demote = |(group, can_move): &(TaskGroup, bool)| {
+        group.extend_bulk_period();
+        *can_move
+    };
+    CURRENT.try_with(demote).unwrap_or(false)
+}
+
+/// As [`demote_task_group`], and is ready once the running task has moved.
+pub fn poll_bulk_thread(context: &mut Context<'_>) -> Poll<()> {
+    if !demote_task_group() {
+        return Poll::Ready(());
+    }
+    context.waker().wake_by_ref();
+    Poll::Pending
+}
+
+/// Returns the duration of the polls in the group of the running task since the last call.
+pub fn take_cpu_time() -> Duration {
+    let time_ns = CURRENT.try_with(|(group, _)| group.0.cpu_time_ns.swap(0, Relaxed));
+    Duration::from_nanos(time_ns.unwrap_or(0))
+}
