@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -181,6 +182,37 @@ def test_dashboard_shows_tiers_and_explains_groups(tiered: Cluster, page: Page) 
     assert all(requested.startswith(url) for requested in requested_urls)
     with tiermem.Client(tiered.endpoints, timeout=60) as client:
         assert client.group("tiers", "archive").stat().tier == "archive"
+
+
+def test_usage_and_slow_requests_name_a_group_only_on_the_dashboard(page: Page) -> None:
+    config = '[monitoring]\nslow_request_threshold = "0s"\n'
+    with run_cluster(config) as cluster, tiermem.Client(cluster.endpoints, timeout=60) as client:
+        group = client.group(MARKUP, "busy")
+        group.commit(puts={"state": os.urandom(100_000)})
+        group.move("archive")
+        page.goto(cluster.dashboard_urls[0])
+
+        def has_busiest_group() -> bool:
+            group.read(["state"], touch=False)
+            return f"default/{MARKUP}/busy" in page.locator("#busiest-groups").inner_text()
+
+        wait_until(has_busiest_group)
+        expect(page.locator("#tenants td").first).to_have_text("default")
+        expect(page.locator("#slow-requests td").first).to_have_text(f"default/{MARKUP}/busy")
+        group_id = int(page.locator("#slow-requests td").nth(1).inner_text())
+        assert (page.locator("main img").count(), page.title()) == (0, "tiermem")
+
+        for name in ("received", "sent", "archive_read"):
+            assert sum_metric(cluster, f"tenant_{name}_bytes_total", tenant="default") >= 100_000
+        assert sum_metric(cluster, "tenant_cpu_seconds_total", tenant="default") > 0
+        assert sum_metric(cluster, "slow_requests_total") >= 2
+        metrics = "".join(send_request(f"{url}metrics")[1] for url in cluster.dashboard_urls)
+        assert f'tiermem_busiest_group_id{{rank="1"}} {group_id}' in metrics
+        logs = "".join(path.read_text() for path in (cluster.directory / "data/logs").iterdir())
+        assert "onerror" not in metrics + logs
+        for operation, stage in [("commit", "replicate"), ("read", "confirm"), ("read", "archive")]:
+            pattern = rf'operation="{operation}".* group_id={group_id} .* {stage}_ms=([\d.]+)'
+            assert max(map(float, re.findall(pattern, logs))) > 0, stage
 
 
 @pytest.fixture

@@ -13,8 +13,11 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::controller::Controller;
 use crate::queue::{Grant, Request};
-use crate::task_group::{BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread};
-use crate::{CallKind, FlowId, QueueStatus, Rejection, RejectionReason, Resource, get_deadline};
+use crate::task_group::{BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread, record_usage};
+use crate::{
+    CallKind, FlowId, QueueStatus, Rejection, RejectionReason, Resource, Stage, UsageKind,
+    begin_stage, get_deadline,
+};
 
 /// Work that takes longer waits for a leader, a peer, free space or the archive, not for its resource.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(250);
@@ -39,6 +42,7 @@ struct QueuedRequest<'a> {
     resource: Resource,
     request: Request,
     ticket: u64,
+    arrival_time: Instant,
     receiver: oneshot::Receiver<Permit>,
     /// What to count if the request is still queued when it is dropped.
     expiry_reason: Option<RejectionReason>,
@@ -189,6 +193,7 @@ impl Admission {
             resource,
             request,
             ticket,
+            arrival_time: now,
             receiver,
             expiry_reason,
         }))
@@ -214,6 +219,7 @@ impl Admission {
     }
 
     fn reject(&self, resource: Resource, reason: RejectionReason) -> Rejection {
+        record_usage(UsageKind::Rejections, 1);
         self.0.lock().get_queue(resource, Instant::now()).record_rejection(reason);
         Rejection { resource, reason }
     }
@@ -222,12 +228,17 @@ impl Admission {
 impl QueuedRequest<'_> {
     /// Returns `None` if the queue has dropped the request at its deadline.
     async fn receive_permit(mut self) -> Option<Permit> {
-        (&mut self.receiver).await.ok()
+        let _timer = begin_stage(Stage::Queue);
+        let permit = (&mut self.receiver).await.ok()?;
+        self.expiry_reason = None;
+        Some(permit)
     }
 }
 
 impl Drop for QueuedRequest<'_> {
     fn drop(&mut self) {
+        record_usage(UsageKind::QueueNanoseconds, self.arrival_time.elapsed().as_nanos() as u64);
+        record_usage(UsageKind::Rejections, self.expiry_reason.is_some().into());
         let mut controller = self.admission.0.lock();
         let queue = controller.get_queue(self.resource, Instant::now());
         // A client cancels its call just before the deadline that this node has computed, so a
@@ -297,6 +308,7 @@ impl Permit {
 
     async fn wait_for_start(mut self) -> Self {
         if self.grant.start_time > Instant::now() {
+            let _timer = begin_stage(Stage::Queue);
             sleep_until(self.grant.start_time).await;
             self.grant.start_time = Instant::now();
         }

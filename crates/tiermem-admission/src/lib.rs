@@ -11,6 +11,8 @@
 //! | `driver` | Futures and permits, on Tokio time |
 //! | `deadline` | The deadline of the current call |
 //! | `task_group` | The tasks of a connection, which leave the request threads during bulk work |
+//! | `usage` | The counters of a tenant, to which its connections are charged |
+//! | `stages` | The stage times of the current call |
 //!
 //! Invariant: a permit of [`Resource::Bulk`] is never held, or waited for, by a future whose polling
 //! depends on a client. A client that stops reading would otherwise stall the streams of all tenants.
@@ -22,8 +24,10 @@ mod driver;
 mod queue;
 mod rejection;
 mod resource;
+mod stages;
 mod task_group;
 mod throttle;
+mod usage;
 
 pub use deadline::{get_deadline, run_with_deadline};
 pub use driver::{Admission, Permit};
@@ -32,5 +36,9 @@ pub use rejection::{Rejection, RejectionReason};
 pub use resource::{
     BULK_STEP_BYTES, Resource, SEARCH_STEP_COST, SMALL_CALL_BYTES, compute_call_cost,
 };
-pub use task_group::{BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread, take_cpu_time};
+pub use stages::{Stage, StageTimer, StageTimes, begin_stage};
+pub use task_group::{
+    BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread, record_usage, select_usage_account,
+};
 pub use throttle::CallKind;
+pub use usage::{UsageAccount, UsageKind};

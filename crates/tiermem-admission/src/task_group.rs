@@ -1,4 +1,4 @@
-//! The tasks of one connection, which move to the bulk threads together and share an account of CPU time.
+//! The tasks of one connection, which move to the bulk threads together and are charged to one tenant.
 //!
 //! They share the lock of their HTTP/2 state. A task on a request thread would block that thread while a
 //! preempted task of the same connection holds the lock, so a group is never split on purpose.
@@ -8,6 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::{UsageAccount, UsageKind};
 
 /// A group stays on the bulk threads for this long after its bulk work. That covers the encoding and the
 /// transfer of the result.
@@ -28,7 +32,15 @@ struct State {
     bulk_guard_count: AtomicUsize,
     /// Relative to `creation_time`.
     bulk_end_time_ns: AtomicU64,
-    cpu_time_ns: AtomicU64,
+    billing: Mutex<Billing>,
+}
+
+#[derive(Debug, Default)]
+struct Billing {
+    /// That of the tenant of the latest call.
+    account: UsageAccount,
+    /// Before the first call, `account` only collects the usage for the tenant of that call.
+    has_tenant: bool,
 }
 
 /// Keeps a group on the bulk threads.
@@ -37,9 +49,9 @@ pub struct BulkGuard(TaskGroup);
 
 impl Default for TaskGroup {
     fn default() -> Self {
-        let (bulk_guard_count, bulk_end_time_ns, cpu_time_ns) = Default::default();
+        let (bulk_guard_count, bulk_end_time_ns, billing) = Default::default();
         let creation_time = Instant::now();
-        Self(Arc::new(State { creation_time, bulk_guard_count, bulk_end_time_ns, cpu_time_ns }))
+        Self(Arc::new(State { creation_time, bulk_guard_count, bulk_end_time_ns, billing }))
     }
 }
 
@@ -65,8 +77,12 @@ impl TaskGroup {
     /// threads, and in a process that has none.
     pub fn run_poll<T>(&self, start_time: Instant, can_move: bool, poll: impl FnOnce() -> T) -> T {
         let output = CURRENT.sync_scope((self.clone(), can_move), poll);
-        self.0.cpu_time_ns.fetch_add(start_time.elapsed().as_nanos() as u64, Relaxed);
+        self.add_usage(UsageKind::CpuNanoseconds, start_time.elapsed().as_nanos() as u64);
         output
+    }
+
+    fn add_usage(&self, kind: UsageKind, amount: u64) {
+        self.0.billing.lock().account.add_usage(kind, amount);
     }
 
     fn extend_bulk_period(&self) {
@@ -105,8 +121,18 @@ pub fn poll_bulk_thread(context: &mut Context<'_>) -> Poll<()> {
     Poll::Pending
 }
 
-/// Returns the duration of the polls in the group of the running task since the last call.
-pub fn take_cpu_time() -> Duration {
-    let time_ns = CURRENT.try_with(|(group, _)| group.0.cpu_time_ns.swap(0, Relaxed));
-    Duration::from_nanos(time_ns.unwrap_or(0))
+/// Charges the group of the running task to `account` from now on.
+pub fn select_usage_account(account: UsageAccount) {
+    let _ = CURRENT.try_with(|(group, _)| {
+        let mut billing = group.0.billing.lock();
+        if !billing.has_tenant {
+            account.add_account(&billing.account);
+        }
+        *billing = Billing { account, has_tenant: true };
+    });
+}
+
+/// Charges `amount` of `kind` to the tenant of the running task, if it has one.
+pub fn record_usage(kind: UsageKind, amount: u64) {
+    let _ = CURRENT.try_with(|(group, _)| group.add_usage(kind, amount));
 }

@@ -9,6 +9,7 @@ mod erasure;
 mod file;
 #[cfg(test)]
 mod fuzzing;
+mod monitoring;
 mod scheduler;
 mod scrub;
 mod split;
@@ -27,6 +28,7 @@ pub use damping::DampingConfig;
 pub use dependent_values::LimitedValue;
 pub use erasure::ErasureConfig;
 pub use file::ConfigError;
+pub use monitoring::MonitoringConfig;
 pub use scheduler::{SchedulerConfig, SchedulerMode};
 pub use scrub::ScrubConfig;
 pub use split::SplitConfig;
@@ -64,6 +66,9 @@ pub struct Config {
     pub cluster: ClusterConfig,
     /// The limits at which a shard splits.
     pub split: SplitConfig,
+    /// The slow-request log. Generated files omit its defaults, so that a rollback can read them.
+    #[serde(skip_serializing_if = "MonitoringConfig::is_default")]
+    pub monitoring: MonitoringConfig,
 }
 
 /// `[dram]`

@@ -99,6 +99,7 @@ impl Config {
             backup,
             prices,
             cluster,
+            monitoring: _,
         } = self;
         let second = Duration::from_secs(1);
         check_size("dram.capacity", dram.capacity, ByteSize(0))?;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tiermem_admission::{Stage, begin_stage};
 use tiermem_proto::{Error, Location, Result, ShardId};
 use tiermem_replica::Shard;
 use tiermem_storage::pack::ArchiveOperation;
@@ -44,6 +45,7 @@ impl PayloadStore {
         writes: &[SegmentWrite],
         before_space_wait: impl FnOnce(),
     ) -> Result<Copies> {
+        let _timer = begin_stage(Stage::Copy);
         // The retries of all waiting commits would form a batch that the freed space cannot hold.
         let write = |is_retry: bool| self.try_write_copies(shard, writes, !is_retry);
         self.retry_while_full(shard, measure_writes(writes), write, before_space_wait).await

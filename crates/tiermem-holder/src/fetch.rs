@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
+use tiermem_admission::{Stage, UsageKind, begin_stage, record_usage};
 use tiermem_control::LatencySignal;
 use tiermem_control::{NodeState, ReplicaMove};
 use tiermem_proto::{FileId, GroupKey, Location, NodeId, PackId, SegmentId, codec};
@@ -260,6 +261,13 @@ impl PayloadStore {
         reads: Reads,
         priority: Priority,
     ) -> Vec<(FileId, Vec<usize>, Result<Vec<Bytes>>)> {
+        let (stage, usage_kind) = match source {
+            Source::Pack(_) => (Stage::Archive, UsageKind::ArchiveReadBytes),
+            Source::Holder(_) => (Stage::Nvme, UsageKind::NvmeReadBytes),
+        };
+        let extents = reads.values().flat_map(|(_, extents)| extents);
+        record_usage(usage_kind, extents.map(|extent| u64::from(extent.size)).sum());
+        let _timer = begin_stage(stage);
         let results = match source {
             Source::Pack(pack) => {
                 vec![self.packs.read(pack, &reads[&FileId::Pack(pack)].1, priority).await]

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use tiermem_admission::{Stage, begin_stage};
 use tiermem_consensus::{AppliedState, CommittedCommand, Proposal, RecoveryState};
 use tiermem_control::RowRepair;
 use tiermem_member::node_rows::{REPLICA_PREFIX, encode_shard_key, load_row};
@@ -170,6 +171,7 @@ impl Shard {
 
     /// Confirms the leadership, then returns a state with every write acknowledged before the call.
     pub async fn take_linearizable_snapshot(&self) -> Result<ShardSnapshot> {
+        let _timer = begin_stage(Stage::Confirm);
         if is_planted(Bug::UnconfirmedRead) {
             return Ok(self.take_snapshot());
         }

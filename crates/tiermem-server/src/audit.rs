@@ -20,7 +20,7 @@ const POLLED_CALLS: [&str; 4] = ["CreateBackup", "Drain", "Erase", "Restore"];
 const REDACTED_CALL: &str = "SplitShard";
 /// A caller without a token must not be able to fill the disk of the log.
 const MAX_DENIAL_COUNT: u64 = 100;
-const DENIAL_INTERVAL: Duration = Duration::from_secs(1);
+const LIMIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CALL_BYTES: usize = 64;
 const MAX_REQUEST_BYTES: usize = 4096;
 
@@ -28,25 +28,25 @@ const MAX_REQUEST_BYTES: usize = 4096;
 #[derive(Default)]
 pub(crate) struct AuditLog {
     /// For callers without and with a valid token, so that the former cannot hide the latter.
-    denial_limiters: [Mutex<EventLimiter>; 2],
+    denial_limiters: [Mutex<EventLimiter<MAX_DENIAL_COUNT>>; 2],
     last_polled_event: Mutex<String>,
 }
 
-/// Admits a fixed number of events in each interval, and counts the others.
+/// Admits `LIMIT` events in each second, and counts the others.
 #[derive(Default)]
-struct EventLimiter {
+pub(crate) struct EventLimiter<const LIMIT: u64> {
     start_time: Option<Instant>,
     admitted_count: u64,
     omitted_count: u64,
 }
 
-impl EventLimiter {
+impl<const LIMIT: u64> EventLimiter<LIMIT> {
     /// Returns the number of events that were omitted before this one, unless it is omitted too.
-    fn admit_event(&mut self, now: Instant) -> Option<u64> {
-        if self.start_time.is_none_or(|time| now >= time + DENIAL_INTERVAL) {
+    pub fn admit_event(&mut self, now: Instant) -> Option<u64> {
+        if self.start_time.is_none_or(|time| now >= time + LIMIT_INTERVAL) {
             (self.start_time, self.admitted_count) = (Some(now), 0);
         }
-        if self.admitted_count == MAX_DENIAL_COUNT {
+        if self.admitted_count == LIMIT {
             self.omitted_count += 1;
             return None;
         }
@@ -160,12 +160,9 @@ mod tests {
 
     #[test]
     fn omitted_events_are_counted_in_the_next_interval() {
-        let (mut limiter, now) = (EventLimiter::default(), Instant::now());
+        let (mut limiter, now) = (EventLimiter::<MAX_DENIAL_COUNT>::default(), Instant::now());
         let admitted = (0..MAX_DENIAL_COUNT + 7).filter_map(|_| limiter.admit_event(now));
         assert_eq!(admitted.count() as u64, MAX_DENIAL_COUNT);
-        assert_eq!(
-            [(); 2].map(|()| limiter.admit_event(now + DENIAL_INTERVAL)),
-            [Some(7), Some(0)]
-        );
+        assert_eq!([(); 2].map(|()| limiter.admit_event(now + LIMIT_INTERVAL)), [Some(7), Some(0)]);
     }
 }

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use self::authorization::Addressed;
 use crate::access::{Metering, Principal};
 use crate::gateway::{Effect, Gateway, run_until_stopped};
-use crate::monitoring::Measured;
+use crate::monitoring::{Measured, Operation, RequestTarget, RequestTrace};
 
 /// Serves one principal on one boot. Each call is authorized again, so a stream of calls can keep it.
 #[derive(Clone)]
@@ -73,6 +73,17 @@ impl DataService {
         Ok(())
     }
 
+    fn begin_trace<'a>(
+        &'a self,
+        operation: Operation,
+        namespace: &'a str,
+        group: &'a str,
+    ) -> RequestTrace<'a> {
+        let target = RequestTarget { tenant: self.principal.get_tenant(), namespace, group };
+        let threshold = self.service.options.config.monitoring.slow_request_threshold;
+        RequestTrace::begin(&self.gateway.request_metrics, operation, target, threshold)
+    }
+
     /// Authorizes a call, runs the future of `start_call` on this node, and records its result.
     async fn run_call<'a, T: Measured, Call: Future<Output = Result<T>>>(
         &'a self,
@@ -86,7 +97,12 @@ impl DataService {
         timer.may_forward = options.may_forward;
         let call = T::OPERATION.get_label();
         let caller = timer.check(self.authorize(call, request.get_namespace(), metering).await)?;
-        let result = timer.record(run_with_deadline(options.deadline, start_call(caller)).await);
+        let namespace = request.get_namespace().unwrap_or_default();
+        let trace = self.begin_trace(T::OPERATION, namespace, request.get_group());
+        let result =
+            trace.stages.record_call(run_with_deadline(options.deadline, start_call(caller))).await;
+        trace.finish(&result);
+        let result = timer.record(result);
         if matches!(effect, Effect::None) {
             // A query that was delayed past the deletion of its tenant may have read the next one.
             // Its error can describe that data too.

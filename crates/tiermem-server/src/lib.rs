@@ -4,6 +4,8 @@
 //! boot of the node at a time: corrupt metadata ends a boot, and the next one starts with an empty
 //! index and log and catches up from its peers.
 
+#![recursion_limit = "256"]
+
 mod access;
 mod access_service;
 mod account;

@@ -105,7 +105,8 @@ async fn bulk_work_yields_to_small_calls_and_keeps_half_of_its_rate() {
 async fn backlogged_tenant_is_throttled_only_beside_another_tenant() {
     let server = Server::new();
     let (undisturbed_latency, _) = server.measure_quiet_tenant().await;
-    let _clients = server.spawn_loops(400, async |server, _| _ = server.serve_call("busy").await);
+    let _clients =
+        server.spawn_loops(400, |server, _| async move { _ = server.serve_call("busy").await });
     server.measure_quiet_tenant().await;
     let (latency, call_rate) = server.measure_quiet_tenant().await;
     assert!(latency <= 2 * undisturbed_latency && call_rate >= 800.0, "{latency:?}, {call_rate}");

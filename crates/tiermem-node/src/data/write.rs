@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tiermem_admission::{Stage, begin_stage};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
@@ -103,6 +104,7 @@ pub(super) async fn propose_write(
     command: &Command,
     attachment: Bytes,
 ) -> Result<WriteOutcome> {
+    let _timer = begin_stage(Stage::Replicate);
     check_request_age(node, request).await?;
     match node
         .propose_following_split(shard, shard_version, command, attachment, scope.token_id)

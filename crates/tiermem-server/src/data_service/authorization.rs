@@ -11,32 +11,37 @@ use crate::gateway::{Effect, run_until_stopped};
 pub(super) trait Addressed {
     /// `None` for a listing of namespaces, which restricts its result instead.
     fn get_namespace(&self) -> Option<&str>;
+
+    /// Empty unless the request names one group.
+    fn get_group(&self) -> &str {
+        ""
+    }
 }
 
 macro_rules! implement_addressed {
-    ($($request:ident),*) => {$(
+    ($($request:ident),* => $get_group:expr) => {$(
         impl Addressed for api::$request {
             fn get_namespace(&self) -> Option<&str> {
                 Some(&self.namespace)
+            }
+
+            fn get_group(&self) -> &str {
+                let get_group: fn(&Self) -> &str = $get_group;
+                get_group(self)
             }
         }
     )*};
 }
 
 implement_addressed!(
-    CommitRequest,
-    DeleteNamespaceRequest,
-    ExplainRequest,
-    ExportGroupRequest,
-    GetOverridesRequest,
-    ListGroupsRequest,
-    MoveRequest,
-    PrefetchRequest,
-    ReadRequest,
-    SearchRequest,
-    SetOverridesRequest,
-    StatRequest
+    CommitRequest, ExplainRequest, ExportGroupRequest, MoveRequest, ReadRequest, StatRequest
+    => |request| &request.group
 );
+implement_addressed!(
+    GetOverridesRequest, PrefetchRequest, SearchRequest, SetOverridesRequest
+    => |request| request.group()
+);
+implement_addressed!(DeleteNamespaceRequest, ListGroupsRequest => |_| "");
 
 impl Addressed for api::ListNamespacesRequest {
     fn get_namespace(&self) -> Option<&str> {

@@ -37,6 +37,8 @@ impl DataService {
         timer.may_forward = options.may_forward;
         let metering = Metering::for_commit(&header);
         timer.check(self.authorize(call, Some(&header.namespace), metering).await)?;
+        let (namespace, group) = (header.namespace.clone(), header.group.clone());
+        let trace = self.begin_trace(Operation::CommitStream, &namespace, &group);
         let parts = self.check_each_part(parts);
         let request_id = Arc::new(parking_lot::Mutex::new(header.request_id));
         let latest_id = request_id.clone();
@@ -47,6 +49,7 @@ impl DataService {
         });
         let commit = async {
             let upload = timer.check(self.service.begin_commit(caller, &header));
+            trace.finish(&upload);
             if options.requires_forwarding(&upload) {
                 let forwarder = self.gateway.get_caller_forwarder(caller)?;
                 let admission = self.service.get_admission()?.clone();

@@ -5,6 +5,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use tiermem_admission::{UsageKind, record_usage};
 use tiermem_security::ConnectionHandle;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
@@ -96,11 +97,17 @@ impl<Socket: AsyncRead + Unpin> AsyncRead for ClientSocket<Socket> {
         }
         let initial_length = buffer.filled().len();
         let result = Pin::new(&mut self.inner).poll_read(context, buffer);
-        let total_bytes = self.slice_bytes + buffer.filled().len() - initial_length;
-        self.slice_bytes = if result.is_ready() { total_bytes } else { 0 };
+        let received_bytes = buffer.filled().len() - initial_length;
+        record_usage(UsageKind::ReceivedBytes, received_bytes as u64);
+        self.slice_bytes = if result.is_ready() { self.slice_bytes + received_bytes } else { 0 };
         self.has_just_read = result.is_ready();
         result
     }
+}
+
+fn record_sent_bytes(sent_bytes: usize) -> usize {
+    record_usage(UsageKind::SentBytes, sent_bytes as u64);
+    sent_bytes
 }
 
 impl<Socket: AsyncWrite + Unpin> AsyncWrite for ClientSocket<Socket> {
@@ -110,6 +117,7 @@ impl<Socket: AsyncWrite + Unpin> AsyncWrite for ClientSocket<Socket> {
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.poll_with_timeout(context, |socket, context| socket.poll_write(context, data))
+            .map_ok(record_sent_bytes)
     }
 
     fn poll_write_vectored(
@@ -118,6 +126,7 @@ impl<Socket: AsyncWrite + Unpin> AsyncWrite for ClientSocket<Socket> {
         data: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.poll_with_timeout(context, |socket, context| socket.poll_write_vectored(context, data))
+            .map_ok(record_sent_bytes)
     }
 
     fn is_write_vectored(&self) -> bool {

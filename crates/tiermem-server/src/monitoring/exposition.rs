@@ -5,14 +5,27 @@ use std::collections::BTreeSet;
 
 use prometheus::TextEncoder;
 use prometheus::proto::{LabelPair, Metric, MetricFamily, MetricType};
-use tiermem_admission::{Admission, QueueStatus, RejectionReason, Resource};
+use tiermem_admission::{Admission, QueueStatus, RejectionReason, Resource, UsageKind};
 use tiermem_placement::Policy;
 use tiermem_proto::api::ScrubCounters;
 use tiermem_security::Identity;
 
 use super::requests::{RequestMetrics, get_tier_label};
 use super::sample::{Sample, TIERS};
+use super::usage::UsageReport;
 use crate::status::list_node_conditions;
+
+/// The metrics of each tenant, with the counted units in one unit of the metric.
+const TENANT_METRICS: [(UsageKind, &str, &str, f64); UsageKind::COUNT] = [
+    (UsageKind::Requests, "tenant_requests_total", "Authorized requests.", 1.0),
+    (UsageKind::Rejections, "tenant_rejected_total", "Requests that were not admitted.", 1.0),
+    (UsageKind::CpuNanoseconds, "tenant_cpu_seconds_total", "Thread time of connections.", 1e9),
+    (UsageKind::QueueNanoseconds, "tenant_wait_seconds_total", "Queueing delay.", 1e9),
+    (UsageKind::ReceivedBytes, "tenant_received_bytes_total", "Bytes from clients.", 1.0),
+    (UsageKind::SentBytes, "tenant_sent_bytes_total", "Bytes to clients.", 1.0),
+    (UsageKind::NvmeReadBytes, "tenant_nvme_read_bytes_total", "Bytes read from NVMe.", 1.0),
+    (UsageKind::ArchiveReadBytes, "tenant_archive_read_bytes_total", "Bytes of cold reads.", 1.0),
+];
 
 struct Families(Vec<MetricFamily>);
 
@@ -44,7 +57,7 @@ impl Families {
             }
             family.mut_metric().push(metric);
         }
-        self.0.push(family);
+        self.0.extend((!family.get_metric().is_empty()).then_some(family));
     }
 
     fn add_counts<'a>(
@@ -233,6 +246,31 @@ impl Families {
         );
     }
 
+    fn add_usage(&mut self, requests: &RequestMetrics) {
+        let UsageReport { tenants, groups } = requests.usage.build_report();
+        for (kind, name, help, unit) in TENANT_METRICS {
+            let series = (tenants.iter())
+                .map(|usage| ([&*usage.tenant], usage.totals[kind as usize] as f64 / unit));
+            self.add_series((name, help), ["tenant"], series);
+        }
+        let ranks: Vec<_> = (1..=groups.len()).map(|rank| rank.to_string()).collect();
+        let ranked_groups = ranks.iter().map(|rank| [rank.as_str()]).zip(&groups);
+        self.add_series(
+            ("busiest_group_requests_per_second", "Recent request rate of the busiest groups."),
+            ["rank"],
+            ranked_groups.clone().map(|(rank, usage)| (rank, usage.requests_per_second)),
+        );
+        self.add_series(
+            ("busiest_group_id", "The group ID that the dashboard and the log show."),
+            ["rank"],
+            ranked_groups.map(|(rank, usage)| (rank, usage.name.group_id.into())),
+        );
+        self.add_value(
+            ("slow_requests_total", "Requests above monitoring.slow_request_threshold."),
+            requests.slow_requests.count_requests() as f64,
+        );
+    }
+
     fn add_backups(&mut self, Sample { status, .. }: &Sample) {
         let backups = status.backups.unwrap_or_default();
         let gauges = [
@@ -297,6 +335,7 @@ pub(super) fn encode_metrics(
     families.add_backups(sample);
     families.add_scrub(sample);
     families.add_admission(admission);
+    families.add_usage(requests);
     TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
 }
 
@@ -312,6 +351,7 @@ pub(super) fn encode_certificate_metrics(identity: Option<&Identity>) -> String 
 
 #[cfg(test)]
 mod tests {
+    use super::super::RequestTarget;
     use super::*;
 
     #[test]
@@ -320,7 +360,12 @@ mod tests {
         sample.status.zone = "a\"} 1\nb\\".into();
         sample.status.conditions =
             vec![tiermem_member::Warning::new("disk_full", "", "").into(); 2];
-        let text = encode_metrics(&sample, &RequestMetrics::default(), &Admission::default());
+        let requests = RequestMetrics::default();
+        let target = RequestTarget { tenant: "tenant", namespace: "user", group: "group" };
+        requests.usage.begin_request(target.tenant);
+        (0..2).for_each(|_| requests.usage.count_group_request(target));
+        requests.usage.record_sample();
+        let text = encode_metrics(&sample, &requests, &Admission::default());
         assert_eq!(text.matches(r#"condition{code="disk_full",kind="warning"} 1"#).count(), 1);
         assert!(text.contains(r#"zone="a\"} 1\nb\\""#), "{text}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operations/monitoring.md");

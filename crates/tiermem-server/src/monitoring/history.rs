@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::sample::{Counters, Gauges, NodeHealth, Sample};
+use super::slow_requests::SlowRequest;
+use super::usage::UsageReport;
 
 pub(super) const SAMPLE_INTERVAL_SECONDS: u64 = 5;
 const FORMAT_VERSION: u32 = 1;
@@ -37,6 +39,11 @@ pub(super) struct NodeReport {
     /// The `NodeStatus` of that sample, in its Protobuf encoding.
     pub status: Vec<u8>,
     pub points: Series,
+    /// A node of format 5 reports neither of these.
+    #[serde(default)]
+    pub usage: UsageReport,
+    #[serde(default)]
+    pub slow_requests: Vec<SlowRequest>,
 }
 
 #[derive(Default)]

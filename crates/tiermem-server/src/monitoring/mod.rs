@@ -1,6 +1,7 @@
 //! Prometheus metrics, health checks and the dashboard, on the HTTP port of a node. Invariants:
 //! - No request changes the cluster, touches a group or wakes an idle replica.
-//! - No metric has a label whose values depend on shards, nodes, tenants or the names of users.
+//! - No metric has a label whose values depend on shards, nodes or the names of users. Only a fixed
+//!   number of tenants have series.
 //! - A node samples only itself. Nodes exchange samples only while a dashboard is open, and the
 //!   size of an exchange depends only on the replicas of one node.
 
@@ -12,6 +13,8 @@ mod readiness;
 mod requests;
 mod routes;
 mod sample;
+mod slow_requests;
+mod usage;
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
@@ -29,6 +32,8 @@ use super::security::Security;
 
 pub(super) use self::requests::{Measured, Operation, RequestMetrics};
 pub(super) use self::routes::handle_request;
+pub(super) use self::slow_requests::RequestTrace;
+pub(super) use self::usage::RequestTarget;
 
 /// A restart loses at most this much history.
 const HISTORY_WRITE_INTERVAL: Duration = Duration::from_secs(60);
@@ -78,6 +83,8 @@ impl Monitor {
             let now = get_unix_time();
             let time = (now.as_secs() / SAMPLE_INTERVAL_SECONDS + 1) * SAMPLE_INTERVAL_SECONDS;
             tokio::time::sleep(Duration::from_secs(time) - now).await;
+            self.gateway.request_metrics.usage.record_sample();
+            self.gateway.request_metrics.slow_requests.expire_requests(time);
             if let Ok(sample) = self.take_sample().await {
                 self.history.lock().record(time, &sample);
             }

@@ -30,6 +30,8 @@ use super::get_unix_time;
 use super::history::{NodeReport, POINT_COUNT, RANGES, Series, trim_series};
 use super::requests::LATENCY_BOUNDS;
 use super::sample::{Gauges, NodeHealth};
+use super::slow_requests::{RECENT_REQUEST_COUNT, SlowRequest};
+use super::usage::UsageReport;
 use crate::options::derive_http_address;
 use crate::security::Security;
 use crate::status::{describe_cluster, merge_node_status};
@@ -74,6 +76,16 @@ struct NodeRow {
     gauges: Option<Gauges>,
 }
 
+/// What the reports of all nodes have beside their rows.
+#[derive(Default)]
+struct ClusterReport {
+    /// The sum of the new points.
+    points: Series,
+    usage: UsageReport,
+    /// With the name of the node.
+    slow_requests: Vec<(String, SlowRequest)>,
+}
+
 impl Collector {
     pub fn new(security: &Security) -> Self {
         Self {
@@ -97,7 +109,11 @@ impl Collector {
             return response.clone();
         }
         let (now, step_seconds) = (get_unix_time().as_secs(), RANGES[range_index].1);
-        let (nodes, points) = self.collect_reports(map, range_index).await;
+        let (nodes, report) = self.collect_reports(map, range_index).await;
+        let ClusterReport { points, mut usage, mut slow_requests } = report;
+        usage.retain_busiest();
+        slow_requests.sort_by_key(|(_, request)| std::cmp::Reverse(request.time));
+        slow_requests.truncate(RECENT_REQUEST_COUNT);
         let (nodes, statuses): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
         let status = describe_cluster(map, statuses, config);
         let cache = &mut self.caches[range_index];
@@ -122,23 +138,25 @@ impl Collector {
             "totals": totals,
             "nodes": nodes,
             "points": cache.points,
+            "usage": usage,
+            "slow_requests": slow_requests,
         });
         let response = Bytes::from(overview.to_string());
         cache.response = Some((Instant::now(), response.clone()));
         response
     }
 
-    /// Returns a row and a status for each node, and the sum of their new points.
+    /// Returns a row and a status for each node, and the rest of their reports.
     async fn collect_reports(
         &mut self,
         map: &ClusterMap,
         range_index: usize,
-    ) -> (Vec<(NodeRow, NodeStatus)>, Series) {
+    ) -> (Vec<(NodeRow, NodeStatus)>, ClusterReport) {
         let (range, start_time) = (RANGES[range_index].0, self.caches[range_index].start_time);
         let path = format!("/api/node?range={range}&start_time={start_time}");
         let mut idle_connections = std::mem::take(&mut self.connections);
-        let (mut rows, mut points, mut connections) =
-            (BTreeMap::new(), Series::new(), BTreeMap::new());
+        let (mut rows, mut merged, mut connections) =
+            (BTreeMap::new(), ClusterReport::default(), BTreeMap::new());
         let mut calls = Vec::new();
         for (id, record) in &map.nodes {
             let call = self.fetch_report(record, idle_connections.remove(id), &path);
@@ -168,8 +186,13 @@ impl Collector {
                     status = Some(NodeStatus { reachable: true, ..reported });
                     (row.health, row.gauges) = report.latest.unzip();
                     for (time, point) in report.points {
-                        points.entry(time).or_default().add(point);
+                        merged.points.entry(time).or_default().add(point);
                     }
+                    merged.usage.add_report(report.usage);
+                    let add_node_name = |request| (info.name.clone(), request);
+                    merged
+                        .slow_requests
+                        .extend(report.slow_requests.into_iter().map(add_node_name));
                 }
                 Ok(_) => tracing::debug!(node = info.name, "another node has this address"),
                 Err(error) => tracing::debug!(node = info.name, %error, "no dashboard report"),
@@ -178,7 +201,7 @@ impl Collector {
         }
         drop(replies);
         self.connections = connections;
-        (rows.into_values().collect(), points)
+        (rows.into_values().collect(), merged)
     }
 
     async fn fetch_report(

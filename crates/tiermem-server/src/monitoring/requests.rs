@@ -10,6 +10,9 @@ use prost::Message;
 use tiermem_node::{DataStream, ExportStream};
 use tiermem_proto::{Error, ErrorKind, Result, Tier, api};
 
+use super::slow_requests::SlowRequestLog;
+use super::usage::UsageTracker;
+
 /// The upper bounds of the latency buckets in seconds. They include the default latency targets.
 pub(super) const LATENCY_BOUNDS: [f64; 17] = [
     1e-4, 2.5e-4, 5e-4, 1e-3, 2.5e-3, 5e-3, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.5,
@@ -142,6 +145,8 @@ pub(crate) struct RequestMetrics {
     errors: IntCounterVec,
     /// The part of `errors` that the cluster has caused, and not the caller.
     failures: IntCounter,
+    pub(super) usage: UsageTracker,
+    pub(super) slow_requests: SlowRequestLog,
 }
 
 impl Default for RequestMetrics {
@@ -161,6 +166,8 @@ impl Default for RequestMetrics {
         Self {
             histograms: histograms.collect(),
             durations,
+            usage: UsageTracker::default(),
+            slow_requests: SlowRequestLog::default(),
             errors: IntCounterVec::new(options, &["operation", "kind"]).expect("valid names"),
             failures: IntCounter::new("tiermem_request_failures_total", help).expect("valid name"),
         }

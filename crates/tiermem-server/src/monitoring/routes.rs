@@ -202,6 +202,8 @@ async fn handle_admin_request(monitor: &Arc<Monitor>, request: &Parts) -> Result
                 status: status.encode_to_vec(),
                 name: status.name,
                 cluster_id: status.cluster_id,
+                usage: gateway.request_metrics.usage.build_report(),
+                slow_requests: gateway.request_metrics.slow_requests.list_recent_requests(),
                 ..report
             }))
         }

@@ -44,7 +44,7 @@ async fn run_clients(
         }
         anyhow::Ok(call_count)
     };
-    Ok(try_join_all((0..client_count).map(|index| run_client(index))).await?.into_iter().sum())
+    Ok(try_join_all((0..client_count).map(run_client)).await?.into_iter().sum())
 }
 
 #[test]

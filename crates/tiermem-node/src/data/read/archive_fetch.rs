@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use tiermem_admission::Resource;
+use tiermem_admission::{Resource, Stage, begin_stage};
 use tiermem_proto::{PayloadId, Result};
 use tiermem_shard::query::{self, Slice};
 use tiermem_shard::{GroupRecord, Slot};
@@ -82,6 +82,8 @@ impl Reader {
                 .run_fetch(slices, missing_bytes, record.clone(), source.stale_slots.clone(), guard)
                 .boxed()
         };
+        // Another task may run the shared fetch.
+        let _timer = begin_stage(Stage::Archive);
         self.node.archive_fetches.join_or_start(key, start).await
     }
 

@@ -2,7 +2,7 @@
 
 import { drawChart } from "./chart.js";
 import {
-  createElement, escapeName, formatBytes, formatCount, formatDollars, formatDuration, sumValues,
+  createElement, escapeName, formatBytes, formatCount, formatDollars, formatDuration, formatTime, sumValues,
 } from "./format.js";
 
 const REFRESH_INTERVAL_MS = 5000;
@@ -189,6 +189,26 @@ function renderNodes({ nodes }) {
   }));
 }
 
+function renderUsage({ usage, slow_requests: slowRequests }) {
+  const formatNanoseconds = (time) => formatDuration(time / 1e9);
+  /** In the order of `rates`. */
+  const formats = [formatCount, formatCount, formatNanoseconds, formatNanoseconds, ...Array(4).fill(formatBytes)];
+  const round = (rate) => Math.round(rate * 100) / 100;
+  const describeGroup = ({ tenant, namespace, group, group_id: id }) => {
+    const name = escapeName([tenant, namespace, group].filter(Boolean).join("/"));
+    return [Object.assign(createElement("span", "", name), { title: name }), String(id)];
+  };
+  renderTable("tenants", usage.tenants.map(({ tenant, rates }) =>
+    [escapeName(tenant), ...formats.map((format, index) => format(round(rates[index])))]));
+  renderTable("busiest-groups", usage.groups.map((group) =>
+    [...describeGroup(group), formatCount(round(group.requests_per_second))]));
+  renderTable("slow-requests", slowRequests.map(([node, request]) => [
+    ...describeGroup(request), formatTime(request.time, { timeStyle: "medium" }), escapeName(node),
+    `${request.operation}: ${request.outcome}`,
+    ...[request.duration_ms, ...request.stage_durations_ms].map((ms) => (ms ? formatDuration(ms / 1e3) : "–")),
+  ]));
+}
+
 function renderOverview() {
   const { overview } = state;
   if (!overview) return;
@@ -208,6 +228,7 @@ function renderOverview() {
   renderCharts(overview, points);
   renderLatencyTable(overview, points);
   renderNodes(overview);
+  renderUsage(overview);
 }
 
 function showView(isLoggedIn) {
