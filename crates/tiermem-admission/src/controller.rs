@@ -31,7 +31,7 @@ impl StepThrottle {
     fn new(resource: Resource, step_cost: u64) -> Self {
         let throttle = Throttle::new(ThrottleLimits {
             min_capacity: step_cost / 8,
-            initial_capacity: step_cost / 2,
+            initial_capacity: 4 * step_cost,
             max_capacity: resource.get_limits().capacity,
             tolerance: 1.5,
         });

@@ -16,8 +16,8 @@ const BASELINE_SAMPLE_COUNT: usize = 512;
 const BASELINE_BATCH_LENGTH: usize = 32;
 const DECREASE_FACTOR: f64 = 0.85;
 const INCREASE_FACTOR: f64 = 1.0 + (1.0 - DECREASE_FACTOR) / TAIL_DIVISOR as f64;
-/// Calls end in batches, and one stall delays many. Each direction takes one step in this time.
-const MIN_STEP_INTERVAL: Duration = Duration::from_millis(5);
+/// One stall delays many calls. Within this time, they together lower the capacity only as much as one can.
+const DECREASE_INTERVAL: Duration = Duration::from_millis(5);
 /// A call far above the tolerated latency lowers the capacity by up to this factor.
 const MIN_DECREASE_FACTOR: f64 = 0.5;
 /// After this time without a small call, or without competing work, the throttle forgets it.
@@ -73,8 +73,9 @@ pub(crate) struct Throttle {
     baselines: [Baseline; 2],
     call_time: Option<Instant>,
     contention_time: Option<Instant>,
-    increase_time: Option<Instant>,
     decrease_time: Option<Instant>,
+    /// The lowest capacity in the `DECREASE_INTERVAL` after `decrease_time`.
+    decrease_limit: f64,
     baseline_time: Option<Instant>,
 }
 
@@ -91,8 +92,8 @@ impl Throttle {
             baselines: Default::default(),
             call_time: None,
             contention_time: None,
-            increase_time: None,
             decrease_time: None,
+            decrease_limit: 0.0,
             baseline_time: None,
         }
     }
@@ -134,18 +135,16 @@ impl Throttle {
             return baseline.record_latency(latency);
         };
         let tolerated_latency = percentile.mul_f64(tolerance);
-        let (step_time, factor) = match latency <= tolerated_latency {
-            true => (&mut self.increase_time, INCREASE_FACTOR),
-            false => {
-                let ratio = tolerated_latency.div_duration_f64(latency);
-                (&mut self.decrease_time, ratio.clamp(MIN_DECREASE_FACTOR, DECREASE_FACTOR))
-            }
-        };
-        if !is_recent(*step_time, MIN_STEP_INTERVAL, now) {
-            *step_time = Some(now);
-            self.capacity =
-                (self.capacity * factor).clamp(min_capacity as f64, max_capacity as f64);
+        if latency <= tolerated_latency {
+            self.capacity = (self.capacity * INCREASE_FACTOR).min(max_capacity as f64);
+            return;
         }
+        if !is_recent(self.decrease_time, DECREASE_INTERVAL, now) {
+            self.decrease_time = Some(now);
+            self.decrease_limit = (self.capacity * MIN_DECREASE_FACTOR).max(min_capacity as f64);
+        }
+        let factor = tolerated_latency.div_duration_f64(latency).min(DECREASE_FACTOR);
+        self.capacity = (self.capacity * factor).max(self.decrease_limit);
     }
 }
 
@@ -190,6 +189,17 @@ mod tests {
                 run_calls(&mut state, 10, true, |units| 1000 + units * delay_us_per_unit);
             assert!(expected.contains(&capacity), "case: {case_name}, capacity: {capacity}");
         }
+    }
+
+    #[test]
+    fn usual_tail_of_frequent_calls_does_not_throttle() {
+        let (mut throttle, mut now) = create_with_baseline_of_1_ms();
+        for index in 0..10_000 {
+            now += Duration::from_micros(500);
+            let latency = Duration::from_millis(if index % 100 == 0 { 3 } else { 1 });
+            throttle.record_call(CallKind::Read, latency, true, now);
+        }
+        assert_eq!(throttle.get_capacity(now), Some(LIMITS.max_capacity));
     }
 
     #[test]
