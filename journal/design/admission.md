@@ -1,5 +1,7 @@
 # One admission control
 
+[Tenant isolation](tenant-isolation.md) has since changed the throttles and the threads.
+
 ## Problem
 
 A node had 512 slots for calls and eight semaphores for memory and the archive. None knew deadlines, and only the slots
