@@ -17,15 +17,42 @@ A map of that size, with a floor for each shard, is 343 KB, of which the floors 
 | Each payload that a repair reads; each listing; each partial routing | A scan of all shards | A scan of the local ones, or none |
 | Timeouts of a client, erasure and revocation | A message with every endpoint or node | The first 12 |
 
+With those changes, 300 processes still saturated 14 cores, and `init` and `status` timed out. Each process has 4.6% of a core there. A second round removed these costs:
+
+| Where | Cost | Change |
+|---|---|---|
+| Probes, `status` and absent members | All groups awake | [Sentinel groups](sentinel-groups.md) |
+| Each adopted version | A clone and a comparison of all shards and floors | `ShardTable`: chunks of 64 shards, shared between versions. It keeps the methods and the encoding of `BTreeMap`, which a persistent map of a library would not. |
+| The same | A rewrite of the stored map | A log of deltas, until it is as large as the record |
+| The same | Twelve tasks for each led shard | Only for the shards that have changed |
+| Each run of a task | A set of all nodes; a scan of the holders | Both are cached. |
+| Each round of segment reclamation | A scan of every replica: 12% of the samples of an awake node | Only those that have applied an entry |
+| `init` | 50,000 segment checks, each an entry that woke its group; 300 encodings of the map | The first rows have the checks; one encoding |
+| A change of an operator | The whole map for every node | A delta |
+| The return of a zone | One entry for each node | One for each round |
+| A client | The whole routing, up to once a second | The nodes and the changed shards |
+
 ## Measurements
 
-**10,000 shards on 300 processes did not become healthy** on 14 cores. The nodes started within 30 s and used 120 MiB each, but saturated those cores, and `init`,
-`status`, `backup` and `erase` timed out. The profile of 40 nodes was flat; it showed reads of the index, allocations, and clones of the map.
-A likely cause is that each new version of the map starts the tasks of all led shards.
+One run each, in release builds without LTO, on a machine whose other cores were saturated. The changes were not measured one by one.
+
+| Build | 10,000 shards on 300 processes |
+|---|---|
+| Before the second round | `status` times out. |
+| Sentinels and the rows on the map | `status` takes 6 to 11 s. After 60 s, 4,622 shards still await their segment checks. |
+| All changes | Healthy after 39 s; `status` takes 1.6 s. |
+
+I had suspected the map first. Its clones were about 4% of the first profile; the segment checks and the awake groups mattered more.
+
+**A zone loss under load still collapses.** With 140 turns/s, a `status` that took the first 28 s found leaders for 5,734 shards, and no later one was answered.
+The nodes logged 22,666 transfers of leaderships in four minutes. An awake node needs about 3% of a core, most of it for sentinels, probes and pings. The burst of
+elections then probably delays heartbeats, which causes suspicions, further elections and the tasks of new leaders.
 
 ## Not done
 
-- A node still clones the map and rewrites its stored row for each version that it adopts, and a control replica decodes and encodes it for each command.
-  Ending that needs a persistent map and one row for each shard, which is a change of the stored format.
-- `status` returns one record for each replica.
-- Splits and operator commands still return the whole map.
+- Damp that feedback: no transfers for the balance of shards without requests, election timeouts that follow the lag of the event loop, and a delay before `Event::Holders`.
+- Sentinels for each node instead of each event loop.
+- 1,000 processes. They need about 100 GB of memory and tmpfs.
+- A control replica still encodes the whole map for each command, and every delta has all tenants and tokens.
+- `status` returns one record for each replica: 29 MB of JSON here. The reply to a split or an operator command has the whole map.
+- `backup` and `erase` were not measured at this size.
