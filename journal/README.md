@@ -17,6 +17,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Faults that users found in the framework adapters](design/adapter-faults.md)
 - [Changes of all peer addresses at once](design/address-changes.md)
 - [One admission control](design/admission.md)
+- [Tenant isolation](design/tenant-isolation.md)
 - [Aging within a group](design/aging-within-groups.md)
 - [The CPU cost of apply](design/apply-cost.md)
 - [The cost of archive requests](design/archive-bill.md)
