@@ -63,6 +63,23 @@ The pool now starts at 65%, or with polls of 10 ms, and ends below 85%. Between 
 and leave it after 5 ms of excess. I first chose 85% and 120%. But one thread, at about 70%, had the higher p99 in most of these runs,
 and no slack when the host became slower, as in the last three or four of the first two rows.
 
+## On an idle machine
+
+[The manual](../../docs/reference/benchmarks.md#figures) has the method. These runs also include the one-round commit with its single segment write, so they do not
+isolate any step. At 2,000 turns/s:
+
+| Build | CPU us a turn | Recall p50, ms | Recall p99, ms |
+|---|---|---|---|
+| f5579644 | 2,518; 2,577; 2,561 | 0.98; 1.02; 1.01 | 2.72; 2.73; 2.79 |
+| 363c8d7d | 2,637; 2,601; 2,545 | 1.13; 1.06; 1.00 | 3.00; 2.91; 2.66 |
+| All kept steps | 1,522; 1,479; 1,386 | 1.00; 0.95; 0.85 | **3.86; 3.50; 3.14** |
+
+**Recall p99 has regressed by a quarter.** The likely cause is that the nodes now stay on one thread at this load. The other suspect is the entry with the
+locations of 250 ms of commits. A run with both limits at 50% would tell them apart.
+
+Saturation has not changed. 20 vCPUs serve 1.2 to 1.4 times what 8 do, and use 16 of them, because a turn then costs 700 to 750 us instead of 400 to 480. The generator uses under 3 of
+its 12 vCPUs. The cause is still unknown; two separate clusters on 8 vCPUs each would show whether it is the host.
+
 ## The apply steps
 
 With the steps, `erasure::duration::deadline_is_met_under_writes_deletions_splits_and_restarts` failed at its own seed: at 181 s, a shard still waited for the
