@@ -96,6 +96,11 @@ impl Activity {
         sleep_until(deadline).await;
     }
 
+    /// The whole multiples of `IDLE_POLL_INTERVAL` since the start of the node.
+    pub fn count_idle_periods(&self) -> u128 {
+        self.start_time.elapsed().as_micros() / IDLE_POLL_INTERVAL.as_micros()
+    }
+
     fn find_tick(&self, interval: Duration) -> Instant {
         let tick_count =
             (self.start_time.elapsed() + interval / 2).as_micros() / interval.as_micros() + 1;

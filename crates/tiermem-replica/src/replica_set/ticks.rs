@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use tiermem_consensus::{IDLE_TICK_DIVISOR, Replica};
+use tiermem_consensus::Replica;
 use tiermem_control::ClusterMap;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::log::StoredLog;
@@ -21,6 +21,8 @@ const CHANGE_TICKS: u64 = 40;
 #[derive(Default)]
 pub(super) struct TickClock {
     tick_count: u64,
+    /// The result of `Activity::count_idle_periods` at the last slow tick.
+    idle_period: u128,
     map_version: u64,
     /// The last tick in which `map_version` changed, or a led group other than a sentinel was awake.
     change_tick: u64,
@@ -61,17 +63,15 @@ impl ReplicaSet {
             && self.replicas.values().all(|hosted| hosted.replica.is_idle() || hosted.is_halted())
     }
 
-    /// Drops the remaining ticks once a replica has woken, because it would count them in full.
+    /// Performs one of `count` ticks, because only idle replicas get several, and they skip the others.
     pub(super) fn run_ticks(&mut self, count: u32) {
-        for _ in 0..count {
-            self.clock.tick_count += 1;
-            let is_slow_tick = self.clock.tick_count.is_multiple_of(IDLE_TICK_DIVISOR.into());
-            if count == 1 || is_slow_tick {
-                self.tick(is_slow_tick);
-                if !self.is_idle() {
-                    break;
-                }
-            }
+        if count > 0 {
+            self.clock.tick_count += u64::from(count);
+            // `tick_count` gains or loses up to a second whenever the node becomes idle or wakes. Slow
+            // ticks by that count would make idle followers miss the heartbeats of running leaders.
+            let period = self.host.member.activity.count_idle_periods();
+            let is_slow_tick = std::mem::replace(&mut self.clock.idle_period, period) != period;
+            self.tick(is_slow_tick);
         }
     }
 
