@@ -7,7 +7,7 @@ The saver took the fence of a commit from its cache, which any later read of the
 - Its pending writes created the group again.
 
 The fence now belongs to the run ([`runs.ts`](../../typescript/src/langgraph/runs.ts)), and each commit of the run is conditional on it. LangGraph passes no ID of a run. It does
-pass one new `config.metadata` object to all calls of one invocation, and its subgraphs inherit `config.writer` and `config.control`. [JS-8](js-8-subgraph-of-unknown-run.md) is the rest.
+pass one new `config.metadata` object to all calls of one invocation. [JS-8](js-8-subgraph-of-unknown-run.md) relates subgraphs to their run.
 
 Rejected: requiring the parent of each checkpoint covers neither pending writes nor the first checkpoint of a subgraph. The validation suite allows no extra field in a returned config.
 

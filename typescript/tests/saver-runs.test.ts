@@ -1,5 +1,6 @@
 /** Runs that overlap with a deletion of their thread, or with another run. */
 
+import { tool } from "@langchain/core/tools";
 import { Annotation, DeltaChannel, RunControl, START, StateGraph } from "@langchain/langgraph";
 import { beforeEach, describe, expect, test } from "vitest";
 import { ConflictError, OutcomeUnknownError } from "../src/index.js";
@@ -7,6 +8,7 @@ import { TiermemSaver } from "../src/langgraph/index.js";
 import { collectValues, createClient, createNamespace, InstrumentedClient } from "./support.js";
 
 const config = { configurable: { thread_id: "thread" } };
+const TIMEOUT = { timeout: 600_000 };
 const STATES = {
   plain: Annotation.Root({
     log: Annotation({ reducer: (log, entries) => [...log, ...entries], default: () => [] }),
@@ -58,12 +60,44 @@ async function startPausedRun(graph, input: string, options = {}) {
   };
 }
 
+/** Suspends the next call of `method` before or after its effect. The result resumes it. */
+function pauseNextCall(method: string, position: "before" | "after") {
+  return new Promise<() => Promise<unknown>>((onPause) => {
+    saver[method] = (...parameters) => {
+      delete saver[method];
+      const callMethod = () => saver[method](...parameters);
+      const pauseCall = (value?) =>
+        new Promise((resolve) =>
+          onPause(() => {
+            resolve(value);
+            return result;
+          }),
+        );
+      const result =
+        position === "before" ? pauseCall().then(callMethod) : callMethod().then(pauseCall);
+      return result;
+    };
+  });
+}
+
 async function readLog(graph) {
   return (await graph.getState(config)).values.log?.join("");
 }
 
-async function checkSubgraphAfterDeletion(nodeOptions, runOptions) {
-  const subgraph = createGraph(STATES.plain, () => ({}), true);
+/** A tool passes neither `writer` nor `control` to the graphs that it invokes. */
+function wrapInTool(graph) {
+  return tool((state) => graph.invoke(state), { name: "tool", schema: { type: "object" } });
+}
+
+function wrapInGraph(runnable, checkpointer?: boolean) {
+  return new StateGraph(Annotation.Root({ log: Annotation() }))
+    .addNode("wrapper", (state) => runnable.invoke(state), TIMEOUT)
+    .addEdge(START, "wrapper")
+    .compile({ checkpointer });
+}
+
+async function checkSubgraphAfterDeletion(nodeOptions, runOptions, wrapGraph = (graph) => graph) {
+  const subgraph = wrapGraph(createGraph(STATES.plain, () => ({}), true));
   const callSubgraph = async ({ log }) => {
     await callbacks.get(log.at(-1))?.();
     return { log: [`(${(await subgraph.invoke({ log })).log.join("")})`] };
@@ -104,12 +138,25 @@ describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
   });
 
   test.each([
-    ["no options", {}, {}],
-    ["a node timeout", { timeout: 600_000 }, {}],
-    ["a shared RunControl", {}, { control: new RunControl() }],
-  ])("a subgraph with %s stores no deleted state", async (_, nodeOptions, runOptions) => {
-    await checkSubgraphAfterDeletion(nodeOptions, { ...runOptions, durability });
-  });
+    ["no options", {}, {}, undefined],
+    ["a node timeout", TIMEOUT, {}, undefined],
+    ["a shared RunControl", {}, { control: new RunControl() }, undefined],
+    ["a node timeout and a shared RunControl", TIMEOUT, { control: new RunControl() }, undefined],
+    [
+      "a node timeout and a shared signal",
+      TIMEOUT,
+      { signal: new AbortController().signal },
+      undefined,
+    ],
+    ["an enclosing subgraph", TIMEOUT, { control: new RunControl() }, wrapInGraph],
+    ["an enclosing tool", {}, {}, wrapInTool],
+    ["two enclosing tools", {}, {}, (graph) => wrapInTool(wrapInGraph(wrapInTool(graph)))],
+  ])(
+    "a subgraph with %s stores no deleted state",
+    async (_, nodeOptions, runOptions, wrapGraph) => {
+      await checkSubgraphAfterDeletion(nodeOptions, { ...runOptions, durability }, wrapGraph);
+    },
+  );
 
   test("overlapping runs do not mix their writes to a delta channel", async () => {
     const graph = createGraph(STATES.delta);
@@ -123,6 +170,32 @@ describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
     const { log } = await runTurn(other, "c");
     await expect.soft(resumeRun()).rejects.toThrow(ConflictError);
     expect(await readLog(graph)).toBe(log.join(""));
+  });
+
+  test("a commit of an earlier run does not fail the next run of a delta thread", async () => {
+    const graph = createGraph(STATES.delta);
+    await runTurn(graph, "a");
+    const resumeRun = await startPausedRun(graph, "b", { durability });
+    const pausedRead = pauseNextCall("getTuple", "after");
+    const nextRun = runTurn(graph, "c");
+    const resumeRead = await pausedRead;
+    await expect.soft(resumeRun()).rejects.toThrow(ConflictError);
+    await resumeRead();
+    expect((await nextRun).log.join("")).toBe(await readLog(graph));
+  });
+
+  test("a late checkpoint of an aborted run does not hide the next turn", async () => {
+    const graph = createGraph(STATES.plain);
+    await runTurn(graph, "a");
+    const controller = new AbortController();
+    const pausedPut = pauseNextCall("put", "before");
+    const run = graph.invoke({ log: ["b"] }, { ...config, durability, signal: controller.signal });
+    const resumePut = await pausedPut;
+    controller.abort();
+    await expect(run).rejects.toThrow(/abort/i);
+    await runTurn(graph, "c");
+    await resumePut();
+    expect(await readLog(graph)).toBe("aAcC");
   });
 
   test("each simultaneous run of a delta thread is stored as it ran, or fails", async () => {
@@ -148,8 +221,37 @@ describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
   });
 });
 
-test.fails("JS-8: a subgraph with a node timeout and a shared RunControl stores no deleted state", async () => {
-  await checkSubgraphAfterDeletion({ timeout: 600_000 }, { control: new RunControl() });
+test("a subgraph of an unknown run is refused only after a deletion", async () => {
+  const subgraph = createGraph(STATES.plain, addReply, true);
+  const inner = wrapInTool(wrapInGraph(wrapInTool(subgraph), false));
+  const graph = createGraph(STATES.plain, async ({ log }) => {
+    await callbacks.get(log.at(-1))?.();
+    await inner.invoke({ log: ["secret"] });
+    return {};
+  });
+  await graph.invoke({ log: ["a"] }, config);
+  await graph.invoke({ log: ["a"] }, config);
+  const resumeRun = await startPausedRun(graph, "b", { durability: "exit" });
+  await saver.deleteThread("thread");
+  const resumeNewRun = await startPausedRun(createGraph(STATES.plain), "c", { durability: "sync" });
+  await expect.soft(resumeRun()).rejects.toThrow(/use a new thread_id/);
+  await resumeNewRun();
+  expect(JSON.stringify(await collectValues(saver.list(config)))).not.toContain("secret");
+});
+
+test("a node can delete and reuse another thread", async () => {
+  const other = createGraph(STATES.plain);
+  const runOther = () => other.invoke({ log: ["x"] }, { configurable: { thread_id: "other" } });
+  await runOther();
+  const graph = createGraph(STATES.plain, async (_, nodeConfig) => {
+    const readOther = () => other.getState({ ...nodeConfig, configurable: { thread_id: "other" } });
+    await runOther();
+    await readOther();
+    await saver.deleteThread("other");
+    expect((await readOther()).values).toEqual({});
+    return await runOther();
+  });
+  expect((await graph.invoke({ log: ["a"] }, config)).log.join("")).toBe("axX");
 });
 
 test("a second run fences the first run of a delta thread", async () => {
@@ -158,6 +260,21 @@ test("a second run fences the first run of a delta thread", async () => {
   await graph.invoke({ log: ["b"] }, config);
   await expect.soft(resumeRun()).rejects.toThrow(ConflictError);
   expect(await readLog(graph)).toBe("abB");
+});
+
+test("a run that continues the empty first checkpoint gets no writes of the first run", async () => {
+  const graph = createGraph(STATES.delta);
+  const options = { ...config, durability: "exit" };
+  const pausedCalls = [pauseNextCall("putWrites", "before"), pauseNextCall("put", "after")];
+  const firstRun = graph.invoke({ log: ["a"] }, options);
+  const resumeFunctions = await Promise.all(pausedCalls);
+  const { log } = await graph.invoke({ log: ["b"] }, options);
+  const [outcome] = await Promise.allSettled([
+    firstRun,
+    ...resumeFunctions.map((resume) => resume()),
+  ]);
+  expect.soft(outcome.reason).toBeInstanceOf(ConflictError);
+  expect(await readLog(graph)).toBe(log.join(""));
 });
 
 test("a delayed write of a failed run changes no later turn of a delta thread", async () => {

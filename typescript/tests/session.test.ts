@@ -210,3 +210,18 @@ test.each(["clearSession", "popItem"])(
     expect(await session.getItems()).toEqual([SUMMARY]);
   },
 );
+
+test("automatic compactions continue after the model has compacted its context", async () => {
+  await runAgent(session);
+  await runEditedTurn(session, (output) => [SUMMARY, ...output]);
+  const earlierItems = (await session.getItems()).slice(0, -2);
+  const createCompactor = (underlyingSession) =>
+    new OpenAIResponsesCompactionSession({
+      underlyingSession,
+      client: { responses: { compact: async () => ({ output: [SUMMARY] }) } },
+      shouldTriggerCompaction: () => true,
+    });
+  const compacting = new TiermemCompactionSession("chat", client, { namespace, createCompactor });
+  await runEditedTurn(compacting, (output) => output);
+  expect(await session.getItems()).toEqual([...earlierItems, SUMMARY]);
+});

@@ -36,7 +36,7 @@ import {
   type StoredWrite,
   ThreadReader,
 } from "./reader.js";
-import { RunRegistry } from "./runs.js";
+import { RunRegistry } from "./run-registry.js";
 import { type Tree, ValueCodec } from "./values.js";
 import { ScopeWriter } from "./writer.js";
 
@@ -95,7 +95,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
     if (threadId === undefined) return undefined;
     const group = this.#getGroup(threadId);
     const namespace = getNamespace(config);
-    const run = this.#runs.findRun(config, group, namespace);
+    const run = this.#runs.startRun(config, group, namespace);
     const expectedFenceVersion = run?.thread.fenceVersion;
     const { read, tuple } = await retryConflicts(group, async () => {
       const reader = new ThreadReader(group);
@@ -105,11 +105,13 @@ export class TiermemSaver extends BaseCheckpointSaver {
       const tuple = stored && (await this.#loadTuple(reader, threadId, stored, scope));
       if (stored)
         scope.recent = { id: stored.id, record: stored.record, byteCount: stored.byteCount };
+      if (!expectedFenceVersion || read.fenceVersion === expectedFenceVersion)
+        await run?.claimScope(read, tuple?.metadata, config.signal);
       return { read, tuple };
     });
     if (expectedFenceVersion && read.fenceVersion !== expectedFenceVersion)
       throw run.createConflictError();
-    this.#runs.recordRead(config, group, read, tuple?.metadata);
+    if (tuple) run?.checkpointIds.add(tuple.checkpoint.id);
     this.#cache.storeScope(group.name, read.scope);
     return tuple;
   }
@@ -124,6 +126,9 @@ export class TiermemSaver extends BaseCheckpointSaver {
     const [id = "", beforeId = ""] = [getId(config), getId(options?.before)];
     let remainingCount = options?.limit ?? Infinity;
     if (remainingCount <= 0 || (beforeId && id >= beforeId)) return;
+    // In a replay, this is the first call of a subgraph, which must precede those of its subgraphs.
+    if (threadId !== undefined && namespace)
+      this.#runs.findRun(config, this.#getGroup(threadId), namespace);
     for await (const name of threadId === undefined
       ? this.#client.listGroups(this.#namespace)
       : [threadId]) {
@@ -157,7 +162,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
   ): Promise<RunnableConfig> {
     const writer = this.#createWriter(config);
     const id = checkName("checkpoint.id", checkpoint.id);
-    await writer.putCheckpoint(getId(config), checkpoint, metadata, newVersions);
+    await writer.putCheckpoint(getId(config), checkpoint, metadata, newVersions, config.signal);
     return {
       configurable: {
         thread_id: config.configurable?.thread_id,

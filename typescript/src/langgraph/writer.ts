@@ -51,7 +51,9 @@ export class ScopeWriter {
     checkpoint: Checkpoint,
     metadata: CheckpointMetadata,
     newVersions: ChannelVersions,
+    signal: AbortSignal | undefined,
   ): Promise<void> {
+    this.#run?.checkpointIds.add(checkpoint.id);
     const { channel_values: channelValues, ...fields } = checkpoint;
     const values = new Map(Object.entries(channelValues ?? {}));
     const versions = new Map(Object.entries(checkpoint.channel_versions ?? {}));
@@ -88,7 +90,9 @@ export class ScopeWriter {
         (name) => (hasOldChannels || !versions.has(name)) && !isNew(name) && !inherited.has(name),
       );
       const splitValues = [...newValues, ...(await splitChannels(remaining))];
-      const isLatest = await this.#isLatest(scope, checkpoint.id, parent && parentId);
+      // An aborted `invoke` does not wait for its checkpoints, which must not hide the next turn.
+      const isSuperseded = signal?.aborted && parentId !== scope.latestId;
+      const isLatest = await this.#isLatest(scope, checkpoint.id, Boolean(parent) && !isSuperseded);
       const plan = new CommitPlan(this.#cache.listEnclosingItems(this.#group.name, scope), {
         scope: scope.prefix,
         lengths: scope.logLengths,
@@ -180,15 +184,14 @@ export class ScopeWriter {
   ): Promise<void> {
     const [group, run] = [this.#group, this.#run];
     // These conflicts are final, so they are returned instead of thrown.
-    const error = await this.#runInOrder(keys, async () => {
-      await run?.claimScope();
-      return await retryConflicts(group, async (isRetry) => {
+    const error = await this.#runInOrder(keys, () =>
+      retryConflicts(group, async (isRetry) => {
         if (isRetry && run && !(await run.verifyConditions())) return run.createConflictError();
         return (await attemptCommit(isRetry))
           ? undefined
           : createMissingCheckpointError(group, requiredId);
-      });
-    });
+      }),
+    );
     if (error) throw error;
   }
 
@@ -210,9 +213,9 @@ export class ScopeWriter {
    * A new child of a stored checkpoint becomes the latest whatever its ID, which comes from the
    * clock of its worker. Otherwise the greatest ID is the latest, as in a copy from new to old.
    */
-  async #isLatest(scope: Scope, id: string, storedParentId: string | undefined): Promise<boolean> {
+  async #isLatest(scope: Scope, id: string, continuesParent: boolean): Promise<boolean> {
     if (scope.latestId === undefined || id >= scope.latestId) return true;
-    if (storedParentId === undefined) return false;
+    if (!continuesParent) return false;
     const name = layout.RECORDS + scope.prefix + id;
     return !(await this.#group.read([{ name, metadataOnly: true }])).objects[name];
   }

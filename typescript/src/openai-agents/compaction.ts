@@ -69,9 +69,17 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
     const isPresent = (item: ItemVersion) =>
       objects.some(({ name, version }) => name === item.name && version === item.version);
     if (ownership && !this.#seenItems.get(ownership)?.every(isPresent)) return null;
+    const items = objects.map(decodeItem);
+    // The SDK skips an automatic compaction of items that precede the model input.
+    const startIndex = ownership
+      ? Math.max(
+          items.findLastIndex(({ type }) => type === "compaction"),
+          0,
+        )
+      : 0;
     const copy = new MemorySession({
       sessionId: this.group.name,
-      initialItems: objects.map(decodeItem),
+      initialItems: items.slice(startIndex),
     });
     const compactor = this.#createCompactor(copy);
     const copyOwnership =
@@ -85,7 +93,11 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
       const tail = await readRange(this.group, { prefix: ITEM_PREFIX, start: last?.name });
       const first = last && tail.objects.shift();
       if (first?.version !== last?.version) return false;
-      const commit = planReplacement(tail, Infinity, [...summary, ...tail.objects]);
+      const replaced = [...objects.slice(startIndex), ...tail.objects];
+      const commit = planReplacement({ ...tail, objects: replaced }, replaced.length, [
+        ...summary,
+        ...tail.objects,
+      ]);
       const stored = await commitItems(this.group, commit);
       if (ownership) this.#seenItems.set(ownership, stored.slice(-1));
       return true;
