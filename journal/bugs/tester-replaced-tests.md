@@ -38,3 +38,17 @@ A model tester, which wrote none of the changes, compared each test with its pre
 |---|---|---|
 | `test_pop_does_not_flush_the_pops_of_a_compaction` | Stricter on the result, weaker on atomicity | It requires the refusal and the whole history. But a refusal before any pop did satisfy the old test. The new one accepts that the refused call has removed the newest item, which its caller never receives. |
 | The checker's test of many concurrent calls (524514e0) | As strict on verdicts | It has 81 calls instead of 257, and the same three outcomes. |
+
+## Later replacements
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `erase_removes_text_from_compressed_index_blocks_...` | As strict | Only its precondition permits segments. |
+| `deposed_leader_does_not_revive_three_empty_voters` | As strict on the quorum | It no longer covers unlocated payloads, under three lost disks. |
+| The audit of attached copies | Weaker, within the guarantee | Judged from its description: a corrupt index now also costs the unlocated copies of its node. |
+| `restart_after_outage_stops_idle_shards` | **Weaker** | Judged from its description: QUORUM-77 was closed by changing the promise to eight seconds. |
+| `idle_shard_fails_over_...`, `idle_nodes_fail_over_...` | As strict on the failover | Five rounds must still start idle. Two others may now be awake, so it detects needless wake-ups less well. |
+| `node_that_has_run_in_a_copy_stops_in_the_original` | As strict | The audit skips only the foreign disk. |
+| `classify_holders_decides_...` | Slightly weaker | The test now computes `running` itself, so it no longer covers that derivation. |
+| `init_creates_cluster_from_separate_servers` | As strict | It still compares the cluster ID and the data. |
+| [Those of compression](replaced-tests-compress.md) | As strict, by a sample | Sizes are equal. Two erasure scripts now have their marker only at the start of the value, so they would miss a remaining tail. Most scenarios run without the default of compression. |
