@@ -149,13 +149,17 @@ pub fn create_initial_rows(node: NodeId, genesis: &Genesis) -> WriteBatch {
             _ => {
                 tiermem_shard::initialize(&mut transaction, shard.range.clone());
                 let version = genesis.map.extension.cluster_version;
-                // A founder has no earlier segment to check.
-                let checks = founders.filter(|_| version.supports(Feature::LARGE_MAPS)).map(
-                    |(node, boot)| Command::FinishSegmentCheck { node, boot, damaged: Vec::new() },
-                );
-                for command in [Command::ActivateVersion(version)].into_iter().chain(checks) {
-                    tiermem_shard::apply(&mut transaction, &applied.membership, command)
+                let mut apply_command = |membership: &tiermem_proto::Membership, command| {
+                    tiermem_shard::apply(&mut transaction, membership, command)
                         .expect("every founder supports the version of the genesis");
+                };
+                // With members, the activation would count as an upgrade from cluster version 4.
+                let empty_membership = Default::default();
+                apply_command(&empty_membership, Command::ActivateVersion(version));
+                // A founder has no earlier segment to check.
+                for (node, boot) in founders.filter(|_| version.supports(Feature::LARGE_MAPS)) {
+                    let check = Command::FinishSegmentCheck { node, boot, damaged: Vec::new() };
+                    apply_command(&applied.membership, check);
                 }
             }
         }
