@@ -26,3 +26,6 @@ In the simulation, nine nodes with 180 shards sent 2,896 Raft messages in 4 s wh
 idle count. I expected twice the idle count, and had overlooked that each event loop of a node has its own sentinels.
 
 Sentinels alone did not make 10,000 shards on 300 processes healthy; [the large maps](large-maps.md) have the other causes.
+
+The first version did not become idle on real processes: 60 nodes with 1,997 shards used 3.9% of a core each, against 0.5% before. By reading, a node gained a slow tick whenever it
+became idle, so its followers missed a heartbeat and woke other nodes. Simulated nodes tick together, which hides that. Slow ticks now follow a fixed grid. That change is not measured yet, and has no test.
