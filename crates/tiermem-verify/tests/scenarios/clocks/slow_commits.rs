@@ -85,21 +85,24 @@ fn commit_with_stalled_logs(
         set_namespace_ttl(scenario, ttl_seconds as i64 * SECOND_US).await?;
         let (leader, request) = (scenario.find_leader()?, build_identified_put(scenario, "a")?);
         let breakpoints = ["Log.before_write", "Attachment.before_write"].map(|name| {
-            Vec::from_iter(
-                (0..5).map(|index| scenario.breakpoints.set_on_machine(name, Some(index))),
-            )
+            // A breakpoint suspends one write, and a machine can have several in flight.
+            let machines = (0..5).flat_map(|index| std::iter::repeat_n(Some(index), 32));
+            Vec::from_iter(machines.map(|index| scenario.breakpoints.set_on_machine(name, index)))
         });
         let resume_logs = async {
             sleep_seconds(8).await;
             drop(breakpoints);
         };
         let commit = async {
+            let start_time = tokio::time::Instant::now();
             if crashes_leader {
                 cancel_applied_commit(scenario, leader, &request, true).await?;
                 scenario.client.commit(request.clone()).await?;
             } else {
                 scenario.get_service(leader)?.commit(DEFAULT_TENANT, &request).await?;
             }
+            let duration = start_time.elapsed();
+            ensure!(duration.as_secs() >= 7, "the commit was not stalled: duration={duration:?}");
             anyhow::Ok(())
         };
         tokio::join!(commit, resume_logs).0?;

@@ -63,12 +63,15 @@ fn unstamped_groups_expire_after_a_split_and_after_a_restore() -> Result<()> {
         write_group(scenario, "a").await?;
         write_group(scenario, "b").await?;
         let hit = breakpoint.wait_for_hit().await?;
+        // The child stamps "b" at the dropped breakpoint. No later leader of the parent stamps "a".
+        drop(scenario.breakpoints.set(BEFORE_STAMP));
+        let later_breakpoint = scenario.breakpoints.set(BEFORE_STAMP);
         scenario.split(&build_split_after(NAMESPACE, "a")).await?;
         expect_expiry(scenario, "b", 60).await?;
 
         scenario.cluster.create_backup().await?;
         let clone = scenario.cluster.create_empty_nodes(5, scenario.cluster.archive.fork(0));
-        drop(hit);
+        drop((hit, later_breakpoint));
         clone.restore(api::RestoreRequest { is_clone: true, ..Default::default() }).await?;
         let client = SimulatedClient::new(clone.clone());
         sleep_seconds(40).await;
