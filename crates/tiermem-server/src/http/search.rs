@@ -31,7 +31,7 @@ pub(super) struct SearchRequest {
     /// The exclusive upper bound of `write_time_us`.
     written_before_us: Option<u64>,
     /// 0 selects 10.
-    #[schemars(range(max = 10_000))]
+    #[schemars(range(max = 100_000))]
     limit: u32,
     #[schemars(range(max = 100_000))]
     offset: u32,
