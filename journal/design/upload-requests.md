@@ -46,6 +46,7 @@ Backoffs are multiplied by 0.5 to 1.5. The factor is a hash of the request and o
 These are all requests of the cluster during the wave. They include one latency probe a second from each node, which a node sends until it has 250 samples. The third run counted them, and had 1.36 other requests for each pack.
 
 A node that is uploading now takes those first samples every 9 s, as it does later ones. Its own uploads would distort them.
+Three full waves then had 1.57, 1.66 and 1.41 requests for each pack, at 120, 107 and 164 MB/s. The last had the scaled limits of S3.
 
 On separate machines, every pack was still read back. The client for a bundled archive with credentials had its own builder, which lacked the checksum header.
 All benchmarks had run without credentials. Both clients now share a builder, and `archive_requires_tls_and_its_keys` checks the downloaded bytes.

@@ -107,7 +107,7 @@ on another VM. Seven runs had no warning in any node log, and at most 13 MiB of 
 | 0.65 s | The same | 116; 80; 4 ms | 475; 285 MB/s | 0 |
 | 0.37 s | Wave, at half of its rate | 102; 75; 3 ms | 359; 350 MB/s | 0 |
 
-- A process outside the nodes waits as long as they do, while the CPUs are idle and timers are punctual. So no lock or event loop is the cause.
+- A process outside the nodes waits as long as they do, while the CPUs have idle time and timers are punctual. So no lock or event loop is the cause.
 - In the two traced episodes no request was large, and none was a slow discard. The device paused for 3 to 8 ms before ordinary reads and writes, again and again, and its queue filled.
 - They occur without a wave, without discards and at falling traffic. I infer that the host slows the device. The guest cannot show why.
 - The stall of 2.4 s did not recur, so its cause is inferred from these shorter ones.
@@ -155,3 +155,19 @@ On a healthy disk the uploads cost nothing measurable. In a profile they take 0.
   A threshold above 1.25 times its median of 30 s is now replaced by that median. In a model, the rate then stays at its floor of 50 MiB/s instead of rising to 357.
 - **A quota with short stalls went unnoticed.** With disks capped at 42 MiB/s, recall p99 doubled. In periods of 100 ms, a stall reaches 40 ms only at 1.7 times the quota. Now 10 ms count, if
   background requests have them too while most stay fast, and the limit then derives from the measured traffic. In a model of 120 s, 0.3% of the reads take over 10 ms instead of 2.1%, at 68% of the quota instead of 61%.
+
+## Full runs
+
+Commit 8eb59961, on a third VM; `docs/reference/benchmarks.md` has the table. Ratios were 1.51, 1.23 and 1.01, at 120, 107 and 164 MB/s. The two failed runs each had a device stall of over 100 ms in the wave.
+Between them, f5579644 ran one wave of 4 GB with short quiet periods: recall p99 19.2 ms, commit p99 241 ms, 86 MB/s.
+
+- **The wave does slow this disk.** The probe's read p99 was 5.5 to 9.5 ms in the waves and 0.9 to 4.6 ms outside them, and both long stalls fell into waves. The archive writes only new blocks, which fio showed to be expensive.
+  That probably explains the commit ratios of 3.3 to 7.2. On the first VM, where that p99 stayed near 2 ms, they were 1.1 and 1.7.
+- The congestion limit probably cost the rate gate. These runs did not log it, so I cannot exclude that the new test for a quota made it worse. The earlier release was slower still.
+- The quiet recall p99 is 7.6 ms with a disk read p99 of 0.9 ms, at 5.6 busy vCPUs. Only cheaper turns and compactions lower it.
+
+## What remains
+
+1. Make up for the time that a wave loses to a stall. The limit recovers by 15% a second, or 1.25% after a recurrence, and nothing catches up. Count its decreases in the report.
+2. Spread segment compaction: while it runs at the full rate, it adds 2 ms to recall p99.
+3. `--kill-node` was not measured, the test for a quota ran only against a model, and 5,000 turns/s ran only on a disk that the turns alone saturated.
