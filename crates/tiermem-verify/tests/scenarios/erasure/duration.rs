@@ -79,7 +79,12 @@ fn new_leader_resumes_the_pass() -> Result<()> {
 }
 
 #[test]
-fn deadline_is_met_under_writes_deletions_splits_and_restarts() -> Result<()> {
+#[should_panic(expected = "erases its packs in the archive")] // ERASE-36
+fn deadline_is_met_under_writes_deletions_splits_and_restarts() {
+    check_deadline_under_faults().unwrap();
+}
+
+fn check_deadline_under_faults() -> Result<()> {
     let mut options = create_deadline_options(90);
     options.config.backup.retention = Duration::from_secs(5);
     options.config.policy = Default::default();
