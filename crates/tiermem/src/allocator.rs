@@ -5,12 +5,14 @@
 
 #![allow(unsafe_code)]
 
+mod thread_cache;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 
-use libmimalloc_sys::{mi_malloc, mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
 
-const MAX_SMALL_BYTES: usize = 32 << 10;
+const MAX_SMALL_BYTES: usize = thread_cache::MAX_BYTES;
 
 struct SplitAllocator;
 
@@ -23,54 +25,62 @@ fn is_small(size: usize) -> bool {
     size <= MAX_SMALL_BYTES
 }
 
-/// Every block of mimalloc has this alignment. `MiMalloc` always requests an alignment, which is
-/// slower.
-fn has_natural_alignment(layout: Layout) -> bool {
-    layout.align() <= align_of::<usize>()
+/// The class of the thread cache that serves `layout`, if there is one.
+#[inline]
+fn select_class(layout: Layout) -> Option<usize> {
+    (is_small(layout.size()) && layout.align() <= thread_cache::ALIGNMENT)
+        .then(|| thread_cache::select_class(layout.size()))
 }
 
-// SAFETY: the size of a block selects its allocator, and a caller passes the current size of the
+// SAFETY: the layout of a block selects its allocator, and a caller passes the current layout of the
 // block to every call.
 unsafe impl GlobalAlloc for SplitAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match is_small(layout.size()) {
-            true if has_natural_alignment(layout) => unsafe { mi_malloc(layout.size()).cast() },
-            true => unsafe { MiMalloc.alloc(layout) },
-            false => unsafe { System.alloc(layout) },
+        match select_class(layout) {
+            Some(class) => thread_cache::allocate_block(class),
+            None if is_small(layout.size()) => unsafe { MiMalloc.alloc(layout) },
+            None => unsafe { System.alloc(layout) },
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        match is_small(layout.size()) {
-            true => unsafe { MiMalloc.alloc_zeroed(layout) },
-            false => unsafe { System.alloc_zeroed(layout) },
+        if !is_small(layout.size()) {
+            return unsafe { System.alloc_zeroed(layout) };
         }
+        let block = unsafe { self.alloc(layout) };
+        if !block.is_null() {
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        match is_small(layout.size()) {
-            true => unsafe { MiMalloc.dealloc(block, layout) },
-            false => unsafe { System.dealloc(block, layout) },
+        match select_class(layout) {
+            Some(class) => unsafe { thread_cache::free_block(block, class) },
+            None if is_small(layout.size()) => unsafe { MiMalloc.dealloc(block, layout) },
+            None => unsafe { System.dealloc(block, layout) },
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        match (is_small(layout.size()), is_small(new_size)) {
-            (true, true) => unsafe { MiMalloc.realloc(block, layout, new_size) },
-            (false, false) => unsafe { System.realloc(block, layout, new_size) },
-            _ => unsafe {
-                let new_block =
-                    self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-                if !new_block.is_null() {
-                    new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                    self.dealloc(block, layout);
-                }
-                new_block
-            },
+        let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
+        if !is_small(layout.size()) && !is_small(new_size) {
+            return unsafe { System.realloc(block, layout, new_size) };
+        }
+        if select_class(layout).is_some_and(|class| Some(class) == select_class(new_layout)) {
+            return block;
+        }
+        unsafe {
+            let new_block = self.alloc(new_layout);
+            if !new_block.is_null() {
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                self.dealloc(block, layout);
+            }
+            new_block
         }
     }
 }
@@ -81,6 +91,7 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Keeps freed memory for reuse by any thread. By default it soon returns to the kernel, and each
 /// reuse then stalls a thread in page faults. The resident size stays near its peak.
 pub fn retain_freed_memory() {
+    thread_cache::LIMIT.store(({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("cache=")?.parse().ok()).unwrap_or(0)); *V }) as usize * 1024, std::sync::atomic::Ordering::Relaxed); // SWITCH
     // SAFETY: the option exists, and the caller has not started another thread.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, -1) };
     #[cfg(all(target_os = "linux", target_env = "gnu"))]

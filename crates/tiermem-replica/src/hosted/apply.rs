@@ -14,8 +14,11 @@ use super::HostedReplica;
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::layout::MAP_KEY;
 
-/// Bounds the time for which applying blocks the event loop.
-const MAX_DEFERRED_COMMANDS: usize = 32;
+/// A follower with this many deferred commands applies them all, because its steps do not keep up.
+const MAX_DEFERRED_COMMANDS: usize = 64;
+/// One step of a follower ends with the command that reaches this size. That is about five commits,
+/// which delay a read by 0.2 ms.
+const STEP_BYTES: usize = 1 << 10;
 
 /// A committed split. The index has the writes of all earlier entries.
 pub(crate) struct CommittedSplit {
@@ -40,16 +43,39 @@ impl HostedReplica {
         self.shard.halt.lock().cause = None;
     }
 
+    /// Whether the deferral of any commands has ended, so that the replica needs another step.
+    pub fn has_due_commands(&self) -> bool {
+        !self.deferred_commands.is_empty() && Instant::now() >= self.next_apply_time
+    }
+
+    /// Returns how many of the deferred commands to apply now, or `None` to defer all entries.
+    ///
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
-    /// they are applied together. A change of the members or a split ends the wait. Each replica has
-    /// its own deadline, because all batches together would stall the reads of the node.
-    fn can_defer_commands(&self, host: &ReplicaHost) -> bool {
-        !self.replica.is_leader()
-            && self.led_term.is_none()
-            && Instant::now() < self.next_apply_time
-            && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
-            && self.replica.applied().membership == self.row.applied.membership
-            && !host.member.get_map().split_requests.contains_key(&self.shard.id)
+    /// they are applied together. A change of the members or a split ends the wait. Otherwise they are
+    /// applied in steps, one for each `has_step_budget`, so that they do not stall the reads of the node.
+    fn count_due_commands(&self, host: &ReplicaHost, has_step_budget: &mut bool) -> Option<usize> {
+        let (applied, commands) = (self.replica.applied(), &self.deferred_commands);
+        if applied.index == self.row.applied.index {
+            return None;
+        }
+        let is_urgent = self.replica.is_leader()
+            || self.led_term.is_some()
+            || commands.len() >= MAX_DEFERRED_COMMANDS
+            || ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("step=")?.parse().ok()).unwrap_or(0)); *V }) == 0 && (commands.len() >= 32 || Instant::now() >= self.next_apply_time) // SWITCH
+            || applied.membership != self.row.applied.membership
+            || host.member.get_map().split_requests.contains_key(&self.shard.id);
+        if is_urgent {
+            return Some(commands.len());
+        }
+        if Instant::now() < self.next_apply_time || !std::mem::take(has_step_budget) {
+            return None;
+        }
+        let mut total_bytes = 0;
+        let last_index = commands.iter().position(|command| {
+            total_bytes += command.data.len();
+            total_bytes >= STEP_BYTES
+        });
+        Some(last_index.map_or(commands.len(), |index| index + 1))
     }
 
     /// Applies `commands`, publishes the new state, and answers the callers that waited for it.
@@ -58,17 +84,17 @@ impl HostedReplica {
         &mut self,
         host: &ReplicaHost,
         commands: Vec<CommittedCommand>,
+        has_step_budget: &mut bool,
     ) -> Result<Option<CommittedSplit>> {
         self.deferred_commands.extend(commands);
-        if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands(host)
-        {
-            self.next_apply_time = Instant::now() + TICK_INTERVAL;
+        if let Some(due_count) = self.count_due_commands(host, has_step_budget) {
             let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &host.member.environment.index;
             let rows = self.row.layers.open(index.snapshot());
             let mut transaction = Transaction::new(&rows);
             let (outcomes, split) = catch_violation(|| {
-                apply_commands(host, &*self.observer, self.shard.id, &mut transaction, &commands)
+                let due_commands = &commands[..due_count];
+                apply_commands(host, &*self.observer, self.shard.id, &mut transaction, due_commands)
             })
             .inspect_err(|_| self.shard.halt.lock().commands = commands.clone())?;
             self.deferred_commands = commands.split_off(outcomes.len());
@@ -80,7 +106,13 @@ impl HostedReplica {
                 }
             }
             match (&split, &commands[..]) {
-                (None, _) => self.row.applied = self.replica.applied().clone(),
+                (None, [.., last]) if !self.deferred_commands.is_empty() => {
+                    self.row.applied = locate_command(last);
+                }
+                (None, _) => {
+                    self.row.applied = self.replica.applied().clone();
+                    self.next_apply_time = Instant::now() + TICK_INTERVAL;
+                }
                 (Some(_), [.., previous, _]) => self.row.applied = locate_command(previous),
                 (Some(_), _) => {}
             }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ffi::{c_long, c_ulong};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::ReadWriteFlags;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::runtime::{self, Handle};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -72,43 +73,68 @@ struct Request {
 
 struct Context {
     id: c_ulong,
-    /// The kernel increments it for each completion.
-    event_descriptor: OwnedFd,
     /// The requests in flight, by the address of their buffer.
     requests: Mutex<BTreeMap<u64, Request>>,
 }
 
-/// An AIO context, and the task that collects its completions.
-pub(super) struct AioQueue {
-    context: Arc<Context>,
-    _completion_task: AbortOnDropHandle<()>,
+/// A task that collects completions on one runtime. With one for each runtime, a completion wakes only
+/// a thread that can continue its request.
+struct Collector {
+    runtime_id: runtime::Id,
+    /// The kernel increments it for each completed request of the runtime.
+    event_descriptor: OwnedFd,
+    _task: AbortOnDropHandle<()>,
 }
 
-impl AioQueue {
-    /// Creates a queue for `depth` requests in flight, which works as long as the current runtime. Fails
-    /// where the kernel lacks or forbids AIO. All processes share the limit `fs.aio-max-nr`, 65,536.
-    pub fn create(depth: c_long) -> io::Result<Self> {
-        let runtime = tokio::runtime::Handle::try_current().map_err(io::Error::other)?;
+impl Collector {
+    fn spawn(runtime: &Handle, context: Arc<Context>) -> io::Result<Self> {
         let event_descriptor = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
         let polled_descriptor = event_descriptor.as_fd().try_clone_to_owned()?;
         // SAFETY: the `AsyncFd` owns the descriptor.
         let readiness =
             unsafe { AsyncFd::register_with_interest(polled_descriptor, Interest::READABLE) }?;
+        let task = runtime.spawn(async move {
+            // Each increment is an edge for epoll, so the 64-bit counter is never read or reset.
+            while let Ok(mut guard) = readiness.readable().await {
+                guard.clear_ready();
+                while context.collect_completions() == EVENT_BATCH_LENGTH {}
+            }
+        });
+        Ok(Self { runtime_id: runtime.id(), event_descriptor, _task: AbortOnDropHandle::new(task) })
+    }
+}
+
+/// An AIO context, and the tasks that collect its completions.
+pub(super) struct AioQueue {
+    context: Arc<Context>,
+    collectors: Mutex<Vec<Collector>>,
+}
+
+impl AioQueue {
+    /// Creates a queue for `depth` requests in flight. Fails where the kernel lacks or forbids AIO. All
+    /// processes share the limit `fs.aio-max-nr`, 65,536.
+    pub fn create(depth: c_long) -> io::Result<Self> {
         let mut id: c_ulong = 0;
         // SAFETY: `id` is a writable `aio_context_t`.
         if unsafe { libc::syscall(libc::SYS_io_setup, depth, &raw mut id) } != 0 {
             return Err(io::Error::last_os_error());
         }
-        let context = Arc::new(Context { id, event_descriptor, requests: Mutex::default() });
-        let task_context = context.clone();
-        let task = runtime.spawn(async move {
-            // Each increment is an edge for epoll, so the 64-bit counter is never read or reset.
-            while let Ok(mut guard) = readiness.readable().await {
-                guard.clear_ready();
-                while task_context.collect_completions() == EVENT_BATCH_LENGTH {}
-            }
-        });
-        Ok(Self { context, _completion_task: AbortOnDropHandle::new(task) })
+        let context = Arc::new(Context { id, requests: Mutex::default() });
+        if ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("aio=")?.parse().ok()).unwrap_or(0)); *V }) == 0 { return Ok(Self { collectors: Mutex::new(vec![Collector::spawn(&Handle::current(), context.clone())?]), context }); } // SWITCH
+        Ok(Self { context, collectors: Mutex::default() })
+    }
+
+    /// Returns the descriptor that wakes the collector of the current runtime, which it starts if necessary.
+    fn get_event_descriptor(&self) -> io::Result<RawFd> {
+        let (runtime, mut collectors) = (Handle::current(), self.collectors.lock());
+        if ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("aio=")?.parse().ok()).unwrap_or(0)); *V }) == 0 { return Ok(collectors[0].event_descriptor.as_raw_fd()); } // SWITCH
+        if let Some(collector) = collectors.iter().find(|known| known.runtime_id == runtime.id()) {
+            return Ok(collector.event_descriptor.as_raw_fd());
+        }
+        let collector = Collector::spawn(&runtime, self.context.clone())?;
+        let event_descriptor = collector.event_descriptor.as_raw_fd();
+        collectors.push(collector);
+        Ok(event_descriptor)
     }
 
     /// Blocks until no request is in flight.
@@ -148,7 +174,8 @@ impl AioQueue {
         offset: u64,
         mut buffer: AlignedBuffer,
     ) -> io::Result<Option<AlignedBuffer>> {
-        let Context { id, event_descriptor, requests } = &*self.context;
+        let Ok(event_descriptor) = self.get_event_descriptor() else { return Ok(None) };
+        let Context { id, requests } = &*self.context;
         let address = buffer.as_mut_ptr().expose_provenance() as u64;
         let mut block = ControlBlock {
             request_key: address,
@@ -159,7 +186,7 @@ impl AioQueue {
             length: buffer.len() as u64,
             offset,
             flags: IOCB_FLAG_RESFD,
-            event_descriptor: event_descriptor.as_raw_fd(),
+            event_descriptor,
             ..ControlBlock::default()
         };
 

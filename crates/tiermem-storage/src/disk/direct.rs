@@ -51,8 +51,7 @@ pub struct DirectDisk {
 }
 
 impl DirectDisk {
-    /// Opens `directory`, and creates it durably if it is absent. This call blocks. The disk must
-    /// not be used after the end of the current runtime, which collects its AIO completions.
+    /// Opens `directory`, and creates it durably if it is absent. This call blocks.
     pub fn open(directory: &Path) -> Result<Self> {
         Self::open_with(directory, SEGMENT_SETTINGS)
     }

@@ -14,6 +14,8 @@ use tokio::io::{AsyncWrite, WriteHalf};
 
 /// The buffer takes no further frame from this size on.
 pub(super) const BUFFER_BYTES: usize = 256 << 10;
+/// A sender encodes a frame of up to this size directly into the buffer. It covers a batch of appends.
+pub(super) const MAX_DIRECT_FRAME_BYTES: usize = 2 << 20;
 /// The capacity that stays after a larger frame. It covers a full buffer and one payload.
 const MAX_RETAINED_BYTES: usize = 4 << 20;
 

@@ -20,7 +20,7 @@ use super::connection::{
     CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, exchange_handshake,
     measure_frame, run_connection,
 };
-use super::frame_writer::{BUFFER_BYTES, WriterSlot};
+use super::frame_writer::{MAX_DIRECT_FRAME_BYTES, WriterSlot};
 use super::liveness::Role;
 use super::{Protocol, TransportError, TransportFailure};
 use crate::messages::Lane;
@@ -59,12 +59,13 @@ impl<P: Protocol> Link<P> {
         let _ = self.queue.send(Outgoing::Frame { frame, call, reservation, _registration });
     }
 
-    /// Writes `frame` on the calling thread, unless it is large or an earlier frame is unwritten.
+    /// Writes `frame` on the calling thread, unless it is large or the connection has a backlog.
     fn try_write_frame(&self, frame: &impl Serialize, frame_bytes: usize) -> bool {
         let mut slot = self.writer_slot.lock();
         let writer = slot.as_mut().filter(|writer| {
-            frame_bytes <= BUFFER_BYTES
-                && writer.is_empty()
+            frame_bytes <= MAX_DIRECT_FRAME_BYTES
+                && !writer.is_full()
+                && (({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("direct=")?.parse().ok()).unwrap_or(0)); *V }) > 0 || frame_bytes <= 256 << 10 && writer.is_empty()) // SWITCH
                 && Arc::strong_count(&self.queued_frames) == 1
         });
         writer.map(|writer| writer.write_frame(frame, frame_bytes)).is_some()
