@@ -32,7 +32,7 @@ pub(crate) async fn run_event_loop(
             replicas.serve_requests().await?;
             set = replicas.lock_set(index).await;
         }
-        let (is_idle, has_output) = (set.is_idle(), !set.changed.is_empty());
+        let (is_idle, has_output) = (set.is_idle(), set.has_pending_work());
         let hedge_timer = OptionFuture::from(set.get_hedge_time().map(sleep_until));
         drop(set);
         // A loop that does not wait must let the woken tasks run, which also enlarges its next batch.

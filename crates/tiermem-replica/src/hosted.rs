@@ -52,8 +52,8 @@ pub(crate) struct HostedReplica {
     deferred_commands: Vec<CommittedCommand>,
     /// Until then a follower defers its commands.
     next_apply_time: Instant,
-    pub queued_proposals: Vec<(tiermem_consensus::Proposal, Reply<Outcome>)>,
-    pub proposals: Waiters<Outcome>,
+    queued_proposals: Vec<(tiermem_consensus::Proposal, Reply<Outcome>)>,
+    proposals: Waiters<Outcome>,
     /// The outcomes of applied commands whose state has not been published yet.
     replies: Vec<(Reply<Outcome>, Result<Outcome, Error>)>,
     reads: Waiters<ShardSnapshot>,

@@ -1,6 +1,7 @@
 //! The replicas of one event loop. Each round takes all waiting inputs, and produces one log write and
 //! one message batch for each peer.
 
+mod apply_steps;
 mod halt;
 mod ticks;
 
@@ -44,9 +45,7 @@ pub(crate) struct ReplicaSet {
     /// When the requests of each replica that waits for a quorum are late.
     hedge_times: BTreeMap<ShardId, Instant>,
     outgoing: BTreeMap<NodeId, Vec<(ShardId, Envelope)>>,
-    /// Whether a follower may still apply a step of its deferred commands in this round.
-    has_step_budget: bool,
-    held: BTreeSet<ShardId>, hold_end: Option<Instant>, is_held: bool, last_batch: Vec<(ShardId, u64)>, // SWITCH
+    apply_steps: apply_steps::ApplySteps,
     pub log_batch: LogBatch,
     pub log_writer: LogWriter,
     /// The set takes no input or tick until the lifecycle has completed these.
@@ -69,8 +68,7 @@ impl ReplicaSet {
             changed: BTreeSet::new(),
             hedge_times: BTreeMap::new(),
             outgoing: BTreeMap::new(),
-            has_step_budget: false,
-            held: BTreeSet::new(), hold_end: None, is_held: false, last_batch: Vec::new(), // SWITCH
+            apply_steps: Default::default(),
             log_batch: LogBatch::default(),
             suspended_outputs: Vec::new(),
             lifecycle_requests: Vec::new(),
@@ -105,9 +103,13 @@ impl ReplicaSet {
         !self.suspended_outputs.is_empty() || !self.lifecycle_requests.is_empty()
     }
 
+    /// Whether the next round has work without an input.
+    pub fn has_pending_work(&self) -> bool {
+        !self.changed.is_empty() || self.apply_steps.has_queued_followers()
+    }
+
     /// When the next round must run, even without an input.
     pub fn get_hedge_time(&self) -> Option<Instant> {
-        if !self.held.is_empty() { return self.hedge_times.values().copied().chain(self.hold_end).min(); } // SWITCH
         self.hedge_times.values().min().copied()
     }
 
@@ -119,14 +121,12 @@ impl ReplicaSet {
     ) -> Result<()> {
         assert!(self.suspended_outputs.is_empty(), "a round began before the end of an output");
         self.is_poisoned = true;
-        self.has_step_budget = true;
+        self.changed.extend(self.apply_steps.begin_round());
         self.run_ticks(tick_count);
         for (id, input) in inputs {
             self.handle_input(id, input)?;
         }
-        let update = |s: &mut Self| { s.last_batch.retain(|(id, index)| s.replicas.get(id).is_some_and(|h| h.row.applied.index < *index)); s.is_held = !s.last_batch.is_empty() && s.hold_end.is_some_and(|t| Instant::now() < t); if !s.is_held { s.changed.append(&mut s.held); } }; update(self); // SWITCH
         self.process_changed_replicas()?;
-        update(self); // SWITCH
         self.hedge_late_requests();
         self.is_poisoned = false;
         Ok(())
@@ -261,9 +261,7 @@ impl ReplicaSet {
         let Some(hosted) = self.replicas.get_mut(&id).filter(|hosted| !hosted.is_halted()) else {
             return Ok(None);
         };
-        let pace = ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("pace=")?.parse().ok()).unwrap_or(0)); *V }); let kept = if self.is_held && !hosted.queued_proposals.is_empty() { self.held.insert(id); std::mem::take(&mut hosted.queued_proposals) } else { Vec::new() }; let has = !hosted.queued_proposals.is_empty(); // SWITCH
         hosted.submit_proposals(&self.host);
-        hosted.queued_proposals.extend(kept); if has && pace > 0 { self.hold_end = Some(Instant::now() + std::time::Duration::from_micros(pace)); self.last_batch.push((id, hosted.proposals.get_last())); } // SWITCH
         let output = hosted.replica.poll().map_err(Into::into).and_then(|mut output| {
             if let Some(write) = output.attachment_write.take() {
                 hosted.attachments.start_write(
@@ -295,7 +293,7 @@ impl ReplicaSet {
     ) -> Result<Option<SuspendedOutput>> {
         let hosted = self.replicas.get_mut(&id).expect("the replica has just been polled");
         let commands = std::mem::take(&mut output.commands);
-        let result = hosted.apply(&self.host, commands, &mut self.has_step_budget);
+        let result = hosted.apply(&self.host, commands, || self.apply_steps.take_step(id));
         let Some(split) = self.halt_on_violation(id, result)? else { return Ok(None) };
         if split.is_some() {
             return Ok(Some(SuspendedOutput { id, split, output }));
@@ -306,7 +304,10 @@ impl ReplicaSet {
             Some(time) => self.hedge_times.insert(id, time),
             None => self.hedge_times.remove(&id),
         };
-        if hosted.replica.has_output() || hosted.has_due_commands() {
+        if hosted.has_due_entries() {
+            self.apply_steps.queue_follower(id);
+        }
+        if hosted.replica.has_output() {
             self.changed.insert(id);
         }
         let is_suspended = output.removal.is_some() || output.snapshot_source.is_some();

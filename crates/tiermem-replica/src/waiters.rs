@@ -47,7 +47,6 @@ impl<T> Waiters<T> {
         Some(waiter.reply)
     }
 
-    pub fn get_last(&self) -> u64 { self.queue.back().map_or(0, |w| w.position) } // SWITCH
     pub fn remove_expired(&mut self, tick: u64) {
         while self.queue.pop_front_if(|w| tick - w.start_tick > MAX_WAIT_TICKS).is_some() {}
     }

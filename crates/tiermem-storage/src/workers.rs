@@ -52,7 +52,7 @@ impl Load {
     fn record_poll(&self, start_ns: u64, end_ns: u64) {
         let is_stalled = end_ns - start_ns >= STALL_DURATION.as_nanos() as u64
             && STALL_LIMIT.record_poll(&self.stall_bucket, start_ns, end_ns);
-        if (TimeLimit { percent: ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("busy=")?.parse().ok()).unwrap_or(50)); *V }), burst: BUSY_LIMIT.burst }).record_poll(&self.busy_bucket, start_ns, end_ns) || is_stalled {
+        if BUSY_LIMIT.record_poll(&self.busy_bucket, start_ns, end_ns) || is_stalled {
             let end_time_ns = end_ns + POOL_DURATION.as_nanos() as u64;
             self.pool_end_time_ns.store(end_time_ns, Ordering::Relaxed);
         }
@@ -102,7 +102,6 @@ impl Pool {
     }
 }
 
-#[allow(unsafe_code)] fn shorten_time_slice() { thread_local!(static DONE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) }); let us = ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("slice=")?.parse().ok()).unwrap_or(0)); *V }); if us == 0 || DONE.replace(true) { return; } let a = libc::sched_attr { size: size_of::<libc::sched_attr>() as u32, sched_policy: 0, sched_flags: 1, sched_nice: 0, sched_priority: 0, sched_runtime: us * 1000, sched_deadline: 0, sched_period: 0 }; unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const a, 0) }; } // SWITCH
 /// Stops the pool when the primary runtime drops its tasks. After that, its timers panic if polled.
 struct PoolGuard {
     pool: Arc<Pool>,
@@ -135,7 +134,6 @@ impl Workers {
     /// `thread_count` above 1, it starts a pool of that size.
     pub fn start(thread_count: NonZero<usize>) -> std::io::Result<Self> {
         let primary = Handle::current();
-        shorten_time_slice(); // SWITCH
         if thread_count.get() == 1 {
             return Ok(Self { primary, pool: None });
         }
@@ -144,7 +142,6 @@ impl Workers {
             .max_blocking_threads(Self::MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
             .thread_name("worker")
-            .on_thread_unpark(shorten_time_slice) // SWITCH
             .build()?;
         let pool = Arc::new(Pool {
             primary: primary.clone(),

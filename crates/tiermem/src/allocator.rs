@@ -91,7 +91,6 @@ const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Keeps freed memory for reuse by any thread. By default it soon returns to the kernel, and each
 /// reuse then stalls a thread in page faults. The resident size stays near its peak.
 pub fn retain_freed_memory() {
-    thread_cache::LIMIT.store(({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("cache=")?.parse().ok()).unwrap_or(0)); *V }) as usize * 1024, std::sync::atomic::Ordering::Relaxed); // SWITCH
     // SAFETY: the option exists, and the caller has not started another thread.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, -1) };
     #[cfg(all(target_os = "linux", target_env = "gnu"))]

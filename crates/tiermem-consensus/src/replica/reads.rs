@@ -98,7 +98,7 @@ impl Replica {
     fn send_read_heartbeats(&mut self, is_narrow: bool) {
         let first_index = self.raw.raft.msgs.len();
         self.raw.ping();
-        if is_narrow && let Some(preferred) = self.list_ready_voters().get(..NARROW_PEER_COUNT - ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("two=")?.parse().ok()).unwrap_or(0)); *V }) as usize) {
+        if is_narrow && let Some(preferred) = self.list_ready_voters().get(..NARROW_PEER_COUNT) {
             let is_omitted =
                 |message: &mut Message| !preferred.contains(&NodeId(message.to as u32));
             self.raw.raft.msgs.extract_if(first_index.., is_omitted).for_each(drop);

@@ -16,8 +16,7 @@ use crate::layout::MAP_KEY;
 
 /// A follower with this many deferred commands applies them all, because its steps do not keep up.
 const MAX_DEFERRED_COMMANDS: usize = 64;
-/// One step of a follower ends with the command that reaches this size. That is about five commits,
-/// which delay a read by 0.2 ms.
+/// One step of a follower ends with the command that reaches this size. That is a few commits.
 const STEP_BYTES: usize = 1 << 10;
 
 /// A committed split. The index has the writes of all earlier entries.
@@ -43,17 +42,22 @@ impl HostedReplica {
         self.shard.halt.lock().cause = None;
     }
 
-    /// Whether the deferral of any commands has ended, so that the replica needs another step.
-    pub fn has_due_commands(&self) -> bool {
-        !self.deferred_commands.is_empty() && Instant::now() >= self.next_apply_time
+    /// Whether the deferral of any entries has ended, so that the replica needs another step.
+    pub fn has_due_entries(&self) -> bool {
+        self.replica.applied().index != self.row.applied.index
+            && Instant::now() >= self.next_apply_time
     }
 
     /// Returns how many of the deferred commands to apply now, or `None` to defer all entries.
     ///
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
     /// they are applied together. A change of the members or a split ends the wait. Otherwise they are
-    /// applied in steps, one for each `has_step_budget`, so that they do not stall the reads of the node.
-    fn count_due_commands(&self, host: &ReplicaHost, has_step_budget: &mut bool) -> Option<usize> {
+    /// applied in steps, which `take_step` grants, so that they do not stall the reads of the node.
+    fn count_due_commands(
+        &self,
+        host: &ReplicaHost,
+        take_step: impl FnOnce() -> bool,
+    ) -> Option<usize> {
         let (applied, commands) = (self.replica.applied(), &self.deferred_commands);
         if applied.index == self.row.applied.index {
             return None;
@@ -61,13 +65,12 @@ impl HostedReplica {
         let is_urgent = self.replica.is_leader()
             || self.led_term.is_some()
             || commands.len() >= MAX_DEFERRED_COMMANDS
-            || ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("step=")?.parse().ok()).unwrap_or(0)); *V }) == 0 && (commands.len() >= 32 || Instant::now() >= self.next_apply_time) // SWITCH
             || applied.membership != self.row.applied.membership
             || host.member.get_map().split_requests.contains_key(&self.shard.id);
         if is_urgent {
             return Some(commands.len());
         }
-        if Instant::now() < self.next_apply_time || !std::mem::take(has_step_budget) {
+        if Instant::now() < self.next_apply_time || !take_step() {
             return None;
         }
         let mut total_bytes = 0;
@@ -84,10 +87,10 @@ impl HostedReplica {
         &mut self,
         host: &ReplicaHost,
         commands: Vec<CommittedCommand>,
-        has_step_budget: &mut bool,
+        take_step: impl FnOnce() -> bool,
     ) -> Result<Option<CommittedSplit>> {
         self.deferred_commands.extend(commands);
-        if let Some(due_count) = self.count_due_commands(host, has_step_budget) {
+        if let Some(due_count) = self.count_due_commands(host, take_step) {
             let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &host.member.environment.index;
             let rows = self.row.layers.open(index.snapshot());

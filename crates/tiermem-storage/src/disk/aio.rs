@@ -120,14 +120,12 @@ impl AioQueue {
             return Err(io::Error::last_os_error());
         }
         let context = Arc::new(Context { id, requests: Mutex::default() });
-        if ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("aio=")?.parse().ok()).unwrap_or(0)); *V }) == 0 { return Ok(Self { collectors: Mutex::new(vec![Collector::spawn(&Handle::current(), context.clone())?]), context }); } // SWITCH
         Ok(Self { context, collectors: Mutex::default() })
     }
 
     /// Returns the descriptor that wakes the collector of the current runtime, which it starts if necessary.
     fn get_event_descriptor(&self) -> io::Result<RawFd> {
         let (runtime, mut collectors) = (Handle::current(), self.collectors.lock());
-        if ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("aio=")?.parse().ok()).unwrap_or(0)); *V }) == 0 { return Ok(collectors[0].event_descriptor.as_raw_fd()); } // SWITCH
         if let Some(collector) = collectors.iter().find(|known| known.runtime_id == runtime.id()) {
             return Ok(collector.event_descriptor.as_raw_fd());
         }

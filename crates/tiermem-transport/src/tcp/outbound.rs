@@ -65,7 +65,6 @@ impl<P: Protocol> Link<P> {
         let writer = slot.as_mut().filter(|writer| {
             frame_bytes <= MAX_DIRECT_FRAME_BYTES
                 && !writer.is_full()
-                && (({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("PATH_SWITCHES").unwrap_or_default().split(',').find_map(|s| s.strip_prefix("direct=")?.parse().ok()).unwrap_or(0)); *V }) > 0 || frame_bytes <= 256 << 10 && writer.is_empty()) // SWITCH
                 && Arc::strong_count(&self.queued_frames) == 1
         });
         writer.map(|writer| writer.write_frame(frame, frame_bytes)).is_some()

@@ -56,7 +56,6 @@ impl BlockStack {
     #[inline]
     unsafe fn push_block(&self, block: *mut u8, block_bytes: usize) -> bool {
         let total_bytes = self.total_bytes.get() + block_bytes;
-        if total_bytes > LIMIT.load(std::sync::atomic::Ordering::Relaxed) { return false; } // SWITCH
         if total_bytes > MAX_STACK_BYTES {
             return false;
         }
@@ -66,7 +65,6 @@ impl BlockStack {
         true
     }
 }
-pub static LIMIT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0); // SWITCH
 
 struct ThreadCache([BlockStack; CLASS_COUNT]);
 
