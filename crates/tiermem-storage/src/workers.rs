@@ -15,10 +15,17 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Beyond this utilization, requests would queue on one thread.
-const BUSY_LIMIT: TimeLimit = TimeLimit { percent: 50, burst: Duration::from_millis(20) };
-/// A poll of this length delays every request that arrives meanwhile.
-const STALL_DURATION: Duration = Duration::from_millis(3);
+/// Beyond this utilization, requests would queue on one thread. Below it, the thread keeps up
+/// with larger batches. See `journal/design/turn-cpu-time.md`.
+const BUSY_LIMIT: TimeLimit = TimeLimit { percent: 85, burst: Duration::from_millis(20) };
+/// Replaces `BUSY_LIMIT` on the pool. Tasks that return to an overloaded thread thus have only the
+/// difference of the two bursts until they leave it again.
+const RETURN_LIMIT: TimeLimit = TimeLimit { burst: Duration::from_millis(15), ..BUSY_LIMIT };
+/// The tasks stay on the pool above this utilization. The same requests take a third longer there.
+const POOL_LIMIT: TimeLimit = TimeLimit { percent: 120, burst: Duration::from_millis(50) };
+/// A poll of this length delays every request that arrives meanwhile. On a busy machine, the kernel
+/// alone suspends a poll for 4 ms, which a pool would make more frequent.
+const STALL_DURATION: Duration = Duration::from_millis(10);
 /// Beyond this share of the time, such polls would set the p99 of requests.
 const STALL_LIMIT: TimeLimit = TimeLimit { percent: 2, burst: Duration::from_millis(40) };
 /// The tasks stay on the pool for this long after a limit was last exceeded.
@@ -44,6 +51,7 @@ impl TimeLimit {
 #[derive(Debug, Default)]
 struct Load {
     busy_bucket: AtomicU64,
+    pool_bucket: AtomicU64,
     stall_bucket: AtomicU64,
     pool_end_time_ns: AtomicU64,
 }
@@ -52,7 +60,13 @@ impl Load {
     fn record_poll(&self, start_ns: u64, end_ns: u64) {
         let is_stalled = end_ns - start_ns >= STALL_DURATION.as_nanos() as u64
             && STALL_LIMIT.record_poll(&self.stall_bucket, start_ns, end_ns);
-        if BUSY_LIMIT.record_poll(&self.busy_bucket, start_ns, end_ns) || is_stalled {
+        let is_busy = if self.needs_pool(start_ns) {
+            RETURN_LIMIT.record_poll(&self.busy_bucket, start_ns, end_ns);
+            POOL_LIMIT.record_poll(&self.pool_bucket, start_ns, end_ns)
+        } else {
+            BUSY_LIMIT.record_poll(&self.busy_bucket, start_ns, end_ns)
+        };
+        if is_busy || is_stalled {
             let end_time_ns = end_ns + POOL_DURATION.as_nanos() as u64;
             self.pool_end_time_ns.store(end_time_ns, Ordering::Relaxed);
         }
@@ -189,10 +203,33 @@ mod tests {
 
     #[test]
     fn high_utilization_or_frequent_stalls_need_the_pool() {
-        assert!(!needs_pool(40, 100));
-        assert!(needs_pool(60, 100));
+        assert!(!needs_pool(80, 100));
+        assert!(needs_pool(150, 100));
         assert!(!needs_pool(10_000, 1_000_000));
         assert!(needs_pool(10_000, 200_000));
+    }
+
+    #[test]
+    fn tasks_leave_the_pool_unless_one_thread_is_still_overloaded() {
+        // (name, utilization of one thread, utilization of the pool, expected percent of time on the pool)
+        let cases = [
+            ("one thread suffices", 70, 105, 0..=0),
+            ("one thread is overloaded", 100, 105, 97..=99),
+            ("the pool is busy", 100, 150, 100..=100),
+        ];
+        for (case_name, thread_percent, pool_percent, expected) in cases {
+            let (load, mut pool_time_ms) = (Load::default(), 0);
+            // A peak of one second starts the pool, and the last ten seconds count.
+            for time_ms in 0..15_000 {
+                let start_ns = time_ms * 1_000_000;
+                let is_on_pool = load.needs_pool(start_ns);
+                let percent = if is_on_pool { pool_percent } else { thread_percent };
+                let percent = if time_ms < 1000 { 200 } else { percent };
+                load.record_poll(start_ns, start_ns + percent * 10_000);
+                pool_time_ms += u64::from(is_on_pool && time_ms >= 5000);
+            }
+            assert!(expected.contains(&(pool_time_ms / 100)), "{case_name}: {pool_time_ms} ms");
+        }
     }
 
     #[tokio::test]
