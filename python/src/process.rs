@@ -2,10 +2,7 @@
 
 use pyo3::prelude::*;
 use tiermem_client::locks::Mutex;
-use tokio::runtime::{Builder, Runtime};
-
-/// The threads only move bytes, and each further thread adds wake-ups to small calls.
-const WORKER_THREAD_COUNT: usize = 2;
+use tokio::runtime::{Builder, Handle};
 
 /// A value that only the process that created it may use. A forked child leaks it, because its
 /// destructor could wait for a lock that a thread of the parent held.
@@ -39,18 +36,18 @@ impl<T> Drop for ProcessLocal<T> {
 }
 
 /// Returns the runtime of this process. Holding the GIL excludes a concurrent `os.fork`.
-pub fn get_runtime(_: Python<'_>) -> PyResult<&'static Runtime> {
-    static RUNTIME: Mutex<Option<ProcessLocal<&'static Runtime>>> = Mutex::new(None);
-    let mut slot = RUNTIME.lock();
-    if let Some(runtime) = slot.as_ref().and_then(ProcessLocal::get) {
-        return Ok(runtime);
+///
+/// It has one thread, which only moves bytes. A second would double the context switches of a small call.
+pub fn get_runtime(_: Python<'_>) -> PyResult<&'static Handle> {
+    static HANDLE: Mutex<Option<ProcessLocal<&'static Handle>>> = Mutex::new(None);
+    let mut slot = HANDLE.lock();
+    if let Some(handle) = slot.as_ref().and_then(ProcessLocal::get) {
+        return Ok(handle);
     }
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(WORKER_THREAD_COUNT)
-        .thread_name("tiermem")
-        .enable_all()
-        .build()?;
-    let runtime = Box::leak(Box::new(runtime));
-    *slot = Some(ProcessLocal::new(runtime));
-    Ok(runtime)
+    let runtime = Builder::new_current_thread().thread_name("tiermem").enable_all().build()?;
+    let handle = Box::leak(Box::new(runtime.handle().clone()));
+    let run_tasks = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("tiermem".into()).spawn(run_tasks)?;
+    *slot = Some(ProcessLocal::new(handle));
+    Ok(handle)
 }
