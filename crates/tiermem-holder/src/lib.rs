@@ -43,10 +43,10 @@ pub fn start_holder(store: &Arc<PayloadStore>) {
     pins::register_calls(store);
     replicate::register_calls(store);
     let tasks = &store.member.tasks;
-    tasks.spawn(check::run_restart_check(store.clone()));
-    tasks.spawn(check::run_scrub(store.clone()));
-    tasks.spawn(scrub::run_metadata_scrub(store.clone()));
-    tasks.spawn(erasure::run(store.clone()));
+    tasks.spawn_background(check::run_restart_check(store.clone()));
+    tasks.spawn_background(check::run_scrub(store.clone()));
+    tasks.spawn_background(scrub::run_metadata_scrub(store.clone()));
+    tasks.spawn_background(erasure::run(store.clone()));
     tasks.spawn(devices::run_device_checks(store.clone()));
-    tasks.spawn(reclaim::run(store.clone()));
+    tasks.spawn_background(reclaim::run(store.clone()));
 }

@@ -111,7 +111,7 @@ impl Reconciler {
         };
         match task.is_background() {
             true => tasks.spawn_background(run),
-            false => tasks.spawn(run),
+            false => tasks.spawn(tiermem_storage::experiment::observe(run, format!("{task:?}"))),
         }
     }
 }

@@ -9,6 +9,7 @@ mod coalesce;
 pub mod disk;
 pub mod dram;
 mod error;
+pub mod experiment;
 mod failure;
 pub mod index;
 pub mod log;

@@ -32,6 +32,13 @@ use pacer::Pacer;
 
 /// The largest background request. A foreground request waits behind at most one.
 pub const CHUNK_BYTES: u64 = 256 << 10;
+/// The bytes that one truncation frees. A foreground request waits behind their discard.
+pub(crate) const DELETION_STEP_BYTES: u64 = 1 << 20;
+/// A wave frees two bytes for each that it uploads, so deletion must be over twice as fast. At three times
+/// the rate, its discards doubled the p99 of commits.
+const DELETION_STEP_CHARGE_BYTES: u64 = DELETION_STEP_BYTES * 4 / 9;
+/// A longer pause between two chunks ends a series of uploads.
+const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The charge for a small request, whose cost is not its size.
 const MIN_CHARGE_BYTES: u64 = 16 << 10;
 /// The charge for one step of CPU work.
@@ -121,6 +128,7 @@ struct State {
     budget_pacers: [Pacer; BUDGET_COUNT],
     in_flight_bytes: u64,
     admitted_bytes: u64,
+    last_paced_upload_time: Option<Instant>,
 }
 
 enum Decision {
@@ -141,6 +149,7 @@ impl Default for Scheduler {
             budget_pacers: std::array::from_fn(|_| Pacer::new(now)),
             in_flight_bytes: 0,
             admitted_bytes: 0,
+            last_paced_upload_time: None,
         };
         Self { state: Mutex::new(state), budget_queues: Default::default() }
     }
@@ -167,10 +176,24 @@ impl Scheduler {
     /// Waits until work that costs `bytes` of `budget` may start.
     pub async fn acquire_budget(&self, budget: Budget, bytes: u64) {
         let _turn = self.budget_queues[budget as usize].lock().await;
+        while crate::experiment::is_on(budget as u32) { tokio::time::sleep(Duration::from_millis(10)).await; }
         loop {
             let Some(deadline) = self.state.lock().try_spend_budget(budget, bytes) else { return };
             tokio::time::sleep_until(deadline).await;
         }
+    }
+
+    /// Waits until [`DELETION_STEP_BYTES`] may be freed.
+    pub(crate) async fn acquire_deletion_step(&self) {
+        self.acquire_budget(Budget::Deletion, DELETION_STEP_CHARGE_BYTES).await;
+    }
+
+    /// Whether uploads are running beside foreground load.
+    pub(crate) fn has_paced_uploads(&self) -> bool {
+        self.state
+            .lock()
+            .last_paced_upload_time
+            .is_some_and(|time| time.elapsed() < UPLOAD_IDLE_TIMEOUT)
     }
 
     /// Reports the latency of one foreground operation.
@@ -228,6 +251,7 @@ impl Scheduler {
         bytes: u64,
         request: impl Future<Output = T>,
     ) -> T {
+        while priority == Priority::Demotion && crate::experiment::is_on(3) { tokio::time::sleep(Duration::from_millis(10)).await; }
         let charged_bytes = bytes.clamp(MIN_CHARGE_BYTES, CHUNK_BYTES);
         self.wait_for_admission(priority, charged_bytes, charged_bytes).await;
         let _in_flight = InFlightGuard { scheduler: self, bytes: charged_bytes };
@@ -297,8 +321,10 @@ impl State {
                 if let Err(time) = pacer.try_admit(compute_cost(bytes, rate), slowdown, now) {
                     return Some(time);
                 }
-                if matches!(budget, Budget::IndexChange) {
-                    self.controller.record_index_charge(bytes);
+                match budget {
+                    Budget::Upload => self.last_paced_upload_time = Some(now),
+                    Budget::IndexChange => self.controller.record_index_charge(bytes),
+                    Budget::Deletion => {}
                 }
                 None
             }

@@ -67,7 +67,7 @@ impl Tasks {
     /// Runs `future` until it completes or the node stops.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
         match &self.runtimes {
-            Some(runtimes) => runtimes.foreground.spawn(self.bind(future)),
+            Some(runtimes) => runtimes.foreground.spawn(self.bind(crate::experiment::observe(future, String::new()))),
             None => drop(tokio::spawn(self.bind(future))),
         }
     }

@@ -237,6 +237,11 @@ impl<'a> Run<'a> {
             self.run_periods(&mut monitor).await
         })?;
         self.verify_data().await?;
+        if let Ok(path) = std::env::var("OPERATIONS") {
+            let (now, unix) = (Instant::now(), std::time::UNIX_EPOCH.elapsed()?);
+            let lines = operations.iter().map(|o| format!("{:?} {} {}\n", o.kind, (unix - (now - o.start_time)).as_millis(), o.latency.as_micros()));
+            std::fs::write(path, lines.collect::<String>())?;
+        }
         let rates = (saturation_rate, turn_rate);
         let history = History::new([operations, probes].concat());
         Ok(self.build_report(&history, &monitor.samples, &milestones, &history_sample, rates))

@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 
 use super::changes::Change;
 use super::dirty_keys::KeyList;
+use super::lsm_disposal::ReplacedTables;
 use super::lsm_files::{ErrorReporter, delete_unreferenced_tables, open_tree};
 use super::pacing::{Pacer, StepCounter};
 use super::view::{TableSet, View};
@@ -321,10 +322,22 @@ impl Shared {
     }
 
     fn run_compactions(&self, requests: &mpsc::Receiver<()>) {
-        while requests.recv().is_ok() {
+        let mut replaced_tables = ReplacedTables::default();
+        loop {
+            let timeout =
+                if replaced_tables.is_empty() { Duration::MAX } else { MAINTENANCE_INTERVAL };
+            match requests.recv_timeout(timeout) {
+                Ok(()) => {}
+                Err(RecvTimeoutError::Timeout) => {
+                    replaced_tables.free_unused_tables(&self.pacer);
+                    continue;
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
             loop {
+                replaced_tables.free_unused_tables(&self.pacer);
                 self.serve_purge_requests();
-                match self.write_tables(|| self.compact_once()) {
+                match self.write_tables(|| self.compact_once(&mut replaced_tables)) {
                     Ok(true) if requests.try_recv() != Err(mpsc::TryRecvError::Disconnected) => {}
                     Ok(_) | Err(StorageError::Full(_)) => break,
                     Err(_) => return,
@@ -346,16 +359,17 @@ impl Shared {
     }
 
     /// Runs at most one compaction, and returns whether the version has changed.
-    fn compact_once(&self) -> lsm_tree::Result<bool> {
-        let previous_version = self.tree.current_version().id();
+    fn compact_once(&self, replaced_tables: &mut ReplacedTables) -> lsm_tree::Result<bool> {
+        let previous_version = self.tree.current_version();
         let strategy = Leveled::default()
             .with_table_target_size(TABLE_BYTES)
             .with_l0_threshold(FLUSHED_TABLE_COUNT);
         self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;
         let _publication = self.publication.lock();
-        if self.tree.current_version().id() == previous_version {
+        if self.tree.current_version().id() == previous_version.id() {
             return Ok(false);
         }
+        replaced_tables.add_tables(previous_version.iter_tables(), &self.tree);
         let tables = Arc::new(self.capture_tables());
         self.replace_view(|view| view.tables = tables);
         Ok(true)

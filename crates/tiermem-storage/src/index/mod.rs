@@ -4,6 +4,7 @@ mod changes;
 mod dirty_keys;
 mod keyspace;
 mod lsm;
+mod lsm_disposal;
 mod lsm_files;
 mod lsm_purge;
 mod lsm_scrub;

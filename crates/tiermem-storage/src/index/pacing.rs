@@ -22,6 +22,7 @@ use lsm_tree::{AbstractTree, SequenceNumberCounter, TableId, Tree};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::timeout;
 
 use crate::scheduler::{CHUNK_BYTES, Priority, Scheduler};
 
@@ -31,14 +32,25 @@ const STEP_BYTES: usize = CHUNK_BYTES as usize;
 const STEP_CHARGE_BYTES: u64 = CHUNK_BYTES / 2;
 /// With `STEP_BYTES`, a minimum rate of about 24 MB of rows a second for each thread.
 const MAX_STEP_DELAY: Duration = Duration::from_millis(10);
+/// Replaced tables are freed faster than a paced compaction can produce them.
+const MAX_DELETION_DELAY: Duration = Duration::from_millis(20);
 /// The table files that may be growing: one of a flush, one of a compaction, and one of slack.
 const GROWING_TABLE_COUNT: TableId = 3;
 const PAGE_BYTES: u64 = 4096;
 
+#[derive(Clone, Copy)]
+enum Step {
+    Write,
+    Deletion,
+}
+
+/// Dropping a request admits its step.
+type StepRequest = (Step, mpsc::Sender<()>);
+
 #[derive(Default)]
 pub(super) struct Pacer {
-    /// Set while [`Pacer::serve_requests`] runs. Dropping a request admits its step.
-    requests: Mutex<Option<UnboundedSender<mpsc::Sender<()>>>>,
+    /// Set while [`Pacer::serve_requests`] runs.
+    requests: Mutex<Option<UnboundedSender<StepRequest>>>,
     urgent_flush_count: AtomicUsize,
     /// The write buffer is full, so its flush is overdue.
     pub is_buffer_full: AtomicBool,
@@ -74,10 +86,20 @@ impl Pacer {
     pub async fn serve_requests(&self, scheduler: &Scheduler) {
         let (sender, mut requests) = unbounded_channel();
         *self.requests.lock() = Some(sender);
-        while let Some(_request) = requests.recv().await {
-            // The index must keep up with the commits, so it ranks above migrations.
-            let admission = scheduler.acquire(Priority::Repair, STEP_CHARGE_BYTES);
-            let _ = tokio::time::timeout(MAX_STEP_DELAY / 2, admission).await;
+        while let Some((step, _request)) = requests.recv().await {
+            let _ = match step {
+                // The index must keep up with the commits, so it ranks above migrations.
+                Step::Write => {
+                    timeout(
+                        MAX_STEP_DELAY / 2,
+                        scheduler.acquire(Priority::Repair, STEP_CHARGE_BYTES),
+                    )
+                    .await
+                }
+                Step::Deletion => {
+                    timeout(MAX_DELETION_DELAY / 2, scheduler.acquire_deletion_step()).await
+                }
+            };
         }
     }
 
@@ -88,15 +110,30 @@ impl Pacer {
 
     fn finish_step(&self) {
         self.start_writeback();
+        self.wait_for_admission(Step::Write, MAX_STEP_DELAY);
+    }
+
+    /// Blocks until the next blocks of a replaced table may be freed. Returns false if pacing is suspended.
+    pub fn wait_for_deletion_step(&self) -> bool {
+        self.wait_for_admission(Step::Deletion, MAX_DELETION_DELAY)
+    }
+
+    /// Returns whether `step` was paced.
+    fn wait_for_admission(&self, step: Step, max_delay: Duration) -> bool {
         if self.urgent_flush_count.load(Ordering::Relaxed) > 0
             || self.is_buffer_full.load(Ordering::Relaxed)
             || self.has_excess_runs.load(Ordering::Relaxed)
         {
-            return;
+            return false;
         }
         let (request, admission) = mpsc::channel();
-        drop(self.requests.lock().as_ref().map(move |requests| requests.send(request)));
-        let _ = admission.recv_timeout(MAX_STEP_DELAY);
+        let is_sent = self
+            .requests
+            .lock()
+            .as_ref()
+            .is_some_and(move |requests| requests.send((step, request)).is_ok());
+        let _ = admission.recv_timeout(max_delay);
+        is_sent
     }
 
     /// lsm-tree writes through the page cache and syncs each table once, which would send it to the

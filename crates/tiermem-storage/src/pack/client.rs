@@ -114,7 +114,8 @@ impl ArchiveClient {
     /// Takes a latency sample from the first byte of `path`, unless there is a recent one.
     pub async fn probe_latency(&self, path: &Path) {
         let start_time = Instant::now();
-        if !self.latency.lock().try_start_probe(start_time) {
+        let is_uploading = self.upload_limiter.has_uploads();
+        if !self.latency.lock().try_start_probe(start_time, is_uploading) {
             return;
         }
         if let Ok(response) = self.send_probe(path).await {

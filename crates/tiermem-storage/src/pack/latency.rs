@@ -65,10 +65,13 @@ fn select_percentile(samples: &mut [Duration], percent: usize) -> Duration {
 }
 
 impl LatencyTracker {
-    /// Whether a probe is due. Of concurrent callers, only one gets true.
-    pub fn try_start_probe(&mut self, now: Instant) -> bool {
+    /// Whether a probe is due. Of concurrent callers, only one gets true. While the node `is_uploading`, its own
+    /// traffic would distort a first estimate, so it takes few of those samples then.
+    pub fn try_start_probe(&mut self, now: Instant, is_uploading: bool) -> bool {
+        let is_deferred = is_uploading && self.estimate.is_none();
+        let interval = if is_deferred { STEADY_PROBE_INTERVAL } else { self.probe_interval };
         // The caller tries once in each `PROBE_INTERVAL`, and a sample dates from the end of its GET.
-        let min_age = self.probe_interval - PROBE_INTERVAL / 2;
+        let min_age = interval - PROBE_INTERVAL / 2;
         let is_due = self.sample_time.is_none_or(|time| now - time >= min_age);
         if is_due {
             self.sample_time = Some(now);
@@ -166,13 +169,30 @@ mod tests {
             let (latency, mut probe_count) = (Duration::from_millis(latency_ms), 0);
             for _ in 0..duration_s {
                 now += PROBE_INTERVAL;
-                if tracker.try_start_probe(now) {
+                if tracker.try_start_probe(now, false) {
                     tracker.record_sample(now + latency, latency);
                     probe_count += 1;
                 }
             }
             assert!(expected_counts.contains(&probe_count), "{phase_name}: {probe_count} probes");
             assert_eq!(tracker.get_p99(), Some(Duration::from_millis(expected_ms)), "{phase_name}");
+        }
+    }
+
+    #[test]
+    fn uploads_defer_only_the_probes_for_the_first_estimate() {
+        let (mut tracker, mut now) = (LatencyTracker::default(), Instant::now());
+        let phases = [(90, true, 100, 10), (240, false, 100, 240), (100, true, 400, 92)];
+        for (duration_s, is_uploading, latency_ms, expected_count) in phases {
+            let mut probe_count = 0;
+            for _ in 0..duration_s {
+                now += PROBE_INTERVAL;
+                if tracker.try_start_probe(now, is_uploading) {
+                    tracker.record_sample(now, Duration::from_millis(latency_ms));
+                    probe_count += 1;
+                }
+            }
+            assert_eq!(probe_count, expected_count, "duration_s={duration_s}");
         }
     }
 

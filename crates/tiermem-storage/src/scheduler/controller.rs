@@ -30,6 +30,10 @@ const MIN_BASELINE_SAMPLE_COUNT: usize = 32;
 const MAX_BASELINE_SAMPLE_COUNT: usize = 2048;
 /// The most samples that one window adds to the baseline, so that it spans many windows.
 const MAX_WINDOW_SAMPLE_COUNT: usize = 128;
+/// The thresholds are at most the median of their values in this time. A stall just before a wave would
+/// otherwise make the interference of that wave look normal.
+const HISTORY_DURATION: Duration = Duration::from_secs(30);
+const HISTORY_INTERVAL: Duration = Duration::from_secs(1);
 /// The relative increase of the rate after a window without a slow operation.
 const GAIN: f64 = 0.05;
 /// Limits the decrease after one window, because many latency spikes have other causes.
@@ -94,6 +98,8 @@ struct ClassState {
     baseline: VecDeque<Duration>,
     /// For each of `TAIL_FRACTIONS`, the latency above which an operation is slow.
     thresholds: Option<[Duration; 2]>,
+    /// The thresholds of recent baselines, oldest first.
+    history: VecDeque<(Instant, [Duration; 2])>,
     /// It derives from the median, because other nodes on the disk can put stalls into a baseline.
     stall_threshold: Option<Duration>,
     window_samples: Vec<Duration>,
@@ -116,7 +122,7 @@ impl ClassState {
         self.stall_count as f64 > self.sample_count as f64 * STALL_FRACTION
     }
 
-    fn extend_baseline(&mut self, tolerance: f64) {
+    fn extend_baseline(&mut self, tolerance: f64, now: Instant) {
         if self.window_samples.is_empty() {
             return;
         }
@@ -127,11 +133,23 @@ impl ClassState {
             let middle_index = samples.len() / 2;
             let median = *samples.select_nth_unstable(middle_index).1;
             self.stall_threshold = Some(MIN_STALL.max(median * STALL_FACTOR));
-            self.thresholds = Some(TAIL_FRACTIONS.map(|fraction| {
+            let thresholds = TAIL_FRACTIONS.map(|fraction| {
                 let index = ((1.0 - fraction) * samples.len() as f64) as usize;
                 samples.select_nth_unstable(index).1.mul_f64(tolerance)
-            }));
+            });
+            self.thresholds = Some(self.limit_by_history(thresholds, now));
         }
+    }
+
+    fn limit_by_history(&mut self, thresholds: [Duration; 2], now: Instant) -> [Duration; 2] {
+        self.history.retain(|(time, _)| now - *time < HISTORY_DURATION);
+        if self.history.back().is_none_or(|(time, _)| now - *time >= HISTORY_INTERVAL) {
+            self.history.push_back((now, thresholds));
+        }
+        std::array::from_fn(|index| {
+            let mut values = Vec::from_iter(self.history.iter().map(|(_, old)| old[index]));
+            thresholds[index].min(*values.select_nth_unstable(self.history.len() / 2).1)
+        })
     }
 }
 
@@ -305,7 +323,7 @@ impl RateController {
         if is_idle || self.is_probing {
             self.last_quiet_time = now;
             for (class, state) in &mut self.classes {
-                state.extend_baseline(class.get_tolerance());
+                state.extend_baseline(class.get_tolerance(), now);
             }
             if is_idle {
                 // The next burst of background work starts slowly.

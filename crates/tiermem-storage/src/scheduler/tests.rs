@@ -113,6 +113,16 @@ fn baseline_follows_a_change_of_the_foreground_load() {
     assert!(rate > 500.0, "rate={rate}");
 }
 
+#[test]
+fn stall_before_a_wave_does_not_raise_its_rate() {
+    let now = &mut Instant::now();
+    let controller = &mut create_controller(*now, 50);
+    run_controller(controller, now, 10, false, |_| 1.0);
+    run_controller(controller, now, 3, false, |_| 3.0);
+    let rate = run_controller(controller, now, 15, true, |rate| 1.0 + rate / 200.0);
+    assert!((45.0..55.0).contains(&rate), "rate={rate}");
+}
+
 /// Runs `work` while a constant foreground latency is reported.
 async fn run_under_load<T>(scheduler: &Scheduler, work: impl Future<Output = T>) -> T {
     let report_latency = async {

@@ -6,31 +6,21 @@
 
 pub(super) mod compactions;
 mod overdraft;
+pub(super) mod spares;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use tiermem_proto::SegmentId;
 use tokio::time::Instant;
 
 use self::overdraft::Overdraft;
+use self::spares::Spares;
 use super::pins::PinTable;
 use super::{SegmentOptions, SegmentSummary};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
 
 const MIB: u64 = 1 << 20;
-const MAX_SPARE_COUNT: usize = 8;
-/// A spare file still holds deleted payloads, so it is not kept for longer than this.
-const SPARE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The file of a deleted segment. A sync is faster in blocks that have been written before.
-struct Spare {
-    id: SegmentId,
-    length: u64,
-    expiry_time: Instant,
-}
 
 struct SegmentState {
     physical_bytes: u64,
@@ -43,12 +33,7 @@ pub(super) struct Catalog {
     options: SegmentOptions,
     segments: BTreeMap<SegmentId, SegmentState>,
     pub pins: PinTable,
-    /// Oldest first. They are not part of `used_bytes`.
-    spares: VecDeque<Spare>,
-    /// The bytes of files that are being deleted in steps. They are part of `used_bytes`.
-    disposed_bytes: u64,
-    /// The bytes that deletions in steps have freed since the start.
-    freed_bytes: u64,
+    spares: Spares,
     last_sequence: u64,
     used_bytes: u64,
     /// The size of the largest segment, which may have been written under a larger capacity.
@@ -69,9 +54,7 @@ impl Catalog {
             options,
             segments: BTreeMap::new(),
             pins: PinTable::default(),
-            spares: VecDeque::new(),
-            disposed_bytes: 0,
-            freed_bytes: 0,
+            spares: Spares::default(),
             last_sequence: 0,
             used_bytes: 0,
             max_segment_bytes: 0,
@@ -128,76 +111,6 @@ impl Catalog {
         if self.get_limit_bytes(Priority::Eviction) == self.options.capacity_bytes {
             self.overdraft = None;
         }
-    }
-
-    /// Whether the file of a segment should become a spare when the segment is deleted.
-    pub fn should_recycle(&self, id: SegmentId) -> bool {
-        let min_bytes = self.options.compute_segment_bytes() / 2;
-        self.spares.len() < MAX_SPARE_COUNT
-            && self.segments.get(&id).is_some_and(|state| state.physical_bytes >= min_bytes)
-            && self.has_space_for_spares()
-    }
-
-    /// The size of a segment whose file should be deleted in steps of `step_bytes`.
-    pub fn get_disposal_bytes(&self, id: SegmentId, step_bytes: u64) -> Option<u64> {
-        let length = self.segments.get(&id)?.physical_bytes;
-        (length > step_bytes && self.has_space_for_spares()).then_some(length)
-    }
-
-    pub fn add_disposed_bytes(&mut self, bytes: u64) {
-        self.disposed_bytes += bytes;
-        self.used_bytes += bytes;
-    }
-
-    pub fn remove_disposed_bytes(&mut self, bytes: u64) {
-        self.disposed_bytes -= bytes;
-        self.freed_bytes += bytes;
-        self.used_bytes -= bytes;
-    }
-
-    /// The pending bytes of deletions in steps, as a range of all their bytes since the start.
-    pub fn get_pending_disposal(&self) -> Range<u64> {
-        self.freed_bytes..self.freed_bytes + self.disposed_bytes
-    }
-
-    /// Replaces a segment by a spare.
-    pub fn add_spare(&mut self, id: SegmentId) {
-        let length = self.segments.get(&id).map_or(0, |state| state.physical_bytes);
-        self.remove_segment(id);
-        self.spares.push_back(Spare { id, length, expiry_time: Instant::now() + SPARE_TIMEOUT });
-    }
-
-    /// Takes the spare that a new segment reuses, with its length. Small foreground batches in a new
-    /// file are padded with zeros, which doubles their writes, so half of the spares are kept for them.
-    pub fn take_spare_for(&mut self, priority: Priority) -> Option<(SegmentId, u64)> {
-        let is_allowed =
-            priority == Priority::Foreground || self.spares.len() > MAX_SPARE_COUNT / 2;
-        self.spares.pop_front_if(|_| is_allowed).map(|spare| (spare.id, spare.length))
-    }
-
-    pub fn take_spare(&mut self) -> Option<SegmentId> {
-        self.spares.pop_front().map(|spare| spare.id)
-    }
-
-    /// Takes a spare whose space is needed.
-    pub fn take_surplus_spare(&mut self) -> Option<SegmentId> {
-        let is_surplus = self.spares.len() > MAX_SPARE_COUNT || !self.has_space_for_spares();
-        if is_surplus { self.take_spare() } else { None }
-    }
-
-    /// Takes a spare that has expired, with its length.
-    pub fn take_expired_spare(&mut self) -> Option<(SegmentId, u64)> {
-        let length = self.spares.front().filter(|s| s.expiry_time <= Instant::now())?.length;
-        self.take_spare().map(|id| (id, length))
-    }
-
-    pub fn get_spare_bytes(&self) -> u64 {
-        self.spares.iter().map(|spare| spare.length).sum()
-    }
-
-    pub fn has_space_for_spares(&self) -> bool {
-        self.get_available_bytes(Priority::Foreground)
-            > self.get_spare_bytes() + self.disposed_bytes
     }
 
     pub fn hold_segment(&mut self, id: SegmentId) {

@@ -1,53 +1,64 @@
-//! Frees the blocks of a large file in small, paced steps.
+//! Frees the blocks of large files in small, paced steps.
 //!
-//! On a file system with `discard`, the deletion of a whole segment stalls the disk for 10 to 20 ms,
-//! and that of many for much longer. See `journal/design/wave.md`.
+//! On a file system with `discard`, freeing a whole segment stalls the disk for 20 to 70 ms, and freeing
+//! many for much longer. See `journal/design/wave-stalls.md`.
 //!
 //! Invariants:
-//! - A file shrinks only after its name as a spare is durable. A start deletes all such files.
-//! - Its remaining bytes count as used space, and it is deleted at once when space is short.
+//! - A spare file shrinks only after its name is durable. A start deletes all such files.
+//! - Nothing is paced while space is short.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use tiermem_proto::SegmentId;
-
+use super::catalog::spares::{DisposalAction, Spare};
 use super::files::SegmentFiles;
 use crate::disk::FileName;
-use crate::scheduler::Budget;
+use crate::scheduler::DELETION_STEP_BYTES;
 
-/// The bytes that one truncation frees.
-pub(super) const STEP_BYTES: u64 = 2 << 20;
-/// The charge for one step. A wave frees two bytes for each that it uploads, so deletion must be over
-/// twice as fast. At three times the rate, its discards doubled the p99 of commits.
-const STEP_CHARGE_BYTES: u64 = STEP_BYTES * 4 / 9;
+const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl SegmentFiles {
-    /// Starts the deletion of the spare file `id`, which has `length` bytes.
-    pub fn dispose_spare(self: &Arc<Self>, id: SegmentId, length: u64) {
-        self.catalog.lock().add_disposed_bytes(length);
+    /// Starts the task that disposes of spare files, unless it is running or has no work.
+    pub fn start_disposals(self: &Arc<Self>) {
+        if !self.catalog.lock().claim_disposal_task() {
+            return;
+        }
         let files = self.clone();
         self.tasks.spawn_background(async move {
-            let _turn = files.disposal_queue.lock().await;
-            let remaining_bytes = files.shrink_spare(id, length).await;
-            let result = files.disk.delete_file(FileName::Spare(id)).await;
-            files.catalog.lock().remove_disposed_bytes(remaining_bytes);
-            if let Err(error) = files.stop_if_fatal(result) {
-                tracing::warn!(segment = ?id, %error, "cannot delete a spare file");
+            loop {
+                let is_uploading = files.scheduler.has_paced_uploads();
+                let action = files.catalog.lock().plan_disposal(is_uploading);
+                match action {
+                    DisposalAction::Free(spare) => files.free_spare(spare).await,
+                    DisposalAction::Wait => tokio::time::sleep(DEFERRAL_POLL_INTERVAL).await,
+                    DisposalAction::Stop => return,
+                }
             }
         });
     }
 
-    /// Returns the remaining length.
-    async fn shrink_spare(&self, id: SegmentId, mut length: u64) -> u64 {
-        while length > STEP_BYTES && self.catalog.lock().has_space_for_spares() {
-            self.scheduler.acquire_budget(Budget::Deletion, STEP_CHARGE_BYTES).await;
-            let result = self.disk.truncate(FileName::Spare(id), length - STEP_BYTES).await;
-            if self.stop_if_fatal(result).is_err() {
-                break;
-            }
-            length -= STEP_BYTES;
-            self.catalog.lock().remove_disposed_bytes(STEP_BYTES);
+    async fn free_spare(&self, Spare { id, mut length, .. }: Spare) {
+        let name = FileName::Spare(id);
+        while self.free_last_blocks(name, length, 0).await {
+            length -= DELETION_STEP_BYTES;
+            self.catalog.lock().record_freed_bytes(DELETION_STEP_BYTES);
         }
-        length
+        let result = self.disk.delete_file(name).await;
+        self.catalog.lock().record_freed_bytes(length);
+        if let Err(error) = self.stop_if_fatal(result) {
+            tracing::warn!(%name, %error, "cannot delete a spare file");
+        }
+    }
+
+    /// Shortens a file of `length` bytes by one step toward `final_length`. Returns false instead if the
+    /// caller should free the rest at once.
+    pub async fn free_last_blocks(&self, name: FileName, length: u64, final_length: u64) -> bool {
+        if length <= final_length + DELETION_STEP_BYTES
+            || !self.catalog.lock().has_space_for_spares()
+        {
+            return false;
+        }
+        self.scheduler.acquire_deletion_step().await;
+        self.stop_if_fatal(self.disk.truncate(name, length - DELETION_STEP_BYTES).await).is_ok()
     }
 }

@@ -10,7 +10,7 @@ use tiermem_proto::SegmentId;
 use tiermem_proto::fault::{Bug, is_planted};
 
 use super::catalog::Catalog;
-use super::disposal::STEP_BYTES;
+use super::catalog::spares::Spare;
 use crate::disk::{BLOCK_BYTES, Disk, Durability, FileName};
 use crate::scheduler::{CHUNK_BYTES, LatencyClass, Priority, Scheduler};
 use crate::{Result, StorageError, Tasks};
@@ -23,8 +23,6 @@ pub(super) struct SegmentFiles {
     pub scheduler: Arc<Scheduler>,
     pub catalog: Mutex<Catalog>,
     pub tasks: Tasks,
-    /// Files are deleted in steps one after another.
-    pub disposal_queue: tokio::sync::Mutex<()>,
 }
 
 impl SegmentFiles {
@@ -55,35 +53,25 @@ impl SegmentFiles {
         let create_file = async {
             let name = FileName::Segment(id);
             match spare {
-                Some((spare, _)) => self.disk.rename_file(FileName::Spare(spare), name).await?,
+                Some(spare) => self.disk.rename_file(FileName::Spare(spare.id), name).await?,
                 None => self.disk.create_file(name).await?,
             }
             // This precedes any write, so the old name of a spare never returns with new content.
             self.disk.sync_directory().await
         };
         create_file.await.inspect_err(|_| self.catalog.lock().remove_segment(id))?;
-        Ok((id, spare.map_or(0, |(_, length)| length)))
+        Ok((id, spare.map_or(0, |spare| spare.length)))
     }
 
     /// Deletes a segment, and keeps its file as a spare if one is needed.
     pub async fn retire_segment(self: &Arc<Self>, id: SegmentId) -> Result<()> {
-        let (should_recycle, disposal_bytes) = {
-            let catalog = self.catalog.lock();
-            (catalog.should_recycle(id), catalog.get_disposal_bytes(id, STEP_BYTES))
-        };
-        if should_recycle || disposal_bytes.is_some() {
+        if self.catalog.lock().should_keep_file(id) {
             match self.disk.rename_file(FileName::Segment(id), FileName::Spare(id)).await {
-                Ok(()) if should_recycle => {
-                    self.catalog.lock().add_spare(id);
-                    return self.disk.sync_directory().await;
-                }
                 Ok(()) => {
-                    let result = self.disk.sync_directory().await;
-                    // An erasure that no longer finds the segment must find its disposal.
-                    let result =
-                        result.map(|()| self.dispose_spare(id, disposal_bytes.unwrap_or(0)));
-                    self.catalog.lock().remove_segment(id);
-                    return result;
+                    self.disk.sync_directory().await?;
+                    self.catalog.lock().add_spare(id);
+                    self.start_disposals();
+                    return Ok(());
                 }
                 Err(StorageError::Full(_) | StorageError::NotFound(_)) => {}
                 Err(error) => return Err(error),
@@ -95,12 +83,12 @@ impl SegmentFiles {
     /// Deletes the spare files that `take_spare` selects, and measures the free space.
     pub async fn reclaim_spares(
         &self,
-        take_spare: fn(&mut Catalog) -> Option<SegmentId>,
+        take_spare: fn(&mut Catalog) -> Option<Spare>,
     ) -> Result<()> {
         loop {
             self.refresh_free_bytes().await?;
-            let Some(id) = take_spare(&mut self.catalog.lock()) else { return Ok(()) };
-            self.disk.delete_file(FileName::Spare(id)).await?;
+            let Some(spare) = take_spare(&mut self.catalog.lock()) else { return Ok(()) };
+            self.disk.delete_file(FileName::Spare(spare.id)).await?;
         }
     }
 

@@ -147,7 +147,6 @@ impl SegmentStore {
             scheduler: Arc::default(),
             catalog: Mutex::new(catalog),
             tasks: tasks.clone(),
-            disposal_queue: tokio::sync::Mutex::default(),
         });
         files.refresh_free_bytes().await?;
         let weak_files = Arc::downgrade(&files);
@@ -155,11 +154,9 @@ impl SegmentStore {
             loop {
                 tokio::time::sleep(FREE_SPACE_REFRESH_INTERVAL).await;
                 let Some(files) = weak_files.upgrade() else { return };
-                let take_expired_spare = || files.catalog.lock().take_expired_spare();
-                while let Some((id, length)) = take_expired_spare() {
-                    files.dispose_spare(id, length);
-                }
-                let result = files.reclaim_spares(Catalog::take_surplus_spare).await;
+                files.catalog.lock().dispose_expired_spares();
+                files.start_disposals();
+                let result = files.reclaim_spares(Catalog::take_needed_spare).await;
                 if let Err(error) = files.stop_if_fatal(result) {
                     tracing::warn!(%error, "cannot measure or reclaim the free space");
                 }
@@ -332,7 +329,7 @@ impl SegmentStore {
         self.wait_for_reply(receiver).await?
     }
 
-    /// The total size of all segments, and of the files that are being deleted in steps.
+    /// The total size of all segments, and of the files that await their deletion in steps.
     pub fn used_bytes(&self) -> u64 {
         self.files.catalog.lock().get_used_bytes()
     }
@@ -340,7 +337,7 @@ impl SegmentStore {
     /// The size of the files of deleted segments that await reuse: at most eight, for at most 30 s,
     /// and only while the tier has space. They are not part of [`Self::used_bytes`].
     pub fn spare_bytes(&self) -> u64 {
-        self.files.catalog.lock().get_spare_bytes()
+        self.files.catalog.lock().get_retained_bytes()
     }
 
     /// The bytes that foreground writes can still use, by the capacity and by the device.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tiermem_proto::SegmentId;
 
 use super::SegmentStore;
-use super::catalog::Catalog;
 use super::scan::Scanner;
 use crate::scheduler::Priority;
 use crate::{DirectoryEntry, Result};
@@ -29,7 +28,8 @@ impl SegmentStore {
     /// Returns once no file has bytes of a segment that was deleted before the call. Closing a
     /// segment truncates its file.
     pub async fn erase_deleted_segments(&self) -> Result<()> {
-        self.files.stop_if_fatal(self.files.reclaim_spares(Catalog::take_spare).await)?;
+        self.files.catalog.lock().dispose_all_spares();
+        self.files.start_disposals();
         self.seal_open_segments().await?;
         self.wait_for_disposals().await;
         self.files.stop_if_fatal(self.files.disk.sync_directory().await)

@@ -25,7 +25,7 @@ use super::padding::create_padding;
 use super::part::Part;
 use super::pins::SegmentPin;
 use crate::disk::{Durability, FileName};
-use crate::scheduler::Priority;
+use crate::scheduler::{DELETION_STEP_BYTES, Priority};
 use crate::{Result, StorageError};
 
 /// The batches of one segment that may be in flight.
@@ -341,6 +341,10 @@ impl OpenSegment {
         if let Err(error) = files.stop_if_fatal(result) {
             tracing::warn!(%name, %error, "closing a segment without its directory");
             length = durable_offset;
+        }
+        let mut file_length = self.spare_length;
+        while files.free_last_blocks(name, file_length, length).await {
+            file_length -= DELETION_STEP_BYTES;
         }
         if let Err(error) = files.stop_if_fatal(files.disk.truncate(name, length).await) {
             tracing::warn!(%name, %error, "cannot truncate a closed segment");

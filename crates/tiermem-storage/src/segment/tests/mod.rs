@@ -5,6 +5,7 @@ mod faults;
 mod operations;
 mod padding;
 mod pins;
+mod spares;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
