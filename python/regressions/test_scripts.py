@@ -16,7 +16,7 @@ TIMEOUT_S = 1000
 ISOLATION_COMMAND = [
     *("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"),
     *("bash", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit $?'),
-    # The name of process 1 tells the scripts in history/ that they have their own namespaces.
+    # The name of process 1 tells harness/network.py that the script has its own namespaces.
     "run_isolated",
 ]
 ENVIRONMENT = {
@@ -32,11 +32,14 @@ def test_script(script, is_fixed, is_deterministic, checkout, release_environmen
     if subprocess.run([*ISOLATION_COMMAND, "true"]).returncode != 0:
         pytest.skip("network, mount and PID namespaces need root and iproute2")
     timeout_command = ["timeout", "--signal=KILL", str(TIMEOUT_S)]
+    # The scripts import `harness` from this directory.
+    import_paths = filter(None, [os.environ.get("PYTHONPATH"), os.path.dirname(__file__)])
+    paths = {"PYTHONPATH": os.pathsep.join(import_paths), "TIERMEM_CHECKOUT": str(checkout)}
     exit_code = subprocess.run(
         [*timeout_command, *ISOLATION_COMMAND, sys.executable, script],
         stdin=subprocess.DEVNULL,
         cwd=checkout,
-        env={**os.environ, **ENVIRONMENT, **release_environment, "TIERMEM_CHECKOUT": str(checkout)},
+        env={**os.environ, **ENVIRONMENT, **release_environment, **paths},
     ).returncode
     if is_fixed:
         assert exit_code == 0

@@ -10,17 +10,23 @@ that limit.
 
 from collections import Counter
 
-from _cluster import MIB, api, describe_error, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import api, describe_error, open_channel
+from harness.memory_limit import launch_limited_cluster, list_exited_names, list_memory_mib
+
+MIB = 1 << 20
 
 
 def show_bug(is_control):
     request = api.CommitRequest(
         namespace="n", group="g", puts=[api.Put(name="file", data=bytes(60 * MIB))]
     )
-    with start_cluster(has_credentials=True, node_limit_mib=1536) as cluster:
-        token = cluster.create_tenant("small", max_bytes=MIB, max_requests_per_second=1)
+    with launch_limited_cluster(has_credentials=True, node_limit_mib=1536) as cluster:
+        token = create_tenant(cluster, "small", max_bytes=MIB, max_requests_per_second=1)
         commit, encoded = (
-            cluster.open_channel(0, token).unary_unary("/tiermem.v1.Memory/Commit"),
+            open_channel(cluster, 0, token).unary_unary("/tiermem.v1.Memory/Commit"),
             request.SerializeToString(),
         )
         calls = []
@@ -34,9 +40,9 @@ def show_bug(is_control):
         )
         print("expected: every node stays below 1536 MiB")
         print(
-            f"actual: peak MiB {cluster.list_memory_mib('VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
+            f"actual: peak MiB {list_memory_mib(cluster, 'VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
         )
-        return cluster.memory_limit_kills or cluster.list_exited_nodes()
+        return cluster.memory_limit_kills or list_exited_names(cluster)
 
 
 run_main(show_bug)

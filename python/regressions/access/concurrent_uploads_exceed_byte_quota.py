@@ -12,8 +12,13 @@ import signal
 import threading
 import time
 
-from _cluster import MIB, api, run_main, start_cluster
+from _tenants import create_tenant
 
+from harness import run_main
+from harness.grpc_api import api, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
+
+MIB = 1 << 20
 LIMIT_MIB = 24
 
 
@@ -27,9 +32,9 @@ def generate_parts(index, end_event):
 
 
 def measure_stored_mib(cluster, tenant, is_control):
-    token = cluster.create_tenant(tenant, max_bytes=4 * MIB)
-    leader = cluster.find_leader("n", "g", token)
-    memory, calls, end_event = cluster.open_memory_stub(leader, token), [], threading.Event()
+    token = create_tenant(cluster, tenant, max_bytes=4 * MIB)
+    leader = find_leader(cluster, "n", "g", token)
+    memory, calls, end_event = open_memory_stub(cluster, leader, token), [], threading.Event()
     if is_control:
         end_event.set()
     for index in range(40):
@@ -37,16 +42,16 @@ def measure_stored_mib(cluster, tenant, is_control):
         time.sleep(0.5)
     followers = set(range(5)) - {leader}
     for index in followers:
-        cluster.send_signal(index, signal.SIGSTOP)
+        cluster.nodes[index].process.send_signal(signal.SIGSTOP)
     end_event.set()
     time.sleep(0.25)
     for index in followers:
-        cluster.send_signal(index, signal.SIGCONT)
+        cluster.nodes[index].process.send_signal(signal.SIGCONT)
     return 3 * sum(call.exception() is None for call in calls)
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
+    with launch_limited_cluster(has_credentials=True) as cluster:
         print(f"expected: at most {LIMIT_MIB} MiB are acknowledged")
         for attempt_index in range(4):
             stored_mib = measure_stored_mib(cluster, f"small-{attempt_index}", is_control)

@@ -14,7 +14,8 @@ import socket
 import threading
 import time
 
-from _cluster import run_main, start_cluster
+from harness import run_main
+from harness.memory_limit import launch_limited_cluster
 
 TENANT, DELAY_S = "customer-acme", 15
 
@@ -60,7 +61,7 @@ def start_delay_proxy(endpoint, delay_s):
 
 
 def show_bug(is_control):
-    with start_cluster() as cluster:
+    with launch_limited_cluster() as cluster:
 
         def run_checked(*arguments, **variables):
             result = cluster.run_command(*arguments, **variables)
@@ -68,17 +69,17 @@ def show_bug(is_control):
             return result.stdout.strip()
 
         run_checked("tenant", "create", TENANT)
-        proxy_address = start_delay_proxy(cluster.endpoints[4], 0 if is_control else DELAY_S)
+        proxy_address = start_delay_proxy(cluster.nodes[4].endpoint, 0 if is_control else DELAY_S)
         start_time = time.monotonic()
         run_checked("tenant", "delete", TENANT, "--recursive", "--endpoints", proxy_address)
         print(f"{time.monotonic() - start_time:.1f} s: `tenant delete` has exited with 0")
         run_checked("tenant", "create", TENANT)
         token = run_checked("token", "create", TENANT)
-        run_checked("put", "bela/trip/state", "--value", "Lisbon", TIERMEM_TOKEN=token)
+        run_checked("put", "bela/trip/state", "--value", "Lisbon", token=token)
         print(f"{time.monotonic() - start_time:.1f} s: the new tenant has an acknowledged write")
         assert time.monotonic() - start_time < DELAY_S, "the commands took longer than the delay"
         time.sleep(DELAY_S + 5)
-        result = cluster.run_command("get", "bela/trip/state", TIERMEM_TOKEN=token)
+        result = cluster.run_command("get", "bela/trip/state", token=token)
         print(
             f"expected: Lisbon\nactual: {result.stdout or result.stderr.strip()}\n{run_checked('tenant', 'list')}"
         )

@@ -11,14 +11,16 @@ Expected: the delayed attempt is REQUEST_EXPIRED, and the trace has the record o
 
 import time
 
-from _cluster import api, run_call, run_main, start_cluster
+from harness import run_main
+from harness.grpc_api import api, open_memory_stub, run_call
+from harness.memory_limit import launch_limited_cluster
 
 ADDRESS = {"namespace": "bela", "group": "trip"}
 
 
 def show_bug(is_control):
-    with start_cluster('[cluster]\ndeduplication_window = "3s"\n') as cluster:
-        memory = cluster.open_memory_stub(0)
+    with launch_limited_cluster('[cluster]\ndeduplication_window = "3s"\n') as cluster:
+        memory = open_memory_stub(cluster, 0)
         appends = [api.Append(name="log", records=[b"charge the card"])]
         request_id = api.RequestId(
             issue_time_us=memory.GetRouting(api.GetRoutingRequest()).cluster_time_us, nonce_low=1

@@ -9,7 +9,9 @@ Expected: `tiermem export` succeeds.
 
 import itertools
 
-from _cluster import api, run_main, start_cluster
+from harness import run_main
+from harness.grpc_api import api, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
 
 
 def show_bug(is_control):
@@ -18,8 +20,8 @@ def show_bug(is_control):
     metadata = (
         {"k": "v" * 4094} if is_control else {"": "v", **dict.fromkeys([*characters, *pairs], "")}
     )
-    with start_cluster() as cluster:
-        memory = cluster.open_memory_stub(cluster.find_leader("n", "g"))
+    with launch_limited_cluster() as cluster:
+        memory = open_memory_stub(cluster, find_leader(cluster, "n", "g"))
         for start in range(0, 1000, 10):
             puts = [
                 api.Put(name=f"o{index}", metadata=metadata) for index in range(start, start + 10)

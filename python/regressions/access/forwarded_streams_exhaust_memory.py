@@ -14,8 +14,11 @@ import sys
 import threading
 import time
 
-from _cluster import MIB, MemoryStub, api, run_main, start_cluster
+from harness import run_main
+from harness.grpc_api import MemoryStub, api, find_leader, open_channel
+from harness.memory_limit import launch_limited_cluster, list_exited_names, list_memory_mib
 
+MIB = 1 << 20
 NODE_LIMIT_MIB = 1024
 ADDRESS = {"namespace": "n", "group": "g"}
 
@@ -32,11 +35,13 @@ def generate_parts(index, sent_indexes, stop_event):
 
 
 def show_bug(is_control):
-    with start_cluster(node_limit_mib=NODE_LIMIT_MIB) as cluster:
-        leader = cluster.find_leader("n", "g")
+    with launch_limited_cluster(node_limit_mib=NODE_LIMIT_MIB) as cluster:
+        leader = find_leader(cluster, "n", "g")
         node_index = leader if is_control else (leader + 1) % 5
         # Without BDP probes the HTTP/2 window stays at 64 KiB, so the client does not buffer whole responses.
-        memory = MemoryStub(cluster.open_channel(node_index, options=[("grpc.http2.bdp_probe", 0)]))
+        memory = MemoryStub(
+            open_channel(cluster, node_index, options=[("grpc.http2.bdp_probe", 0)])
+        )
         calls, sent_indexes, stop_event = [], [], threading.Event()
         if "--download" in sys.argv:
             put = api.Put(name="file", kind=api.KIND_BLOB, data=bytes(16 * MIB))
@@ -60,13 +65,13 @@ def show_bug(is_control):
                 time.sleep(0.1)
         print(f"expected: every node stays below {NODE_LIMIT_MIB} MiB")
         print(
-            f"actual: after {len(calls)} calls to node-{node_index + 1}, peak MiB {cluster.list_memory_mib('VmHWM')}"
+            f"actual: after {len(calls)} calls to node-{node_index + 1}, peak MiB {list_memory_mib(cluster, 'VmHWM')}"
         )
         print(f"killed at the limit: {cluster.memory_limit_kills}")
         for call in calls:
             call.cancel()
         stop_event.set()
-        return cluster.memory_limit_kills or cluster.list_exited_nodes()
+        return cluster.memory_limit_kills or list_exited_names(cluster)
 
 
 run_main(show_bug)

@@ -11,14 +11,15 @@ Expected: the changes of the overrides succeed, at the latest when they are repe
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import api, run_main, start_cluster, wait_until
-
 import tiermem
+from harness import run_main, wait_until
+from harness.grpc_api import api, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
 
 
 def show_bug(is_control):
-    with start_cluster() as cluster:
-        client, memory = tiermem.Client(",".join(cluster.endpoints)), cluster.open_memory_stub(0)
+    with launch_limited_cluster() as cluster:
+        client, memory = tiermem.Client(cluster.endpoints), open_memory_stub(cluster, 0)
         groups = [
             client.group("threads", f"thread-{index:04}")
             for index in range(300 if is_control else 3000)
@@ -33,9 +34,9 @@ def show_bug(is_control):
             )
 
         if not is_control:
-            wait_until(is_namespace_split, 90, "the namespace spans shards")
+            wait_until(is_namespace_split, 90, "the namespace spans shards", interval_s=0.1)
         time.sleep(10)
-        wait_until(cluster.is_healthy, 60, "the cluster is healthy")
+        wait_until(cluster.is_healthy, 60, "the cluster is healthy", interval_s=0.1)
         group, failure_count = groups[0], 0
         operations = {
             "set_ttl": lambda: group.set_ttl(86400),

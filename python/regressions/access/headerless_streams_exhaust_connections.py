@@ -12,27 +12,32 @@ import queue
 import resource
 import time
 
-from _cluster import api, run_call, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import api, open_memory_stub, run_call
+from harness.memory_limit import launch_limited_cluster
 
 
 def show_bug(is_control):
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
-    with start_cluster(has_credentials=True) as cluster:
+    with launch_limited_cluster(has_credentials=True) as cluster:
         token, other_token = (
-            cluster.create_tenant("idle", max_requests_per_second=1),
-            cluster.create_tenant("other"),
+            create_tenant(cluster, "idle", max_requests_per_second=1),
+            create_tenant(cluster, "other"),
         )
         calls, parts = [], queue.Queue()
         for _ in range(245):
             calls.append(
-                cluster.open_memory_stub(0, token).CommitStream.future(iter(parts.get, None))
+                open_memory_stub(cluster, 0, token).CommitStream.future(iter(parts.get, None))
             )
             time.sleep(0.02)
         for call in calls if is_control else []:
             call.cancel()
         time.sleep(70)
         result = run_call(
-            cluster.open_memory_stub(0, other_token).Stat, api.StatRequest(namespace="n", group="g")
+            open_memory_stub(cluster, 0, other_token).Stat,
+            api.StatRequest(namespace="n", group="g"),
         )
         print(f"expected: OK\nactual: {result}")
         return result != "OK"

@@ -12,9 +12,14 @@ import sys
 import threading
 import time
 
-from _cluster import MIB, api, run_main, start_cluster
+from _tenants import create_tenant
 
 import tiermem
+from harness import run_main
+from harness.grpc_api import api, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
+
+MIB = 1 << 20
 
 
 def generate_parts(namespace, stop_event):
@@ -25,21 +30,23 @@ def generate_parts(namespace, stop_event):
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        token = cluster.create_tenant("light")
-        leader = cluster.find_leader("n", "g", token)
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        token = create_tenant(cluster, "light")
+        leader = find_leader(cluster, "n", "g", token)
         client = tiermem.Client(
-            cluster.endpoints[0], token=token, ca_certificate=str(cluster.credentials / "ca.pem")
+            cluster.nodes[0].endpoint,
+            token=token,
+            ca_certificate=str(cluster.credentials / "ca.pem"),
         )
         group = client.group("n", "g")
         group.commit(puts={"file": bytes(2 * MIB)})
         calls, stop_event = [], threading.Event()
         for name in ["first", "second", "third"]:
-            token = cluster.create_tenant(name, max_bytes=MIB)
+            token = create_tenant(cluster, name, max_bytes=MIB)
             namespace = next(
-                f"n{i}" for i in range(200) if cluster.find_leader(f"n{i}", "g", token) == leader
+                f"n{i}" for i in range(200) if find_leader(cluster, f"n{i}", "g", token) == leader
             )
-            memory = cluster.open_memory_stub(leader, token)
+            memory = open_memory_stub(cluster, leader, token)
             calls += [
                 memory.CommitStream.future(generate_parts(namespace, stop_event))
                 for _ in range(200)
@@ -57,7 +64,7 @@ def show_bug(is_control):
                 operation()
             except tiermem.TiermemError as error:
                 errors.append(error)
-        metrics = cluster.fetch_http(leader, "/metrics")[1].splitlines()
+        metrics = cluster.nodes[leader].fetch_http("/metrics", 15)[1].splitlines()
         print(
             *[
                 line

@@ -6,11 +6,15 @@ Trigger: a trace is created at the highest allowed initial offset, and its first
 Expected: the commit is refused, or the import succeeds.
 """
 
-from _cluster import api, run_call, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import api, open_memory_stub, run_call
+from harness.memory_limit import launch_limited_cluster
 
 
 def show_bug(is_control):
-    with start_cluster() as cluster:
+    with launch_limited_cluster() as cluster:
         request = api.CommitRequest(
             namespace="n",
             group="g",
@@ -18,9 +22,9 @@ def show_bug(is_control):
             initial_offsets={"log": 2**62 - is_control},
             trims=[api.Trim(name="log", keep_last=1)],
         )
-        print("commit:", run_call(cluster.open_memory_stub(0).Commit, request))
+        print("commit:", run_call(open_memory_stub(cluster, 0).Commit, request))
         export_directory = str(cluster.directory / "export")
-        cluster.create_tenant("copy")
+        create_tenant(cluster, "copy")
         cluster.run_command("export", export_directory).check_returncode()
         result = cluster.run_command("import", export_directory, "--tenant", "copy")
         print(

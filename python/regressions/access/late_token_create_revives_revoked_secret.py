@@ -14,8 +14,8 @@ import socket
 import threading
 import time
 
-import _cluster
-from _cluster import BINARY, run_main, start_cluster, wait_until
+from harness import BINARY, run_main, select_binary, wait_until
+from harness.memory_limit import launch_limited_cluster
 
 TENANT, DELAY_S = "customer-acme", 15
 LABEL, TLS_APPLICATION_DATA = "x" * 250, b"\x17"
@@ -62,38 +62,38 @@ def start_delay_proxy(endpoint, delay_s):
 
 
 def show_bug(is_control):
-    _cluster.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
-    with start_cluster(has_credentials=True) as cluster:
+    select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
+    with launch_limited_cluster(has_credentials=True) as cluster:
 
         def run_checked(*arguments, **variables):
             result = cluster.run_command(*arguments, **variables)
             assert result.returncode == 0, (arguments, result.stderr)
             return result.stdout.strip()
 
-        _cluster.BINARY = BINARY
+        select_binary(BINARY)
         for index, node in enumerate(cluster.nodes):
-            cluster.kill_node(index)
-            node["command"][0] = BINARY
-            cluster.start_node(index)
-            wait_until(cluster.is_healthy, 60, "the cluster is healthy")
+            cluster.nodes[index].stop()
+            node.command[0] = BINARY
+            cluster.nodes[index].start()
+            wait_until(cluster.is_healthy, 60, "the cluster is healthy", interval_s=0.1)
         if is_control:
             run_checked("upgrade", "finalize")
         run_checked("tenant", "create", TENANT)
         run_checked("put", "bela/trip/state", "--value", "Lisbon", "--tenant", TENANT)
-        proxy_address = start_delay_proxy(cluster.endpoints[4], DELAY_S)
+        proxy_address = start_delay_proxy(cluster.nodes[4].endpoint, DELAY_S)
         start_time = time.monotonic()
         token = run_checked(
             "token", "create", TENANT, "--label", LABEL, "--endpoints", proxy_address
         )
         prefix, tenant, token_id, secret = token.split(".")
         run_checked("token", "revoke", token_id)
-        assert cluster.run_command("get", "bela/trip/state", TIERMEM_TOKEN=token).returncode != 0
+        assert cluster.run_command("get", "bela/trip/state", token=token).returncode != 0
         assert 1 < time.monotonic() - start_time < DELAY_S, (
             "the first attempt was not abandoned within the delay"
         )
         time.sleep(DELAY_S + 3)
         next_token = f"{prefix}.{tenant}.{int(token_id) + 1}.{secret}"
-        result = cluster.run_command("get", "bela/trip/state", TIERMEM_TOKEN=next_token)
+        result = cluster.run_command("get", "bela/trip/state", token=next_token)
         print(
             f"expected: a refusal\nactual: {result.stdout or result.stderr.strip()}\n{run_checked('token', 'list')}"
         )

@@ -11,12 +11,16 @@ Expected: no page and no cursor contains a name of the deleted tenant.
 
 import time
 
-from _cluster import api, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import api, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        memory = cluster.open_memory_stub(0, cluster.create_tenant("acme"))
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        memory = open_memory_stub(cluster, 0, create_tenant(cluster, "acme"))
         for group_index in range(200):
             puts = [
                 api.Put(name=f".tiermem-tag/email/user{index}-{group_index}@example.com")
@@ -28,8 +32,8 @@ def show_bug(is_control):
             )
         deletion = cluster.run_command("tenant", "delete", "acme", "--recursive", "--timeout=60s")
         assert deletion.returncode == 0, deletion.stderr
-        memory = cluster.open_memory_stub(
-            0, cluster.create_tenant("other" if is_control else "acme")
+        memory = open_memory_stub(
+            cluster, 0, create_tenant(cluster, "other" if is_control else "acme")
         )
         start_time, leaked_cursors = time.monotonic(), []
         request = api.ListGroupsRequest(namespace="store", tags=api.NameRange())

@@ -11,7 +11,13 @@ Expected: each `GetOverrides` is NOT_FOUND, and the upload succeeds.
 
 import threading
 
-from _cluster import MIB, api, describe_error, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import api, describe_error, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
+
+MIB = 1 << 20
 
 
 def generate_parts(namespace, paused_event, resume_event):
@@ -28,11 +34,11 @@ def generate_parts(namespace, paused_event, resume_event):
 
 def show_bug(is_control):
     name = ("a" if is_control else "\x01") * 1024
-    with start_cluster(has_credentials=True) as cluster:
-        token, other_token = cluster.create_tenant("first"), cluster.create_tenant("other")
-        leader = cluster.find_leader(name, name, token)
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        token, other_token = create_tenant(cluster, "first"), create_tenant(cluster, "other")
+        leader = find_leader(cluster, name, name, token)
         namespace = next(
-            f"n{i}" for i in range(200) if cluster.find_leader(f"n{i}", "g", other_token) == leader
+            f"n{i}" for i in range(200) if find_leader(cluster, f"n{i}", "g", other_token) == leader
         )
         follower, paused_event, resume_event = (
             (leader + 1) % 5,
@@ -40,8 +46,8 @@ def show_bug(is_control):
             threading.Event(),
         )
         other_memory, memory = (
-            cluster.open_memory_stub(follower, other_token),
-            cluster.open_memory_stub(follower, token),
+            open_memory_stub(cluster, follower, other_token),
+            open_memory_stub(cluster, follower, token),
         )
         upload = other_memory.CommitStream.future(
             generate_parts(namespace, paused_event, resume_event), timeout=120

@@ -8,8 +8,13 @@ Expected: errors, while the node stays below 2 GiB. The script kills a node abov
 
 from string import ascii_letters
 
-from _cluster import MIB, api, run_main, start_cluster
+from _tenants import create_tenant
 
+from harness import run_main
+from harness.grpc_api import api, find_leader, open_channel
+from harness.memory_limit import launch_limited_cluster, list_exited_names, list_memory_mib
+
+MIB = 1 << 20
 COMMIT_COUNT, PUT_COUNT = 5, 10_000
 
 
@@ -28,10 +33,10 @@ def encode_request(is_control):
 
 def show_bug(is_control):
     request = encode_request(is_control)
-    with start_cluster(has_credentials=True, node_limit_mib=2048) as cluster:
-        token = cluster.create_tenant("small", max_bytes=MIB)
-        leader = cluster.find_leader("n", "g", token)
-        channels = [cluster.open_channel(leader, token) for _ in range(COMMIT_COUNT)]
+    with launch_limited_cluster(has_credentials=True, node_limit_mib=2048) as cluster:
+        token = create_tenant(cluster, "small", max_bytes=MIB)
+        leader = find_leader(cluster, "n", "g", token)
+        channels = [open_channel(cluster, leader, token) for _ in range(COMMIT_COUNT)]
         calls = [
             channel.unary_unary("/tiermem.v1.Memory/Commit").future(request, timeout=40)
             for channel in channels
@@ -41,9 +46,9 @@ def show_bug(is_control):
         )
         print("actual:", [call.code().name for call in calls])
         print(
-            f"peak memory in MiB: {cluster.list_memory_mib('VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
+            f"peak memory in MiB: {list_memory_mib(cluster, 'VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
         )
-        return cluster.memory_limit_kills or cluster.list_exited_nodes()
+        return cluster.memory_limit_kills or list_exited_names(cluster)
 
 
 run_main(show_bug)

@@ -9,14 +9,16 @@ Expected: either the commit or the deletion is refused.
 
 import time
 
-from _cluster import AccessStub, access_api, api, run_call, run_main, start_cluster
+from harness import run_main
+from harness.grpc_api import AccessStub, access_api, api, open_channel, open_memory_stub, run_call
+from harness.memory_limit import launch_limited_cluster
 
 ATTEMPT_COUNT = 60
 
 
 def show_bug(is_control):
-    with start_cluster() as cluster:
-        access, memory = AccessStub(cluster.open_channel(0)), cluster.open_memory_stub(1)
+    with launch_limited_cluster() as cluster:
+        access, memory = AccessStub(open_channel(cluster, 0)), open_memory_stub(cluster, 1)
         commit = api.CommitRequest(
             namespace="bela", group="trip", puts=[api.Put(name="state", data=b"Lisbon")]
         )

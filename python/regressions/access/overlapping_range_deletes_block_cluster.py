@@ -11,13 +11,18 @@ Expected: the commit is applied or refused, and the commits of another tenant su
 import sys
 import time
 
-from _cluster import MIB, api, describe_error, run_main, start_cluster
+from _tenants import create_tenant
 
+from harness import run_main
+from harness.grpc_api import api, describe_error, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
+
+MIB = 1 << 20
 OBJECT_COUNT, BATCH_LENGTH, PROBE_COUNT = 50_000, 10_000, 20
 
 
 def list_probe_errors(cluster, token):
-    stubs = [cluster.open_memory_stub(index, token) for index in range(5)]
+    stubs = [open_memory_stub(cluster, index, token) for index in range(5)]
     puts = [api.Put(name="state", data=b"1")]
     calls = [
         stubs[index % 5].Commit.future(
@@ -29,11 +34,11 @@ def list_probe_errors(cluster, token):
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        token = cluster.create_tenant("small", max_bytes=10 * MIB, max_requests_per_second=20)
-        other_token = cluster.create_tenant("other")
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        token = create_tenant(cluster, "small", max_bytes=10 * MIB, max_requests_per_second=20)
+        other_token = create_tenant(cluster, "other")
         address = {"namespace": "n", "group": "g"}
-        memory = cluster.open_memory_stub(cluster.find_leader("n", "g", token), token)
+        memory = open_memory_stub(cluster, find_leader(cluster, "n", "g", token), token)
         names = [f"o{index}" for index in range(OBJECT_COUNT)]
         batches = [
             names[start : start + BATCH_LENGTH] for start in range(0, OBJECT_COUNT, BATCH_LENGTH)

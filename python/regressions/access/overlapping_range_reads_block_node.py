@@ -10,13 +10,18 @@ Expected: the reads are answered or refused. 15 s later, the commits of another 
 import sys
 import time
 
-from _cluster import MIB, api, describe_error, run_main, start_cluster
+from _tenants import create_tenant
 
+from harness import run_main
+from harness.grpc_api import api, describe_error, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster, list_exited_names
+
+MIB = 1 << 20
 OBJECT_COUNT, BATCH_LENGTH, READ_COUNT, PROBE_COUNT = 50_000, 10_000, 20, 40
 
 
 def list_probe_errors(cluster, token):
-    stubs = [cluster.open_memory_stub(index, token) for index in range(5)]
+    stubs = [open_memory_stub(cluster, index, token) for index in range(5)]
     puts = [api.Put(name="state", data=b"1")]
     calls = [
         stubs[index % 5].Commit.future(
@@ -31,12 +36,12 @@ def list_probe_errors(cluster, token):
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        token = cluster.create_tenant("small", max_bytes=10 * MIB, max_requests_per_second=20)
-        other_token = cluster.create_tenant("other")
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        token = create_tenant(cluster, "small", max_bytes=10 * MIB, max_requests_per_second=20)
+        other_token = create_tenant(cluster, "other")
         address = {"namespace": "n", "group": "g"}
-        leader = cluster.find_leader("n", "g", token)
-        memory = cluster.open_memory_stub(leader, token)
+        leader = find_leader(cluster, "n", "g", token)
+        memory = open_memory_stub(cluster, leader, token)
         assert not list_probe_errors(cluster, other_token)
         names = [f"o{index}" for index in range(OBJECT_COUNT)]
         batches = [
@@ -67,7 +72,7 @@ def show_bug(is_control):
             if not errors:
                 break
             has_failed = True
-        print("exited nodes:", cluster.list_exited_nodes())
+        print("exited nodes:", list_exited_names(cluster))
         return has_failed
 
 

@@ -8,7 +8,13 @@ million empty puts. `--control` sends a commit of the same size with one put.
 Expected: an error, while the node stays below 2 GiB. The script kills a node above that limit.
 """
 
-from _cluster import MIB, api, run_call, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import api, find_leader, open_channel, run_call
+from harness.memory_limit import launch_limited_cluster, list_exited_names, list_memory_mib
+
+MIB = 1 << 20
 
 
 def encode_request(is_control):
@@ -24,9 +30,9 @@ def encode_request(is_control):
 
 def show_bug(is_control):
     request = encode_request(is_control)
-    with start_cluster(has_credentials=True, node_limit_mib=2048) as cluster:
-        token = cluster.create_tenant("small", max_bytes=MIB)
-        leader = cluster.find_leader("n", "g", token)
+    with launch_limited_cluster(has_credentials=True, node_limit_mib=2048) as cluster:
+        token = create_tenant(cluster, "small", max_bytes=MIB)
+        leader = find_leader(cluster, "n", "g", token)
         assert (
             cluster.run_command(
                 "tenant", "set", "small", "--max-requests-per-second", "1"
@@ -34,7 +40,7 @@ def show_bug(is_control):
             == 0
         )
         result = run_call(
-            cluster.open_channel(leader, token).unary_unary("/tiermem.v1.Memory/Commit"),
+            open_channel(cluster, leader, token).unary_unary("/tiermem.v1.Memory/Commit"),
             request,
             60,
         )
@@ -43,9 +49,9 @@ def show_bug(is_control):
         )
         print(f"actual: {result}")
         print(
-            f"peak memory in MiB: {cluster.list_memory_mib('VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
+            f"peak memory in MiB: {list_memory_mib(cluster, 'VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
         )
-        return cluster.memory_limit_kills or cluster.list_exited_nodes()
+        return cluster.memory_limit_kills or list_exited_names(cluster)
 
 
 run_main(show_bug)

@@ -16,9 +16,12 @@ import subprocess
 import sys
 import time
 
-from _cluster import run_main, start_cluster
+from _tenants import create_tenant
 
 import tiermem
+from harness import run_main
+from harness.grpc_api import find_leader
+from harness.memory_limit import launch_limited_cluster
 
 WORKER_SOURCE = """
 import asyncio, sys, tiermem
@@ -38,15 +41,15 @@ asyncio.run(main())
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
+    with launch_limited_cluster(has_credentials=True) as cluster:
         os.environ["TIERMEM_CREDENTIALS"] = str(cluster.credentials)
-        endpoints, leader = ",".join(cluster.endpoints), cluster.find_leader("n", "g")
+        endpoints, leader = cluster.endpoints, find_leader(cluster, "n", "g")
         tiermem.Client(endpoints).group("n", "g").commit(
             puts={"file": tiermem.Put(os.urandom(3_000_000), kind="blob")}
         )
-        token = cluster.create_tenant("default" if "--same-tenant" in sys.argv else "other")
+        token = create_tenant(cluster, "default" if "--same-tenant" in sys.argv else "other")
         namespace = next(
-            f"n{i}" for i in range(200) if cluster.find_leader(f"n{i}", "g", token) == leader
+            f"n{i}" for i in range(200) if find_leader(cluster, f"n{i}", "g", token) == leader
         )
         group = tiermem.Client(endpoints, token=token).group(namespace, "g")
         group.commit(puts={"state": b"1"})
@@ -60,7 +63,7 @@ def show_bug(is_control):
             worker.send_signal(signal.SIGKILL if is_control else signal.SIGSTOP)
             start_time = time.monotonic()
             time.sleep(2)
-            metrics = cluster.fetch_http(leader, "/metrics")[1].splitlines()
+            metrics = cluster.nodes[leader].fetch_http("/metrics", 15)[1].splitlines()
             print(
                 *[
                     line

@@ -6,14 +6,18 @@ again. `--control` creates the second tenant under another name.
 Expected: the routing that the new token gets contains no group name of the deleted tenant.
 """
 
-from _cluster import api, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import api, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
 
 GROUP_PREFIX = "bela@example.com/divorce-"
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        memory = cluster.open_memory_stub(0, cluster.create_tenant("acme"))
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        memory = open_memory_stub(cluster, 0, create_tenant(cluster, "acme"))
         for index in range(20):
             puts = [api.Put(name="state", data=b"1")]
             memory.Commit(
@@ -28,8 +32,8 @@ def show_bug(is_control):
         )
         assert cluster.run_command("shard", "split", str(shard_id)).returncode == 0
         assert cluster.run_command("tenant", "delete", "acme", "--recursive").returncode == 0
-        memory = cluster.open_memory_stub(
-            0, cluster.create_tenant("other" if is_control else "acme")
+        memory = open_memory_stub(
+            cluster, 0, create_tenant(cluster, "other" if is_control else "acme")
         )
         keys = [shard.start_key[4:] for shard in memory.GetRouting(api.GetRoutingRequest()).shards]
         names = [bytes(byte - 1 if byte else 32 for byte in key) for key in keys if key]

@@ -8,13 +8,18 @@ Expected: the commits of another tenant succeed meanwhile, within 8 s.
 
 import time
 
-from _cluster import MIB, api, describe_error, run_main, start_cluster
+from _tenants import create_tenant
 
+from harness import run_main
+from harness.grpc_api import api, describe_error, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
+
+MIB = 1 << 20
 OBJECT_COUNT, BATCH_LENGTH, COMMIT_COUNT, PROBE_COUNT = 200_000, 10_000, 5_000, 40
 
 
 def list_probe_errors(cluster, token):
-    stubs = [cluster.open_memory_stub(index, token) for index in range(5)]
+    stubs = [open_memory_stub(cluster, index, token) for index in range(5)]
     puts = [api.Put(name="state", data=b"1")]
     calls = [
         stubs[index % 5].Commit.future(
@@ -29,12 +34,12 @@ def list_probe_errors(cluster, token):
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        token = cluster.create_tenant("small", max_bytes=40 * MIB, max_requests_per_second=20)
-        other_token = cluster.create_tenant("other")
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        token = create_tenant(cluster, "small", max_bytes=40 * MIB, max_requests_per_second=20)
+        other_token = create_tenant(cluster, "other")
         address = {"namespace": "n", "group": "g"}
-        leader = cluster.find_leader("n", "g", token)
-        memory = cluster.open_memory_stub(leader, token)
+        leader = find_leader(cluster, "n", "g", token)
+        memory = open_memory_stub(cluster, leader, token)
         assert not list_probe_errors(cluster, other_token)
         names = [f"o{index}" for index in range(OBJECT_COUNT)]
         batches = [

@@ -11,28 +11,29 @@ Expected: PERMISSION_DENIED, as `ListTokens` gets on the same connection, and an
 import signal
 import time
 
-from _cluster import (
+from harness import run_main
+from harness.grpc_api import (
     AccessStub,
     AdminStub,
     access_api,
     admin_api,
     describe_error,
-    run_main,
-    start_cluster,
+    open_channel,
 )
+from harness.memory_limit import launch_limited_cluster
 
 NODE_INDEX = 4
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        admin = AdminStub(cluster.open_channel(0))
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        admin = AdminStub(open_channel(cluster, 0))
         for attempt_index in range(5):
             token = cluster.run_command("token", "create", "--admin").stdout.strip()
-            channel = cluster.open_channel(NODE_INDEX, token)
+            channel = open_channel(cluster, NODE_INDEX, token)
             AdminStub(channel).GetPolicy(admin_api.GetPolicyRequest(), timeout=10)
             if not is_control:
-                cluster.send_signal(NODE_INDEX, signal.SIGSTOP)
+                cluster.nodes[NODE_INDEX].process.send_signal(signal.SIGSTOP)
                 time.sleep(8)
             revocation = cluster.run_command(
                 "token", "revoke", token.split(".")[-2], "--timeout=40s"
@@ -49,7 +50,7 @@ def show_bug(is_control):
                 ),
             }
             time.sleep(1)
-            cluster.send_signal(NODE_INDEX, signal.SIGCONT)
+            cluster.nodes[NODE_INDEX].process.send_signal(signal.SIGCONT)
             for name, call in calls.items():
                 print(
                     f"attempt {attempt_index}, {name}:",

@@ -14,7 +14,18 @@ import os
 import time
 
 import grpc
-from _cluster import PipelineStub, api, pipeline_api, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import (
+    PipelineStub,
+    api,
+    find_leader,
+    open_channel,
+    open_memory_stub,
+    pipeline_api,
+)
+from harness.memory_limit import launch_limited_cluster
 
 GROUP_COUNT, READS_PER_COMMIT = 200, 4
 
@@ -32,11 +43,11 @@ def read_until_end(stream):
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        old_token = cluster.create_tenant("acme")
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        old_token = create_tenant(cluster, "acme")
         new_token = cluster.run_command("token", "create", "acme", "--timeout=60s").stdout.strip()
-        leader = cluster.find_leader("n", "g", new_token)
-        memory = cluster.open_memory_stub(leader, new_token)
+        leader = find_leader(cluster, "n", "g", new_token)
+        memory = open_memory_stub(cluster, leader, new_token)
         put = api.Put(name="file", kind=api.KIND_BLOB, data=os.urandom(1_000_000))
         memory.Commit(api.CommitRequest(namespace="n", group="g", puts=[put]), timeout=10)
 
@@ -51,7 +62,7 @@ def show_bug(is_control):
                 )
             )
         # Without BDP probes the HTTP/2 window stays at 64 KiB, so the client does not buffer the responses.
-        channel = cluster.open_channel(leader, old_token, [("grpc.http2.bdp_probe", 0)])
+        channel = open_channel(cluster, leader, old_token, [("grpc.http2.bdp_probe", 0)])
         part_length = len(requests) // 10
         parts = [
             requests[start : start + part_length] for start in range(0, len(requests), part_length)

@@ -16,8 +16,13 @@ import sys
 import threading
 import time
 
-from _cluster import MIB, api, run_main, start_cluster
+from _tenants import create_tenant
 
+from harness import read_decoded_bytes, run_main
+from harness.grpc_api import api, find_leader, open_memory_stub
+from harness.memory_limit import launch_limited_cluster
+
+MIB = 1 << 20
 MARKER = b"deleted-value-of-bela."
 
 
@@ -35,20 +40,20 @@ def generate_parts(stop_event):
 def list_files_with_marker(directory):
     for path in directory.rglob("*"):
         with contextlib.suppress(OSError):
-            if MARKER in path.read_bytes():
+            if MARKER in read_decoded_bytes(path):
                 yield str(path.relative_to(directory))
 
 
 def show_bug(is_control):
-    with start_cluster('[erasure]\ndeadline = "60s"\n', has_credentials=True) as cluster:
+    with launch_limited_cluster('[erasure]\ndeadline = "60s"\n', has_credentials=True) as cluster:
         token, other_token = (
-            cluster.create_tenant("slow", max_bytes=4 * MIB),
-            cluster.create_tenant("other"),
+            create_tenant(cluster, "slow", max_bytes=4 * MIB),
+            create_tenant(cluster, "other"),
         )
-        leader = cluster.find_leader("n", "g", token)
+        leader = find_leader(cluster, "n", "g", token)
         memory, other_memory = (
-            cluster.open_memory_stub(leader, token),
-            cluster.open_memory_stub(0, other_token),
+            open_memory_stub(cluster, leader, token),
+            open_memory_stub(cluster, 0, other_token),
         )
         puts = [api.Put(name="file", kind=api.KIND_BLOB, data=MARKER + os.urandom(330_000))]
         for index in range(10):

@@ -10,14 +10,19 @@ payloads.
 
 import time
 
-from _cluster import MIB, api, run_call, run_main, start_cluster
+from _tenants import create_tenant
 
+from harness import run_main
+from harness.grpc_api import api, open_memory_stub, run_call
+from harness.memory_limit import launch_limited_cluster
+
+MIB = 1 << 20
 ADDRESS = {"namespace": "n", "group": "g"}
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        memory = cluster.open_memory_stub(0, cluster.create_tenant("small", max_bytes=MIB))
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        memory = open_memory_stub(cluster, 0, create_tenant(cluster, "small", max_bytes=MIB))
         for index in range(400):
             appends = [api.Append(name=f"t{index}", records=[bytes((256 << 10) - 1), b"x"])]
             trims = [] if is_control else [api.Trim(name=f"t{index}", keep_last=1)]

@@ -14,7 +14,8 @@ import ssl
 import struct
 import time
 
-from _cluster import run_main, start_cluster
+from harness import run_main
+from harness.memory_limit import launch_limited_cluster, list_exited_names, list_memory_mib
 
 HEADERS_FRAME, SETTINGS_FRAME, END_STREAM_AND_HEADERS = 1, 4, 5
 BATCH_LENGTH, MAX_CALL_COUNT = 500, 3_000_000
@@ -46,11 +47,11 @@ def discard_responses(connection):
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True, node_limit_mib=1024) as cluster:
+    with launch_limited_cluster(has_credentials=True, node_limit_mib=1024) as cluster:
         context = ssl.create_default_context(cafile=cluster.credentials / "ca.pem")
         context.verify_flags &= ~ssl.VERIFY_X509_STRICT
         context.set_alpn_protocols(["h2"])
-        host, port = cluster.endpoints[0].rsplit(":", 1)
+        host, port = cluster.nodes[0].endpoint.rsplit(":", 1)
         connection = context.wrap_socket(
             socket.create_connection((host, int(port)), 20), server_hostname="localhost"
         )
@@ -79,9 +80,9 @@ def show_bug(is_control):
             end=" ",
         )
         print(
-            f"{cluster.list_memory_mib('VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
+            f"{list_memory_mib(cluster, 'VmHWM')}; killed at the limit: {cluster.memory_limit_kills}"
         )
-        return cluster.memory_limit_kills or cluster.list_exited_nodes()
+        return cluster.memory_limit_kills or list_exited_names(cluster)
 
 
 run_main(show_bug)

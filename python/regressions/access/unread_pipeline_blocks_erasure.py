@@ -14,22 +14,34 @@ import os
 import queue
 import time
 
-from _cluster import PipelineStub, api, pipeline_api, run_call, run_main, start_cluster
+from _tenants import create_tenant
+
+from harness import run_main
+from harness.grpc_api import (
+    PipelineStub,
+    api,
+    find_leader,
+    open_channel,
+    open_memory_stub,
+    pipeline_api,
+    run_call,
+)
+from harness.memory_limit import launch_limited_cluster
 
 STREAM_COUNT, READ_COUNT = 24, 500
 ADDRESS = {"namespace": "n", "group": "g"}
 
 
 def show_bug(is_control):
-    with start_cluster(has_credentials=True) as cluster:
-        token, other_token = cluster.create_tenant("slow"), cluster.create_tenant("other")
-        leader = cluster.find_leader("n", "g", token)
-        memory = cluster.open_memory_stub(leader, token)
+    with launch_limited_cluster(has_credentials=True) as cluster:
+        token, other_token = create_tenant(cluster, "slow"), create_tenant(cluster, "other")
+        leader = find_leader(cluster, "n", "g", token)
+        memory = open_memory_stub(cluster, leader, token)
         commit = api.CommitRequest(
             **ADDRESS, puts=[api.Put(name="state", data=os.urandom(500_000))]
         )
         memory.Commit(commit, timeout=10)
-        cluster.open_memory_stub(0, other_token).Commit(commit, timeout=10)
+        open_memory_stub(cluster, 0, other_token).Commit(commit, timeout=10)
 
         read = api.ReadRequest(**ADDRESS, objects=[api.ObjectRead(name="state")])
         streams = []
@@ -40,7 +52,7 @@ def show_bug(is_control):
                     pipeline_api.PipelineRequest(call_id=call_id, timeout_ms=10_000, read=read)
                 )
             # Without BDP probes the HTTP/2 window stays at 64 KiB, so the client does not buffer the responses.
-            channel = cluster.open_channel(leader, token, [("grpc.http2.bdp_probe", 0)])
+            channel = open_channel(cluster, leader, token, [("grpc.http2.bdp_probe", 0)])
             streams.append(PipelineStub(channel).Run(iter(requests.get, None)))
         start_time = time.monotonic()
         for stream in streams if is_control else []:
@@ -49,7 +61,7 @@ def show_bug(is_control):
         time.sleep(max(0, start_time + 75 - time.monotonic()))
 
         stat_result = run_call(memory.Stat, api.StatRequest(**ADDRESS))
-        metrics = cluster.fetch_http(leader, "/metrics")[1].splitlines()
+        metrics = cluster.nodes[leader].fetch_http("/metrics", 15)[1].splitlines()
         erasure = cluster.run_command("erase", "--tenant", "other", "n/g", "--max-wait", "40s")
         print("expected: Stat is OK, and erase prints `erased`")
         print(f"actual Stat: {stat_result}")

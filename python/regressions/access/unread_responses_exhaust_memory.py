@@ -16,7 +16,12 @@ import threading
 import time
 
 import grpc
-from _cluster import MIB, MemoryStub, api, run_main, start_cluster
+
+from harness import run_main
+from harness.grpc_api import MemoryStub, api, find_leader, open_channel
+from harness.memory_limit import launch_limited_cluster, list_exited_names, list_memory_mib
+
+MIB = 1 << 20
 
 
 def start_slow_proxy(endpoint):
@@ -45,17 +50,17 @@ def start_slow_proxy(endpoint):
 def show_bug(is_control):
     is_unary = "--unary" in sys.argv and not is_control
     size, call_count = (60 * MIB, 50) if is_unary else (4 * MIB, 700)
-    with start_cluster(node_limit_mib=2048) as cluster:
-        leader = cluster.find_leader("n", "g")
+    with launch_limited_cluster(node_limit_mib=2048) as cluster:
+        leader = find_leader(cluster, "n", "g")
         # Without BDP probes the HTTP/2 window stays at 64 KiB, so the client does not buffer whole responses.
-        memory = MemoryStub(cluster.open_channel(leader, options=[("grpc.http2.bdp_probe", 0)]))
+        memory = MemoryStub(open_channel(cluster, leader, options=[("grpc.http2.bdp_probe", 0)]))
         put = api.Put(name="file", kind=api.KIND_BLOB, data=os.urandom(size))
         memory.Commit(api.CommitRequest(namespace="n", group="g", puts=[put]), timeout=30)
         request = api.ReadRequest(namespace="n", group="g", objects=[api.ObjectRead(name="file")])
         if is_unary:
             options = [("grpc.max_receive_message_length", -1), ("grpc.enable_http_proxy", 0)]
             memory = MemoryStub(
-                grpc.insecure_channel(start_slow_proxy(cluster.endpoints[leader]), options)
+                grpc.insecure_channel(start_slow_proxy(cluster.nodes[leader].endpoint), options)
             )
         calls, peak_mib = [], 0
         while len(calls) < call_count and not cluster.memory_limit_kills:
@@ -63,12 +68,12 @@ def show_bug(is_control):
             if is_control:
                 list(calls[-1])
             time.sleep(0.3 if is_unary else 0.02)
-            peak_mib = max(peak_mib, *cluster.list_memory_mib())
+            peak_mib = max(peak_mib, *list_memory_mib(cluster))
         print("expected: every node stays below 2048 MiB")
         print(
             f"actual: {peak_mib} MiB after {len(calls)} calls; killed at the limit: {cluster.memory_limit_kills}"
         )
-        return cluster.memory_limit_kills or cluster.list_exited_nodes()
+        return cluster.memory_limit_kills or list_exited_names(cluster)
 
 
 run_main(show_bug)

@@ -7,7 +7,6 @@
 
 import time
 
-from _cluster import IS_CONTROL, Cluster, compare_results
 from _graphs import (
     Gate,
     build_chat_graph,
@@ -17,8 +16,11 @@ from _graphs import (
     list_texts,
     start_call,
 )
+from _scenario import compare_results
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CASES = ("overlapping_runs", "fork_with_exit_durability", "delete_previous_run")
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from _cluster import wait_until
+from harness import wait_until
 
 # Both programs refuse to run as root.
 USER = "nobody" if os.geteuid() == 0 else None
@@ -52,7 +52,9 @@ def run_pgbouncer(socket_directory: str) -> Iterator[str]:
         ["pgbouncer", "--quiet", "pgbouncer.ini"], user=USER, cwd=socket_directory
     )
     try:
-        wait_until(Path(socket_directory, ".s.PGSQL.6432").exists, 20, "PgBouncer listens")
+        wait_until(
+            Path(socket_directory, ".s.PGSQL.6432").exists, 20, "PgBouncer listens", interval_s=0.02
+        )
         yield format_url(socket_directory, 6432)
     finally:
         process.kill()

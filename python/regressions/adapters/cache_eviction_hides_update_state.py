@@ -9,7 +9,6 @@ Expected: each thread has its acknowledged update. `--control` uses the default 
 
 import asyncio
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -18,7 +17,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 from _skewed_worker import run_turns
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIGS = [create_config(f"thread-{number}") for number in range(8)]
 

@@ -10,9 +10,12 @@ Expected: the first checkpoint keeps its value, for this saver and for a new one
 import operator
 from typing import Annotated, Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
 from langgraph.graph import START, StateGraph
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("thread")
 

@@ -6,9 +6,12 @@ behind serves the third turn. The user regenerates that answer, and then sends a
 Expected: the subgraph still remembers all turns. `--control` gives the worker the correct clock.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_input, create_saver, list_texts
+from _scenario import compare_results, run_scenario
 from _skewed_worker import build_memory_graph, run_turns
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("thread")
 

@@ -7,7 +7,6 @@ Expected: the latest state is that after the preceding turn.
 `--control` gives the worker the correct clock.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -16,7 +15,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 from _skewed_worker import run_turns
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("thread")
 

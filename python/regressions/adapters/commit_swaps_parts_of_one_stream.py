@@ -8,9 +8,11 @@ Expected: each object has its own part. `--control` uses ascending names.
 
 import io
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 class LimitedReader:

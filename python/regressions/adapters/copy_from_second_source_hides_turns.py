@@ -5,7 +5,6 @@ Trigger: two drafts are copied from a thread at different turns. Each has a turn
 Expected: the second copy hides no turn. `--control` runs the third turn in the original thread.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -14,8 +13,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_copy(cluster: Cluster) -> bool:

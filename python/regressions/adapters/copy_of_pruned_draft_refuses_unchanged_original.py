@@ -6,7 +6,6 @@ Expected: the plain copy is refused, and one with `overwrite=True` gives the ori
 state of the draft. `--control` omits the prune.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -15,8 +14,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_copy(cluster: Cluster) -> bool:

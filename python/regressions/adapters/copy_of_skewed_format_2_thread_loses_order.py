@@ -12,8 +12,11 @@ import sys
 import tarfile
 from pathlib import Path
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 TESTS_DIRECTORY = Path(os.environ["TIERMEM_CHECKOUT"], "python/tests")
 sys.path.append(str(TESTS_DIRECTORY))

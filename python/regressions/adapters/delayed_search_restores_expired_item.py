@@ -10,10 +10,12 @@ import os
 import signal
 import time
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import start_call
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 
@@ -22,12 +24,12 @@ def check_search(cluster: Cluster) -> bool:
     store.put(("other",), "first", {})
     store.put(("codes",), "login", {}, ttl=2 / 60)
     for node in cluster.nodes[:3]:
-        os.kill(node["pid"], signal.SIGSTOP)
+        os.kill(node.process.pid, signal.SIGSTOP)
     time.sleep(0.3)
     search = None if IS_CONTROL else start_call(store.search, ("codes",))
     time.sleep(6)
     for node in cluster.nodes[:3]:
-        os.kill(node["pid"], signal.SIGCONT)
+        os.kill(node.process.pid, signal.SIGCONT)
     keys = [item.key for item in (search.result() if search else store.search(("codes",)))]
     is_live = store.get(("codes",), "login") is not None
     return compare_results(

@@ -6,7 +6,6 @@ Trigger: a thread with a `DeltaChannel` has two runs. Two calls delete them, the
 Expected: the thread has no state. `--control` deletes both runs with one call.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     DeltaState,
     build_chat_graph,
@@ -15,6 +14,10 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_deletion(cluster: Cluster) -> bool:

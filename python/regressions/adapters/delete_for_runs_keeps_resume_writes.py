@@ -9,10 +9,13 @@ Expected: after the deletion the state has no decision, and the third run stores
 
 from typing import TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 class State(TypedDict, total=False):

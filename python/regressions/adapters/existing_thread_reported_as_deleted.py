@@ -11,12 +11,14 @@ Expected: both calls succeed. `--control` omits the `prune` and the `delete_thre
 
 from collections.abc import Callable
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import PlainState, build_chat_graph, create_config, create_input, create_saver
+from _scenario import compare_results, run_scenario
 from langchain_core.runnables import RunnableConfig
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_call(description: str, call: Callable[[], object]) -> bool:

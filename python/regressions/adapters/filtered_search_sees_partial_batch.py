@@ -10,10 +10,12 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_scenario
 from langgraph.store.base import PutOp
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 NAMESPACE = ("bela",)

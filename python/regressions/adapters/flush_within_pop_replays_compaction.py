@@ -8,10 +8,11 @@ the flush directly, which is refused.
 import asyncio
 from types import SimpleNamespace
 
-from _cluster import IS_CONTROL, compare_results, run_scenario
+from _scenario import compare_results, run_scenario
 from agents.memory import OpenAIResponsesCompactionSession
 
 import tiermem
+from harness.script import IS_CONTROL
 from tiermem.openai_agents import CompactionRefusedError, TiermemSession
 
 HISTORY = [{"role": "user", "content": text} for text in ("first", "second")]

@@ -9,9 +9,11 @@ Expected: exit code 0 only if the output has got all bytes. `--control` reads al
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 SIZE = 8 << 20
 

@@ -8,7 +8,6 @@ Expected: the copy has the same latest state. `--control` uses `update_state` in
 
 from pathlib import Path
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -17,7 +16,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 from langgraph.checkpoint.base.id import uuid6
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("thread")
 

@@ -10,12 +10,14 @@ Expected: `get_state` and the resumption succeed, as with `InMemorySaver`.
 import asyncio
 from typing import Annotated, Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, Send, interrupt
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 TASK_COUNT = 4_900 if IS_CONTROL else 5_100
 CONFIG = create_config("map-reduce") | {"max_concurrency": 32}

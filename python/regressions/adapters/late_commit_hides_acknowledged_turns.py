@@ -18,10 +18,13 @@ import time
 from collections.abc import Callable
 from typing import Annotated, Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_input, create_saver, list_texts
+from _scenario import compare_results, run_scenario
 from langchain_core.messages import AIMessage
 from langgraph.graph import START, StateGraph, add_messages
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("thread")
 WORKER_GROUP_ID = 4242

@@ -14,13 +14,15 @@ import time
 from pathlib import Path
 from typing import Annotated, Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario, wait_until
 from _graphs import Gate, append_batches, create_config, create_saver, start_call
+from _scenario import compare_results, format_migration_command, run_migration, run_scenario
 from langgraph.channels.delta import DeltaChannel
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import Cluster, wait_until
+from harness.script import IS_CONTROL
 
 
 class State(TypedDict):
@@ -56,12 +58,15 @@ def check_thread(cluster: Cluster, thread_id: str) -> bool:
         gate.wait_until_entered()
         time.sleep(0.5)
         first_run = subprocess.Popen(
-            cluster.format_migration_command(path),
+            format_migration_command(cluster, path),
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
         wait_until(
-            lambda: group.read(["import"], touch=False).version > 0, 60, "the copy has started"
+            lambda: group.read(["import"], touch=False).version > 0,
+            60,
+            "the copy has started",
+            interval_s=0.02,
         )
         if IS_CONTROL:
             first_run.wait(120)
@@ -70,7 +75,7 @@ def check_thread(cluster: Cluster, thread_id: str) -> bool:
         first_run.wait(120)
         for _ in range(30 if thread_id == "continued" else 0):
             source.invoke({"is_slow": False}, config)
-        rerun = cluster.run_migration(path)
+        rerun = run_migration(cluster, path)
         print(thread_id, [line for line in rerun.stderr.splitlines() if line.startswith("error")])
         expected, actual = (
             [

@@ -8,12 +8,14 @@ Expected: as with `InMemorySaver`, the run reaches its breakpoint with 5,100 tas
 
 from typing import Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, StateGraph
 from langgraph.types import Send
 
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem import TiermemError
 
 SEND_COUNT = 4900 if IS_CONTROL else 5100

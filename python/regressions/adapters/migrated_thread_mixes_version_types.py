@@ -10,7 +10,6 @@ Expected: both calls give the same messages as on SQLite.
 from pathlib import Path
 from typing import Any
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     DeltaState,
     build_chat_graph,
@@ -19,7 +18,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("chat")
 
@@ -39,7 +42,7 @@ def check_migration(cluster: Cluster) -> bool:
         for graph in graphs if IS_CONTROL else graphs[:1]:
             graph.invoke(create_input("one"), CONFIG)
         if not IS_CONTROL:
-            cluster.run_migration(path).check_returncode()
+            run_migration(cluster, path).check_returncode()
         replays = [try_invoke(g, None, [*g.get_state_history(CONFIG)][-1].config) for g in graphs]
         results = [compare_results("replay from the first checkpoint", *replays)]
         print(

@@ -13,9 +13,12 @@ With --control, the current package also runs the first migration, and both reru
 import os
 import subprocess
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import PlainState, build_chat_graph, create_config, create_input, create_saver
+from _scenario import compare_results, format_migration_command, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def is_rewrite_refusal(stderr: str, checkpoint_id: str) -> bool:
@@ -34,15 +37,15 @@ def check_rerun(cluster: Cluster) -> bool:
     config = create_config("thread") | {"metadata": {"email": "bela@example.com"}}
     with SqliteSaver.from_conn_string(path) as source:
         build_chat_graph(PlainState, source).invoke(create_input("question"), config)
-    command = cluster.format_migration_command(path)
+    command = format_migration_command(cluster, path)
     subprocess.run(command, env=environment, check=True, timeout=60, capture_output=True)
     saver = create_saver(cluster.endpoints)
     saved = saver.get_tuple(config)
     saver.put(saved.parent_config, saved.checkpoint, saved.metadata | {"email": "redacted"}, {})
-    results = [cluster.run_migration(path) for _ in range(2)]
+    results = [run_migration(cluster, path) for _ in range(2)]
     print(*(result.stderr for result in results))
     saver.delete_thread("thread")
-    cluster.run_migration(path)
+    run_migration(cluster, path)
     stderr, checkpoint_id = results[0].stderr, saved.checkpoint["id"]
     is_named = not IS_CONTROL and checkpoint_id in stderr
     exit_codes = [result.returncode for result in results]

@@ -12,11 +12,13 @@ With --control, the current package also runs the first migration.
 import os
 import subprocess
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import PlainState, build_chat_graph, create_config, create_input
+from _scenario import compare_results, format_migration_command, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_rerun(cluster: Cluster) -> bool:
@@ -28,10 +30,10 @@ def check_rerun(cluster: Cluster) -> bool:
         graph = build_chat_graph(PlainState, source)
         for thread_id in ("thread-kept", "thread-deleted"):
             graph.invoke(create_input("question"), create_config(thread_id))
-        command = cluster.format_migration_command(path)
+        command = format_migration_command(cluster, path)
         subprocess.run(command, env=environment, check=True, timeout=60, capture_output=True)
         source.delete_thread("thread-deleted")
-    results = [cluster.run_migration(path) for _ in range(2)]
+    results = [run_migration(cluster, path) for _ in range(2)]
     print("exit codes of the reruns:", [result.returncode for result in results])
     actual = list(tiermem.Client(cluster.endpoints).list_groups("langgraph", prefix="thread"))
     is_reported = any("thread-deleted" in result.stderr for result in results)

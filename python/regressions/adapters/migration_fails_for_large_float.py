@@ -8,12 +8,14 @@ Expected: the exit code is 0, and the thread is readable. `--control` uses 6.022
 
 from typing import TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _postgresql import format_url, run_postgresql
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.postgres import PostgresSaver
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemSaver
 
 CONFIG = {"configurable": {"thread_id": "thread"}}
@@ -30,7 +32,7 @@ def check_migration(cluster: Cluster) -> bool:
             source.setup()
             for result in (6.022e13 if IS_CONTROL else 6.022e23, 1.5):
                 builder.compile(source).invoke({"result": result}, CONFIG)
-        process = cluster.run_migration(format_url(directory))
+        process = run_migration(cluster, format_url(directory))
     print(process.stderr)
     state = builder.compile(TiermemSaver(tiermem.Client(cluster.endpoints))).get_state(CONFIG)
     actual = process.returncode, state.values

@@ -8,10 +8,13 @@ Expected: the application can still store checkpoints after the migration.
 """
 
 import psycopg
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import PlainState, build_chat_graph, create_config, create_input
 from _postgresql import format_url, run_pgbouncer, run_postgresql
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.postgres import PostgresSaver
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def run_turn(url: str, text: str) -> str:
@@ -29,7 +32,7 @@ def check_source(cluster: Cluster) -> bool:
         with PostgresSaver.from_conn_string(format_url(directory)) as saver:
             saver.setup()
         assert run_turn(pooled_url, "one") == "success"
-        result = cluster.run_migration(format_url(directory) if IS_CONTROL else pooled_url)
+        result = run_migration(cluster, format_url(directory) if IS_CONTROL else pooled_url)
         print(f"migration: exit code {result.returncode}; {result.stdout.splitlines()[:1]}")
         outcomes = {run_turn(pooled_url, text) for text in ("two", "three", "four")}
         return compare_results(

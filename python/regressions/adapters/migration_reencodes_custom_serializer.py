@@ -12,7 +12,6 @@ import pickle
 from typing import Any
 
 import psycopg
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -22,7 +21,11 @@ from _graphs import (
     list_texts,
 )
 from _postgresql import format_url, run_postgresql
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.postgres import PostgresSaver
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("thread")
 
@@ -46,7 +49,7 @@ def check_migration(cluster: Cluster) -> bool:
         source = build_chat_graph(PlainState, source_saver)
         source.invoke(create_input("one"), CONFIG)
         expected = list_texts(source.get_state(CONFIG).values)
-        result = cluster.run_migration(format_url(directory))
+        result = run_migration(cluster, format_url(directory))
     print(f"migration: exit code {result.returncode}; {result.stdout.splitlines()[:1]}")
     if result.returncode == 1 and "'thread'" in result.stderr:
         return True

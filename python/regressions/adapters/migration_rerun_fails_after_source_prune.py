@@ -9,7 +9,6 @@ Expected: the rerun exits with 0, and both threads have the messages of the sour
 `--control` leaves out the prune.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     DeltaState,
     PlainState,
@@ -20,7 +19,11 @@ from _graphs import (
     list_texts,
 )
 from _postgresql import format_url, run_postgresql
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.postgres import PostgresSaver
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 STATE_TYPES = {"idle": PlainState, "active": DeltaState}
 
@@ -36,11 +39,11 @@ def check_rerun(cluster: Cluster) -> bool:
                 build_chat_graph(state_type, source).invoke(
                     create_input(text), create_config(thread_id)
                 )
-        cluster.run_migration(format_url(directory)).check_returncode()
+        run_migration(cluster, format_url(directory)).check_returncode()
         build_chat_graph(DeltaState, source).invoke(create_input("three"), create_config("active"))
         if not IS_CONTROL:
             source.prune(list(STATE_TYPES))
-        reruns = [cluster.run_migration(format_url(directory)) for _ in range(2)]
+        reruns = [run_migration(cluster, format_url(directory)) for _ in range(2)]
         print(reruns[-1].stderr)
         results = [
             compare_results(

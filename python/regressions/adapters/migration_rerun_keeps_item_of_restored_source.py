@@ -12,11 +12,13 @@ import shutil
 import time
 from pathlib import Path
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.store.base import BaseStore
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 LABELS = ("bela", "memories")
@@ -35,14 +37,14 @@ def check_rerun(cluster: Cluster) -> bool:
     time.sleep(1.1)  # SQLite stores whole seconds.
     with SqliteStore.from_conn_string(path) as source:
         source.put(LABELS, "seat", {"text": "corrupt"})
-    cluster.run_migration(path).check_returncode()
+    run_migration(cluster, path).check_returncode()
     if not IS_CONTROL:
         shutil.copy(backup_path, path)
     with SqliteStore.from_conn_string(path) as source:
         if IS_CONTROL:
             source.put(LABELS, "seat", {"text": "window"})
         expected = read_values(source)
-    result = cluster.run_migration(path)
+    result = run_migration(cluster, path)
     print(f"migration: exit code {result.returncode}: {result.stdout}")
     actual = read_values(TiermemStore(tiermem.Client(cluster.endpoints)))
     is_reported = result.returncode == 1 and "'bela.memories'" in result.stderr

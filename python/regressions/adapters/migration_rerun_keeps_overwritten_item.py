@@ -12,10 +12,12 @@ import subprocess
 import time
 from pathlib import Path
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, format_migration_command, run_migration, run_scenario
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 NAMESPACE = ("bela",)
@@ -38,7 +40,7 @@ def check_rerun(cluster: Cluster) -> bool:
         for attempt in range(10):
             key = f"same_second_{attempt}"
             first_run = subprocess.Popen(
-                cluster.format_migration_command(path), stdout=subprocess.DEVNULL
+                format_migration_command(cluster, path), stdout=subprocess.DEVNULL
             )
             while not read_value(key) and first_run.poll() is None:
                 source.put(NAMESPACE, key, OLD_VALUE, ttl=60)
@@ -53,7 +55,7 @@ def check_rerun(cluster: Cluster) -> bool:
                 break
         source.put(NAMESPACE, "expired_update", NEW_VALUE, ttl=60 if IS_CONTROL else 1 / 60)
     time.sleep(2)
-    cluster.run_migration(path).check_returncode()
+    run_migration(cluster, path).check_returncode()
     expected = {"expired_update": NEW_VALUE if IS_CONTROL else None, key: NEW_VALUE}
     return all(compare_results(name, value, read_value(name)) for name, value in expected.items())
 

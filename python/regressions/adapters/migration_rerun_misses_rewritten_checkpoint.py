@@ -10,7 +10,6 @@ With --control, the redaction precedes the first migration.
 
 from pathlib import Path
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -19,7 +18,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_rerun(cluster: Cluster) -> bool:
@@ -28,13 +31,13 @@ def check_rerun(cluster: Cluster) -> bool:
         source_graph = build_chat_graph(PlainState, source)
         source_graph.invoke(create_input("card 4111"), config)
         if not IS_CONTROL:
-            cluster.run_migration(path).check_returncode()
+            run_migration(cluster, path).check_returncode()
         saved = source.get_tuple(config)
         for message in saved.checkpoint["channel_values"]["messages"]:
             message.content = "[redacted]"
         source.put(saved.parent_config, saved.checkpoint, saved.metadata | {"redacted": True}, {})
         expected = source_graph.get_state(config)
-    result = cluster.run_migration(path)
+    result = run_migration(cluster, path)
     print(f"migration: exit code {result.returncode}: {result.stdout}")
     actual = build_chat_graph(PlainState, create_saver(cluster.endpoints)).get_state(config)
     summaries = [(list_texts(s.values), s.metadata.get("redacted")) for s in (expected, actual)]

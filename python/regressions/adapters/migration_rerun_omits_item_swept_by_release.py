@@ -14,10 +14,12 @@ import subprocess
 import sys
 import time
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 TTL_S = 10
@@ -35,7 +37,7 @@ def check_rerun(cluster: Cluster) -> bool:
         source.setup()
         source.put(("user",), "key", {"text": "value"}, ttl=TTL_S / 60)
         expiry_time = time.monotonic() + TTL_S + 1
-        cluster.run_migration(path).check_returncode()
+        run_migration(cluster, path).check_returncode()
         while time.monotonic() < expiry_time:
             time.sleep(1)
             assert source.get(("user",), "key", refresh_ttl=True)
@@ -44,7 +46,7 @@ def check_rerun(cluster: Cluster) -> bool:
         exit_codes = []
         for _ in range(2):
             assert source.get(("user",), "key", refresh_ttl=True)
-            exit_codes.append(cluster.run_migration(path).returncode)
+            exit_codes.append(run_migration(cluster, path).returncode)
     print(f"exit codes of the reruns: {exit_codes}")
     keys = [item.key for item in TiermemStore(tiermem.Client(cluster.endpoints)).search(("user",))]
     return compare_results("keys", ["key"], keys) or any(exit_codes)

@@ -10,10 +10,12 @@ With --control, the items have no TTL.
 
 import os
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario, wait_until
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster, wait_until
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 
@@ -31,15 +33,20 @@ def check_rerun(cluster: Cluster) -> bool:
         source.setup()
         for key in ("kept", "deleted-in-tiermem", "deleted-in-source"):
             source.put(("user",), key, {"n": 1}, ttl=None if IS_CONTROL else 60)
-        cluster.run_migration(path).check_returncode()
+        run_migration(cluster, path).check_returncode()
         source.delete(("user",), "deleted-in-source")
     group, store = client.group("app", "large"), TiermemStore(client)
     group.commit({"state": os.urandom(2 << 20)})
     cluster.run_command("tenant", "set", "default", "--max-bytes", "1MiB").check_returncode()
-    wait_until(lambda: is_over_quota(client.group("langgraph-store", "probe")), 30, "over quota")
+    wait_until(
+        lambda: is_over_quota(client.group("langgraph-store", "probe")),
+        30,
+        "over quota",
+        interval_s=0.02,
+    )
     client.group("langgraph-store", "probe").delete()
     store.delete(("user",), "deleted-in-tiermem")
-    result = cluster.run_migration(path)
+    result = run_migration(cluster, path)
     print(result.stderr)
     actual = sorted(item.key for item in store.search(("user",)))
     return compare_results("keys", ["kept"], actual)

@@ -10,11 +10,14 @@ Expected: the answer in tiermem stays. `--control` omits the answer in the sourc
 from pathlib import Path
 from typing import Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("form")
 
@@ -36,11 +39,11 @@ def check_rerun(cluster: Cluster) -> bool:
     with SqliteSaver.from_conn_string(path) as source_saver:
         source = build_graph(source_saver)
         source.invoke({"answers": []}, CONFIG)
-        cluster.run_migration(path).check_returncode()
+        run_migration(cluster, path).check_returncode()
         target.invoke(Command(resume="tiermem"), CONFIG)
         if not IS_CONTROL:
             source.invoke(Command(resume="source"), CONFIG)
-    print("exit code of the rerun:", cluster.run_migration(path).returncode)
+    print("exit code of the rerun:", run_migration(cluster, path).returncode)
     answers = target.invoke(Command(resume="second"), CONFIG)["answers"]
     return compare_results("answers", ["tiermem", "second"], answers)
 

@@ -5,10 +5,12 @@ The script sets the times of the source row 10 minutes ahead. `--control` leaves
 
 from pathlib import Path
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 
@@ -19,10 +21,10 @@ def check_rerun(cluster: Cluster) -> bool:
         if not IS_CONTROL:
             time = "datetime('now', '+10 minutes')"
             source.conn.execute(f"UPDATE store SET created_at = {time}, updated_at = {time}")
-    cluster.run_migration(path).check_returncode()
+    run_migration(cluster, path).check_returncode()
     store = TiermemStore(tiermem.Client(cluster.endpoints))
     store.put(("bela",), "seat", {"text": "window"})
-    result = cluster.run_migration(path)
+    result = run_migration(cluster, path)
     print(f"exit code of the rerun: {result.returncode}\n{result.stdout}")
     actual = store.get(("bela",), "seat").value
     return compare_results("value after the rerun", {"text": "window"}, actual)

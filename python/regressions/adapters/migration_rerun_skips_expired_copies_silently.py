@@ -8,11 +8,13 @@ Expected: the rerun copies the thread, fails, or prints a warning. `--control` s
 
 import time
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario, wait_until
 from _graphs import PlainState, build_chat_graph, create_config, create_input, create_saver
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
 
 import tiermem
+from harness import Cluster, wait_until
+from harness.script import IS_CONTROL
 
 TTL_S = 3
 
@@ -21,14 +23,16 @@ def check_rerun(cluster: Cluster) -> bool:
     path, config = f"{cluster.directory}/source.db", create_config("thread")
     with SqliteSaver.from_conn_string(path) as source:
         build_chat_graph(PlainState, source).invoke(create_input("question"), config)
-    cluster.run_migration(path).check_returncode()
+    run_migration(cluster, path).check_returncode()
     client, saver = tiermem.Client(cluster.endpoints), create_saver(cluster.endpoints)
     if not IS_CONTROL:
         client.set_ttl("langgraph", TTL_S)
-        wait_until(lambda: not saver.get_tuple(config), 40, "the thread has expired")
+        wait_until(
+            lambda: not saver.get_tuple(config), 40, "the thread has expired", interval_s=0.02
+        )
         time.sleep(TTL_S)  # The last commit of the ledger follows that of the thread.
         client.set_ttl("langgraph", None)
-    result = cluster.run_migration(path)
+    result = run_migration(cluster, path)
     print(f"exit code of the rerun: {result.returncode}\n{result.stdout}{result.stderr}")
     is_reported = result.returncode == 1 or "warning" in result.stderr
     actual = is_reported or bool(saver.get_tuple(config))

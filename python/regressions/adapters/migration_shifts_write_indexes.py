@@ -11,11 +11,14 @@ import operator
 from pathlib import Path
 from typing import Annotated, Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("form")
 
@@ -46,7 +49,7 @@ def check_migration(cluster: Cluster) -> bool:
             graph.invoke({"notes": []}, CONFIG)
             answer_question(graph, 1)
         if not IS_CONTROL:
-            result = cluster.run_migration(path)
+            result = run_migration(cluster, path)
             print(f"migration: exit code {result.returncode}; {result.stdout.splitlines()[:1]}")
             result.check_returncode()
         for graph in (source, target):

@@ -6,10 +6,12 @@ The application keeps writing, so its own group does not expire. `--control` set
 import time
 from pathlib import Path
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 TTL_SECONDS = 8
@@ -21,7 +23,7 @@ def check_rerun(cluster: Cluster) -> bool:
         source.put(("bela",), "address", {"text": "private"})
     if not IS_CONTROL:
         client.set_ttl("langgraph-store", TTL_SECONDS)
-    cluster.run_migration(path).check_returncode()
+    run_migration(cluster, path).check_returncode()
     store = TiermemStore(client)
     assert store.get(("bela",), "address")
     store.delete(("bela",), "address")
@@ -29,7 +31,7 @@ def check_rerun(cluster: Cluster) -> bool:
         store.put(("bela",), "counter", {"index": index})
         time.sleep(1)
     print(f"groups before the rerun: {list(client.list_groups('langgraph-store'))}")
-    print(f"exit code of the rerun: {cluster.run_migration(path).returncode}")
+    print(f"exit code of the rerun: {run_migration(cluster, path).returncode}")
     return compare_results("deleted item after the rerun", None, store.get(("bela",), "address"))
 
 

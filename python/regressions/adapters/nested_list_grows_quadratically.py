@@ -8,11 +8,13 @@ Expected: twice the turns need less than 2.5 times the bytes. `--control` uses a
 from collections import deque
 from typing import Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import run_scenario
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 APPENDERS = {
     "list_in_list_item": lambda old, note: [{"notes": [*(old[0]["notes"] if old else []), note]}],

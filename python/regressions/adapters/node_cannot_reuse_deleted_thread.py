@@ -8,7 +8,6 @@ Expected: the update is stored, as with `InMemorySaver`. `--control` passes a ne
 
 from typing import Any
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -17,11 +16,14 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def run_reset(saver: Any) -> object:

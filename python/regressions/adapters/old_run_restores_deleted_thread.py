@@ -12,7 +12,6 @@ conversation. `--control` omits the steps 1 to 3.
 import time
 from typing import Any
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     Gate,
     PlainState,
@@ -23,9 +22,12 @@ from _graphs import (
     list_texts,
     start_call,
 )
+from _scenario import compare_results, run_scenario
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def build_graph(saver: Any, gate: Gate, has_subgraph: bool) -> Any:

@@ -5,9 +5,10 @@ The process has no compaction session. With `--control`, the class awaits that f
 
 import asyncio
 
-from _cluster import IS_CONTROL, compare_results, run_scenario
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness.script import IS_CONTROL
 from tiermem.openai_agents import CompactionRefusedError, TiermemSession
 
 

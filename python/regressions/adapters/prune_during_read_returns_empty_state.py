@@ -8,7 +8,6 @@ error also pass. `--control` omits the `prune`.
 
 from typing import Annotated, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     append_batches,
     build_chat_graph,
@@ -17,9 +16,12 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 from langgraph.channels.delta import DeltaChannel
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 CONFIG = create_config("thread")
 

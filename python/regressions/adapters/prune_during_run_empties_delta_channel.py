@@ -8,9 +8,9 @@ Expected: a run that returns successfully has stored the messages that it return
 that leaves the stored state unchanged also passes. `--control` omits the maintenance call.
 """
 
-from _cluster import run_scenario
 from _graphs import DeltaState
 from _maintenance_cases import check_case
+from _scenario import run_scenario
 
 CASES = ("overlapping_runs", "delete_previous_run")
 

@@ -9,9 +9,9 @@ Expected: the run succeeds, and has stored the messages that it returned, as it 
 
 import sys
 
-from _cluster import run_scenario
 from _graphs import PlainState, TranscriptState
 from _maintenance_cases import CASES, check_case
+from _scenario import run_scenario
 
 STATE_TYPE = PlainState if "--plain" in sys.argv else TranscriptState
 

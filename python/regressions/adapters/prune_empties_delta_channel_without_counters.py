@@ -7,12 +7,15 @@ migrates them, and prunes the thread twice. With `--control`, the update has cou
 from pathlib import Path
 from typing import Annotated, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import append_batches, create_config, create_saver
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.channels.delta import DeltaChannel
 from langgraph.checkpoint.base.id import uuid6
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 class State(TypedDict):
@@ -39,7 +42,7 @@ def check_prune(cluster: Cluster) -> bool:
     with SqliteSaver.from_conn_string(path) as source:
         builder.compile(checkpointer=source).invoke({"notes": ["question"]}, config)
         store_update(source, config)
-    cluster.run_migration(path).check_returncode()
+    run_migration(cluster, path).check_returncode()
     saver = create_saver(cluster.endpoints)
     graph, expected = builder.compile(checkpointer=saver), ["question", "answer", "update"]
     assert graph.get_state(config).values["notes"] == expected

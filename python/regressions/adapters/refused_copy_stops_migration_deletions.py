@@ -10,10 +10,12 @@ With --control, the read does not refresh the TTL.
 import os
 import time
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario, wait_until
+from _scenario import compare_results, run_migration, run_scenario
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster, wait_until
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 
@@ -32,15 +34,20 @@ def check_rerun(cluster: Cluster) -> bool:
         source.put(("other",), "refreshed", {"n": 1}, ttl=60)
         for key in ("kept", "deleted-in-source"):
             source.put(("user",), key, {"n": 1})
-        cluster.run_migration(path).check_returncode()
+        run_migration(cluster, path).check_returncode()
         source.delete(("user",), "deleted-in-source")
         time.sleep(2)  # SQLite stores the refreshed expiry time in whole seconds.
         source.get(("other",), "refreshed", refresh_ttl=not IS_CONTROL)
     client.group("app", "large").commit({"state": os.urandom(2 << 20)})
     cluster.run_command("tenant", "set", "default", "--max-bytes", "1MiB").check_returncode()
-    wait_until(lambda: is_over_quota(client.group("langgraph-store", "probe")), 30, "over quota")
+    wait_until(
+        lambda: is_over_quota(client.group("langgraph-store", "probe")),
+        30,
+        "over quota",
+        interval_s=0.02,
+    )
     client.group("langgraph-store", "probe").delete()
-    result = cluster.run_migration(path)
+    result = run_migration(cluster, path)
     print(result.returncode, result.stdout, result.stderr)
     actual = sorted(item.key for item in TiermemStore(client).search(("user",)))
     return compare_results("keys", ["kept"], actual)

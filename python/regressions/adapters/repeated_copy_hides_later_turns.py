@@ -9,7 +9,6 @@ Expected: the copy keeps its turns. `--control` does not repeat the copy.
 
 from contextlib import suppress
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -18,8 +17,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_copy(cluster: Cluster) -> bool:

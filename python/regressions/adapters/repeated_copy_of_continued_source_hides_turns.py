@@ -5,7 +5,6 @@ The copy may also raise `ConflictError`. With `--control`, the source has no fur
 
 from contextlib import suppress
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -14,8 +13,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_copy(cluster: Cluster) -> bool:

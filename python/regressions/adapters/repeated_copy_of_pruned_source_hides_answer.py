@@ -8,12 +8,14 @@ Expected: the target keeps its answer. `--control` omits the prune.
 
 from contextlib import suppress
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import PlainState, create_config, create_input, create_saver, list_texts
+from _scenario import compare_results, run_scenario
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def ask_questions(state: PlainState) -> dict:

@@ -6,7 +6,6 @@ then has a turn and a `prune`, and the copy is repeated.
 Expected: the backup has the state of the source. `--control` omits the prune.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -15,8 +14,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_copy(cluster: Cluster) -> bool:

@@ -6,10 +6,13 @@ The copy adds the first answer of the source, and keeps the first interrupt of t
 
 from typing import TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 QUESTIONS = ["read the file?", "delete the file?"]
 

@@ -11,11 +11,13 @@ import asyncio
 import contextlib
 from typing import Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
 from langgraph.graph import END, START, StateGraph
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 STEP_COUNT, SECRET = 600, "confidential"
 CHANNELS = [f"document_{index}" for index in range(20)]

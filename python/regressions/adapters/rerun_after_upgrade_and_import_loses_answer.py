@@ -12,13 +12,15 @@ import subprocess
 import sys
 from typing import Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import create_config, create_saver
+from _scenario import compare_results, format_migration_command, run_migration, run_scenario
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 class FormState(TypedDict):
@@ -32,7 +34,7 @@ def build_form(saver: Any) -> Any:
 
 
 def run_released(command: list[str]) -> None:
-    path = os.environ["TIERMEM_RELEASED_PYTHONPATH"]
+    path = os.pathsep.join([os.environ["TIERMEM_RELEASED_PYTHONPATH"], os.environ["PYTHONPATH"]])
     subprocess.run(command, env={**os.environ, "PYTHONPATH": path}, check=True, timeout=60)
 
 
@@ -45,15 +47,15 @@ def check_rerun(cluster: Cluster) -> bool:
     path, export_directory = f"{cluster.directory}/source.db", f"{cluster.directory}/export"
     with SqliteSaver.from_conn_string(path) as source:
         build_form(source).invoke({"answers": []}, create_config("form"))
-    run_released(cluster.format_migration_command(path))
+    run_released(format_migration_command(cluster, path))
     run_released([sys.executable, __file__, "--change", cluster.endpoints])
     cluster.run_command("export", export_directory).check_returncode()
     tiermem.Client(cluster.endpoints).delete_namespace("langgraph")
     cluster.run_command("import", export_directory).check_returncode()
     if IS_CONTROL:
-        run_released(cluster.format_migration_command(path))
+        run_released(format_migration_command(cluster, path))
     else:
-        print("exit code of the rerun:", cluster.run_migration(path).returncode)
+        print("exit code of the rerun:", run_migration(cluster, path).returncode)
     state = build_form(create_saver(cluster.endpoints)).get_state(create_config("form"))
     return compare_results("open questions", [2], [entry.value for entry in state.interrupts])
 

@@ -7,7 +7,6 @@ Expected: the first run raises `ConflictError`, and no checkpoint has a message 
 thread. `--control` gives each run its own `RunControl`.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     Gate,
     PlainState,
@@ -18,8 +17,12 @@ from _graphs import (
     list_texts,
     start_call,
 )
+from _scenario import compare_results, run_scenario
 from langgraph.graph import START, StateGraph
 from langgraph.runtime import RunControl
+
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_deletion(cluster: Cluster) -> bool:

@@ -12,7 +12,6 @@ Expected: each read has the acknowledged messages. `--control` restarts worker A
 from pathlib import Path
 from typing import Any
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     PlainState,
     build_chat_graph,
@@ -21,8 +20,11 @@ from _graphs import (
     create_saver,
     list_texts,
 )
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_rollback(cluster: Cluster) -> bool:

@@ -6,9 +6,11 @@ Trigger: an equality, `$eq` or `$ne` filter on a field that has both booleans an
 Expected: `true` and `1` differ, as in JSON and in `PostgresStore`. `--control` uses the number 2.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 NUMBER = 2 if IS_CONTROL else 1

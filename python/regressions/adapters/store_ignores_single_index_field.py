@@ -6,9 +6,11 @@ Expected: a search finds the matching item, or the configuration is refused. `--
 `["text"]`.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 

@@ -17,9 +17,11 @@ import subprocess
 import sys
 import time
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario, wait_until
+from _scenario import compare_results, run_scenario
 
 import tiermem
+from harness import Cluster, Node, wait_until
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 CLOCK_OFFSET = "+0d" if IS_CONTROL else "+1d" if "--ahead" in sys.argv else "-1d"
@@ -32,10 +34,10 @@ def is_listening(port: int) -> bool:
         return connection.connect_ex(("127.0.0.1", port)) == 0
 
 
-def restart_without_peers(node: dict) -> subprocess.Popen:
-    port = int(node["endpoint"].rpartition(":")[2])
-    os.kill(node["pid"], signal.SIGKILL)
-    wait_until(lambda: not is_listening(port), 20, "the node has exited")
+def restart_without_peers(node: Node) -> subprocess.Popen:
+    port = int(node.endpoint.rpartition(":")[2])
+    os.kill(node.process.pid, signal.SIGKILL)
+    wait_until(lambda: not is_listening(port), 20, "the node has exited", interval_s=0.02)
     time.sleep(2)
     for rule in (
         f"OUTPUT -m owner --gid-owner {NODE_GROUP_ID} -p tcp --syn",
@@ -46,9 +48,9 @@ def restart_without_peers(node: dict) -> subprocess.Popen:
     variables = [f"LD_PRELOAD={library}", f"FAKETIME={CLOCK_OFFSET}", "DONT_FAKE_MONOTONIC=1"]
     wrapper = ["setpriv", "--regid", str(NODE_GROUP_ID), "--clear-groups", "env", *variables]
     process = subprocess.Popen(
-        wrapper + node["command"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        wrapper + node.command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
     )
-    wait_until(lambda: is_listening(port), 60, "the node listens")
+    wait_until(lambda: is_listening(port), 60, "the node listens", interval_s=0.02)
     time.sleep(5)
     return process
 

@@ -8,10 +8,13 @@ follows the put.
 import threading
 from typing import Any, TypedDict
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario, wait_until
 from _graphs import create_config, create_saver
+from _scenario import compare_results, run_scenario
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
 from langgraph.graph import START, StateGraph
+
+from harness import Cluster, wait_until
+from harness.script import IS_CONTROL
 
 is_serializing, has_changed_items = threading.Event(), threading.Event()
 
@@ -42,7 +45,7 @@ def check_final_state(cluster: Cluster) -> bool:
         for item in state["items"]:
             item["status"] = "busy"
         has_changed_items.set()
-        wait_until(has_stored_items, 20, "the checkpoint of load_items is stored")
+        wait_until(has_stored_items, 20, "the checkpoint of load_items is stored", interval_s=0.02)
         for item in state["items"]:
             item["status"] = "idle"
         return state

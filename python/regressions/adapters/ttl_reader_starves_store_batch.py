@@ -8,10 +8,12 @@ import multiprocessing
 import time
 from typing import Any
 
-from _cluster import IS_CONTROL, Cluster, run_scenario
+from _scenario import run_scenario
 from langgraph.store.base import PutOp
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 from tiermem.langgraph import TiermemStore
 
 

@@ -7,7 +7,6 @@ Triggers: the checkpoint of a running node is deleted, and the node then stores 
 Expected: no object of the thread has the answer. `--control` leaves out the call during the run.
 """
 
-from _cluster import IS_CONTROL, Cluster, compare_results, run_scenario
 from _graphs import (
     Gate,
     PlainState,
@@ -17,10 +16,13 @@ from _graphs import (
     create_saver,
     start_call,
 )
+from _scenario import compare_results, run_scenario
 from langchain_core.messages import RemoveMessage
 from langgraph.graph.message import REMOVE_ALL_MESSAGES
 
 import tiermem
+from harness import Cluster
+from harness.script import IS_CONTROL
 
 
 def check_case(cluster: Cluster, thread_id: str) -> bool:

@@ -5,9 +5,10 @@ import time
 from collections.abc import Collection
 
 import xxhash
-from _deployment import Deployment, format_current_time, wait_until
 
 import tiermem
+from harness import Deployment, wait_until
+from harness.deployment import format_current_time
 
 GROUP_NAMES = ["a-parent", "z-child"]
 
@@ -31,7 +32,7 @@ class DroppedSplitScenario:
             for node in cluster.get_status()["nodes"]
             if any(replica["shard_id"] == 0 for replica in node["replicas"])
         }
-        self.shards = json.loads(cluster.run_command("shard", "list", "--json"))
+        self.shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
         member_sets = (set(shard["replicas"]) for shard in self.shards)
         self.lost_names = next(names for names in member_sets if len(names & control_names) == 3)
         self.surviving_indexes = [i for i in range(10) if f"node-{i + 1}" not in self.lost_names]
@@ -55,39 +56,39 @@ class DroppedSplitScenario:
 
     def split_shard(self, namespace: str) -> None:
         arguments = "shard", "split", "--at", f"{namespace}/m", "--timeout", "40s"
-        print(self.cluster.run_command(*arguments).strip())
+        print(self.cluster.run_checked_command(*arguments).strip())
 
     def kill_survivors(self) -> None:
         for index in self.surviving_indexes:
-            self.cluster.kill_node(index)
+            self.cluster.nodes[index].stop()
         time.sleep(3)
 
     def accept_loss(self) -> str:
         """Returns a time for `restore --at` that just precedes the loss."""
         loss_time = format_current_time()
-        self.cluster.kill_all_nodes()
+        self.cluster.stop_nodes()
         for index in self.surviving_indexes:
-            self.cluster.start_node(index)
+            self.cluster.nodes[index].start()
         time.sleep(3)
-        self.cluster.run_command(
+        self.cluster.run_checked_command(
             "node", "declare-lost", *self.lost_names, "--accept-data-loss", "--timeout", "60s"
         )
         return loss_time
 
     def read_restored_values(self, namespace: str, *options: str) -> list[bytes | None] | None:
         """Returns the values of GROUP_NAMES after `restore` with `options`, or None if it fails."""
-        if any(process.poll() is None for process in self.cluster.processes.values()):
+        if any(node.is_running() for node in self.cluster.nodes):
             # operations.md prescribes this backup of the other shards, which then fails.
-            self.cluster.try_command("backup", "--max-wait", "15s")
-        self.cluster.kill_all_nodes()
+            self.cluster.run_command("backup", "--max-wait", "15s")
+        self.cluster.stop_nodes()
         restored = self.deployment.start_empty_nodes()
-        result = restored.try_command("restore", *options, timeout_s=60)
+        result = restored.run_command("restore", *options, timeout_s=60)
         print(f"restore {options} exited with {result.returncode}: {result.stdout}{result.stderr}")
         values = None
         if result.returncode == 0:
             client = tiermem.Client(restored.endpoints, timeout=30)
             snapshots = [client.group(namespace, name).read(["state"]) for name in GROUP_NAMES]
             values = [s.objects["state"].data if s.objects else None for s in snapshots]
-            print(f"warnings: {restored.get_status().get('warnings')}")
-        restored.kill_all_nodes()
+            print(f"warnings: {restored.try_get_status().get('warnings')}")
+        restored.stop_nodes()
         return values

@@ -2,7 +2,7 @@
 
 import json
 
-from _deployment import Cluster
+from harness import Cluster
 
 
 def select_replica_indexes(cluster: Cluster) -> list[int]:
@@ -13,7 +13,7 @@ def select_replica_indexes(cluster: Cluster) -> list[int]:
         if any(replica["shard_id"] == 0 for replica in node["replicas"])
     }
     shard = min(
-        json.loads(cluster.run_command("shard", "list", "--json")),
+        json.loads(cluster.run_checked_command("shard", "list", "--json")),
         key=lambda shard: len(control_names.intersection(shard["replicas"])),
     )
     print(f"shard {shard['shard_id']}: {shard['replicas']}; control group: {sorted(control_names)}")

@@ -8,9 +8,8 @@ import contextlib
 import os
 import struct
 
-from _deployment import Cluster, Deployment
-
 import tiermem
+from harness import Cluster, Deployment
 
 NAMESPACE = "miscounted"
 FOOTER = struct.Struct("<QIII8s")
@@ -48,11 +47,11 @@ def create_cluster_with_wrong_row(deployment: Deployment, node_count: int = 5) -
     manifest_keys = []
     for group_name in ["first", "first", "second", "second"]:
         client.group(NAMESPACE, group_name).commit(puts={"state": b""})
-        source.run_command("backup")
+        source.run_checked_command("backup")
         manifest_keys.append(
             max(key for key in deployment.list_object_keys() if "/backups/shard-1/" in key)
         )
-    source.kill_all_nodes()
+    source.stop_nodes()
     _, previous_key, replaced_key, _ = manifest_keys
     backup_number = int(replaced_key.rsplit("/", 1)[1].split("-")[0])
     deployment.request_object("DELETE", replaced_key)
@@ -64,13 +63,15 @@ def create_cluster_with_wrong_row(deployment: Deployment, node_count: int = 5) -
     return deployment.restore_cluster(node_count=node_count)
 
 
-def restore_with_damaged_group(source: Cluster, namespace: str, group_name: str) -> Cluster:
+def restore_with_damaged_group(
+    deployment: Deployment, source: Cluster, namespace: str, group_name: str
+) -> Cluster:
     """Replaces `source` with a cluster in which the object `photo` of a group lacks its payload row."""
-    deployment, client = source.deployment, tiermem.Client(source.endpoints)
+    client = tiermem.Client(source.endpoints)
     group = client.group(namespace, group_name)
 
     def create_backup() -> str:
-        source.run_command("backup")
+        source.run_checked_command("backup")
         return max(key for key in deployment.list_object_keys() if "/backups/shard-1/" in key)
 
     client.group("intact", "group").commit(puts={"state": b""})
@@ -82,7 +83,7 @@ def restore_with_damaged_group(source: Cluster, namespace: str, group_name: str)
     replaced_key = create_backup()
     group.set_target(None, object_name="photo")  # It rewrites the object row, and no payload row.
     create_backup()
-    source.kill_all_nodes()
+    source.stop_nodes()
     backup_number = int(replaced_key.rsplit("/", 1)[1].split("-")[0])
     replacement = renumber_pack(deployment.request_object("GET", previous_key), backup_number)
     deployment.request_object("DELETE", replaced_key)

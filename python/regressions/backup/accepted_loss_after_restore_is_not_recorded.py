@@ -13,9 +13,8 @@ import contextlib
 import os
 import time
 
-from _deployment import Cluster, run_scenario, start_deployment
-
 import tiermem
+from harness import Cluster, run_main, start_deployment
 
 VALUE = os.urandom(2000)
 CONFIG = '[archive.emulator]\nlatency_min = "5ms"\nlatency_p99 = "20ms"\n'
@@ -23,16 +22,16 @@ SURVIVING_INDEXES, LOST_NAMES = [1, 2], ["node-1", "node-4", "node-5"]
 
 
 def accept_loss(cluster: Cluster) -> None:
-    cluster.kill_all_nodes()
+    cluster.stop_nodes()
     for index in SURVIVING_INDEXES:
-        cluster.start_node(index)
+        cluster.nodes[index].start()
     time.sleep(3)
-    cluster.run_command(
+    cluster.run_checked_command(
         "node", "declare-lost", *LOST_NAMES, "--accept-data-loss", "--timeout", "60s"
     )
     for index in [5, 6, 7]:
-        cluster.ports.append(cluster.ports[-1] + 4)
-        cluster.start_node(index)
+        cluster.add_node(cluster.ports[-1] + 4)
+        cluster.nodes[index].start()
     cluster.wait_until_healthy()
 
 
@@ -41,19 +40,19 @@ def check_accepted_loss(is_control: bool) -> bool:
         source = deployment.create_cluster("--shards", "1")
         # Each restart raises the Raft term, as in any cluster that is older than its restore.
         for _ in range(4):
-            source.kill_all_nodes()
+            source.stop_nodes()
             source.start_all_nodes()
             source.wait_until_healthy()
         if not is_control:
             accept_loss(source)
-        source.run_command("backup", "--timeout", "60s")
-        source.kill_all_nodes()
+        source.run_checked_command("backup", "--timeout", "60s")
+        source.stop_nodes()
 
         cluster = deployment.restore_cluster()
         # The pending erasure of the restore would also find the dropped pack.
-        cluster.run_command("erase")
+        cluster.run_checked_command("erase")
         for index in SURVIVING_INDEXES:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         client = tiermem.Client(cluster.endpoints, timeout=60)
         client.group("bela", "chat").commit(puts={"state": VALUE})
         client.group("bela", "chat").move("archive")
@@ -70,10 +69,10 @@ def check_accepted_loss(is_control: bool) -> bool:
         print(f"version of the dropped state: {dropped_version}; of the new state: {version}")
         print(f"expected: b'new'\nactual:   {actual!r}")
 
-        print(cluster.run_command("erase", "bela/chat", "--max-wait", "2m").strip())
+        print(cluster.run_checked_command("erase", "bela/chat", "--max-wait", "2m").strip())
         paths = deployment.find_archive_files(VALUE)
         print(f"expected: no file with the value\nactual:   {paths}")
         return actual != b"new" or bool(paths)
 
 
-run_scenario(check_accepted_loss)
+run_main(check_accepted_loss)

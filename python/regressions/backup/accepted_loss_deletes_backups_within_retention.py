@@ -13,10 +13,11 @@ With --control, the clone is created without `declare-lost`.
 import os
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
 from _shard_selection import select_replica_indexes
 
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time
 
 # With the default `max_age`, the next backup follows within 10 minutes instead of 10 s.
 CONFIG = '[backup]\nmax_age = "15s"\n'
@@ -34,23 +35,23 @@ def count_readable_groups(endpoints: str) -> int:
 def check_recovery(is_control: bool) -> bool:
     with start_deployment(CONFIG) as deployment:
         source = deployment.create_cluster("--shards", "4", node_count=10)
-        source.run_command("backup")
+        source.run_checked_command("backup")
         lagging_index, *lost_indexes = select_replica_indexes(source)
-        source.kill_node(lagging_index)
+        source.nodes[lagging_index].stop()
         client = tiermem.Client(source.endpoints, timeout=60)
         for namespace, value in VALUES.items():
             client.group(namespace, "chat").commit(puts={"state": value})
             client.group(namespace, "chat").move("archive")
-        source.run_command("backup")
+        source.run_checked_command("backup")
         backup_time = format_current_time()
         for index in lost_indexes:
-            source.kill_node(index)
-        source.start_node(lagging_index)
+            source.nodes[index].stop()
+        source.nodes[lagging_index].start()
         time.sleep(3)
 
         if not is_control:
             names = [f"node-{index + 1}" for index in lost_indexes]
-            source.run_command(
+            source.run_checked_command(
                 "node", "declare-lost", *names, "--accept-data-loss", "--timeout", "60s"
             )
             source.wait_until_healthy()
@@ -63,11 +64,11 @@ def check_recovery(is_control: bool) -> bool:
         stored_count = sum(bool(deployment.find_archive_files(value)) for value in VALUES.values())
         print(f"the archive has {stored_count} of {len(VALUES)} values")
         clone = deployment.start_empty_nodes()
-        result = clone.try_command("restore", "--clone", "--at", backup_time)
+        result = clone.run_command("restore", "--clone", "--at", backup_time)
         print(f"restore exited with {result.returncode}: {result.stderr.splitlines()[-1]}")
         clone_count = 0 if result.returncode else count_readable_groups(clone.endpoints)
         print(f"expected: {len(VALUES)} groups in the clone\nactual:   {clone_count}")
         return clone_count != len(VALUES)
 
 
-run_scenario(check_recovery)
+run_main(check_recovery)

@@ -11,9 +11,9 @@ With --control, the three nodes write no backup while the two are down.
 import collections
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import get_backup_status_line
 
 NAMESPACES = [f"user-{index:02}" for index in range(30)]
 
@@ -28,36 +28,36 @@ def check_backup(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         write_values(source, b"first")
-        source.run_command("backup")
+        source.run_checked_command("backup")
         lagging_indexes, lost_indexes = [1, 2], [0, 3, 4]
         for index in lagging_indexes:
-            source.kill_node(index)
+            source.nodes[index].stop()
         for _ in range(12):
             write_values(source, b"dropped by declare-lost")
         if not is_control:
-            source.run_command("backup")
-        source.kill_all_nodes()
+            source.run_checked_command("backup")
+        source.stop_nodes()
 
         for index in lagging_indexes:
-            source.start_node(index)
+            source.nodes[index].start()
         time.sleep(3)
         lost_names = [f"node-{index + 1}" for index in lost_indexes]
-        source.run_command(
+        source.run_checked_command(
             "node", "declare-lost", *lost_names, "--accept-data-loss", "--timeout", "60s"
         )
-        source.ports += [7500, 7504, 7508]
+        source.add_nodes([7500, 7504, 7508])
         for index in [5, 6, 7]:
-            source.start_node(index)
+            source.nodes[index].start()
         # The overwrite also removes the payloads whose three copies were all on the lost nodes.
         write_values(source, b"backed up")
         source.wait_until_healthy()
-        if "take-ownership" in source.run_command("status"):
+        if "take-ownership" in source.run_checked_command("status"):
             print("following the remedy of status: archive take-ownership")
-            source.run_command("archive", "take-ownership")
-        print("tiermem backup:", source.run_command("backup").strip())
+            source.run_checked_command("archive", "take-ownership")
+        print("tiermem backup:", source.run_checked_command("backup").strip())
         time.sleep(30)
-        print("status:", source.get_backup_status_line(), source.get_status()["warnings"])
-        source.kill_all_nodes()
+        print("status:", get_backup_status_line(source), source.get_status()["warnings"])
+        source.stop_nodes()
 
         client = tiermem.Client(deployment.restore_cluster().endpoints)
         actual = collections.Counter(
@@ -68,4 +68,4 @@ def check_backup(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_backup)
+run_main(check_backup)

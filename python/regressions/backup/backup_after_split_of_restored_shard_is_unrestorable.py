@@ -11,9 +11,9 @@ With --control, the first backup follows the removal of those rows.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import get_backup_status_line
 
 NAMESPACES = [f"user-{index:02}" for index in range(40)]
 GROUP_COUNT_PER_NAMESPACE = 250
@@ -36,23 +36,23 @@ def check_second_restore(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster("--shards", "1")
         write_groups(source, "first")
-        source.run_command("shard", "split", "1")
+        source.run_checked_command("shard", "split", "1")
         if is_control:
             time.sleep(25)
-        source.run_command("backup", "--timeout", "60s")
-        source.kill_all_nodes()
+        source.run_checked_command("backup", "--timeout", "60s")
+        source.stop_nodes()
 
         first = deployment.restore_cluster()
         write_groups(first, "second")
-        first.run_command("shard", "split", "1")
-        print("tiermem backup:", first.run_command("backup", "--timeout", "60s").strip())
+        first.run_checked_command("shard", "split", "1")
+        print("tiermem backup:", first.run_checked_command("backup", "--timeout", "60s").strip())
         time.sleep(15)
-        print("status:", first.get_backup_status_line())
-        first.kill_all_nodes()
+        print("status:", get_backup_status_line(first))
+        first.stop_nodes()
 
         second, group_count = deployment.start_empty_nodes(), 0
         for options in [[], ["--accept-data-loss"]]:
-            result = second.try_command("restore", *options)
+            result = second.run_command("restore", *options)
             print(
                 f"restore {options} exited with {result.returncode}: {result.stderr.splitlines()[-1]}"
             )
@@ -67,4 +67,4 @@ def check_second_restore(is_control: bool) -> bool:
         return group_count != expected_count
 
 
-run_scenario(check_second_restore)
+run_main(check_second_restore)

@@ -11,9 +11,8 @@ With --control, the old nodes run for 45 s after `backed up`.
 import collections
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import run_main, start_deployment, wait_until
 
 NAMESPACES = [f"user-{index:02}" for index in range(30)]
 
@@ -28,30 +27,30 @@ def check_backup(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         write_values(source, b"first")
-        source.run_command("backup")
+        source.run_checked_command("backup")
         write_values(source, b"owner")
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         discarded = deployment.restore_cluster()
         write_values(discarded, b"discarded cluster")
-        discarded.run_command("backup")
-        discarded.kill_all_nodes()
+        discarded.run_checked_command("backup")
+        discarded.stop_nodes()
 
         source.start_all_nodes()
         source.wait_until_healthy()
         wait_until(
-            lambda: "take-ownership" in source.run_command("status"),
+            lambda: "take-ownership" in source.run_checked_command("status"),
             60,
             "status names take-ownership",
         )
-        source.run_command("archive", "take-ownership")
-        print("tiermem backup:", source.run_command("backup").strip())
+        source.run_checked_command("archive", "take-ownership")
+        print("tiermem backup:", source.run_checked_command("backup").strip())
         if is_control:
             time.sleep(45)
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         restored = deployment.start_empty_nodes()
-        result = restored.try_command("restore")
+        result = restored.run_command("restore")
         actual, expected = result.stderr, {b"owner": len(NAMESPACES)}
         if result.returncode == 0:
             client = tiermem.Client(restored.endpoints)
@@ -62,4 +61,4 @@ def check_backup(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_backup)
+run_main(check_backup)

@@ -8,7 +8,7 @@ With --control, 1.5 s pass between the two commands.
 
 import time
 
-from _deployment import run_scenario, start_deployment
+from harness import run_main, start_deployment
 
 TRIAL_COUNT = 10
 
@@ -17,13 +17,13 @@ def check_policy(is_control: bool) -> bool:
     with start_deployment() as deployment:
         cluster, refusal_count = deployment.create_cluster(), 0
         for _ in range(TRIAL_COUNT):
-            cluster.run_command("policy", "set", "backup.enabled=false")
+            cluster.run_checked_command("policy", "set", "backup.enabled=false")
             time.sleep(1.2)
-            cluster.run_command("policy", "set", "backup.enabled=true")
+            cluster.run_checked_command("policy", "set", "backup.enabled=true")
             time.sleep(1.5 if is_control else 0)
-            refusal_count += "backup.enabled is false" in cluster.try_command("backup").stderr
+            refusal_count += "backup.enabled is false" in cluster.run_command("backup").stderr
         print(f"expected: 0 refusals\nactual:   {refusal_count} of {TRIAL_COUNT}")
         return refusal_count > 0
 
 
-run_scenario(check_policy)
+run_main(check_policy)

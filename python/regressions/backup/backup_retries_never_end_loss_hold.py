@@ -13,9 +13,8 @@ import os
 import subprocess
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 CONFIG = 'archive.emulator.capacity = "12 MiB"\n'
 TIMEOUT_S = 260
@@ -28,34 +27,34 @@ def check_backup(is_control: bool) -> bool:
         group.commit(puts={"state": os.urandom(8 << 20)})
         group.set_target("archive")
         group.move("archive")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
         cluster = deployment.restore_cluster()
         client = tiermem.Client(cluster.endpoints, timeout=30)
         client.group("app", "old").delete()
         time.sleep(3)
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         value = os.urandom(5 << 20)
         client.group("app", "new").commit(puts={"state": value})
         start_time = time.monotonic()
         # The request stands for the periodic backup, which is due after 10 minutes.
         with contextlib.suppress(subprocess.TimeoutExpired):
-            cluster.run_command("backup", timeout_s=5)
+            cluster.run_checked_command("backup", timeout_s=5)
             raise RuntimeError("the archive is not full")
         time.sleep(5)
-        status_text = cluster.try_command("status").stdout
+        status_text = cluster.run_command("status").stdout
         if "frees no space" not in status_text or "tiermem erase" not in status_text:
             print(f"expected: a warning that names the hold\nactual:   {status_text}")
             return True
-        cluster.run_command("erase", timeout_s=TIMEOUT_S)
+        cluster.run_checked_command("erase", timeout_s=TIMEOUT_S)
         while (elapsed_s := time.monotonic() - start_time) < TIMEOUT_S:
             if deployment.find_archive_files(value[1000:1032]):
                 print(f"the backup reached the archive after {elapsed_s:.0f} s")
                 return False
             time.sleep(2)
-        print(cluster.try_command("status").stdout)
+        print(cluster.run_command("status").stdout)
         print(f"expected: a backup within {TIMEOUT_S} s\nactual:   the archive lacks the value")
         return True
 
 
-run_scenario(check_backup)
+run_main(check_backup)

@@ -11,14 +11,13 @@ With --control, no tenant is created.
 import itertools
 import json
 
-from _deployment import Cluster, run_scenario, start_deployment
-
 import tiermem
+from harness import Cluster, run_main, start_deployment
 
 
 def select_failed_indexes(cluster: Cluster) -> list[int]:
     """Selects three control members that take no quorum from a data shard."""
-    shards = json.loads(cluster.run_command("shard", "list", "--json"))
+    shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
     control_names = [
         node["name"]
         for node in cluster.get_status()["nodes"]
@@ -34,19 +33,19 @@ def select_failed_indexes(cluster: Cluster) -> list[int]:
 def check_backup(is_control: bool) -> bool:
     with start_deployment() as deployment:
         cluster = deployment.create_cluster("--shards", "2", node_count=10)
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         failed_indexes = select_failed_indexes(cluster)
         if not is_control:
-            cluster.run_command("tenant", "create", "acme")
+            cluster.run_checked_command("tenant", "create", "acme")
         for index in failed_indexes:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         client = tiermem.Client(cluster.endpoints, timeout=30)
         for index in range(40):
             client.group(f"user-{index}", "chat").commit(puts={"state": b"value"})
-        result = cluster.try_command("backup", "--max-wait", "40s")
+        result = cluster.run_command("backup", "--max-wait", "40s")
         print("expected: an error before --max-wait")
         print(f"actual:   exit code {result.returncode}: {result.stderr.strip()}")
         return "--max-wait" in result.stderr
 
 
-run_scenario(check_backup)
+run_main(check_backup)

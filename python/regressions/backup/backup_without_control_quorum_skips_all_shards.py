@@ -11,16 +11,15 @@ With --control, two of the three nodes fail.
 import itertools
 import json
 
-from _deployment import Cluster, run_scenario, start_deployment
-
 import tiermem
+from harness import Cluster, run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(40)]
 
 
 def select_failed_names(cluster: Cluster) -> list[str]:
     """Selects three control members that lead the most data shards, and take no quorum from one."""
-    shards = json.loads(cluster.run_command("shard", "list", "--json"))
+    shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
     control_names = [
         node["name"]
         for node in cluster.get_status()["nodes"]
@@ -39,15 +38,15 @@ def select_failed_names(cluster: Cluster) -> list[str]:
 def check_backups(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster("--shards", "2", node_count=10)
-        source.run_command("backup")
+        source.run_checked_command("backup")
         for name in select_failed_names(source)[: 2 if is_control else 3]:
-            source.kill_node(int(name.removeprefix("node-")) - 1)
+            source.nodes[int(name.removeprefix("node-")) - 1].stop()
         client = tiermem.Client(source.endpoints, timeout=30)
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"value"})
-        result = source.try_command("backup", "--max-wait", "30s")
+        result = source.run_command("backup", "--max-wait", "30s")
         print(f"backup exited with {result.returncode}: {result.stderr.strip()}")
-        source.kill_all_nodes()
+        source.stop_nodes()
         client = tiermem.Client(deployment.restore_cluster().endpoints)
         missing_count = sum(
             "state" not in client.group(namespace, "chat").read(["state"]).objects
@@ -57,4 +56,4 @@ def check_backups(is_control: bool) -> bool:
         return missing_count > 0
 
 
-run_scenario(check_backups)
+run_main(check_backups)

@@ -11,9 +11,8 @@ import contextlib
 import shutil
 import time
 
-from _deployment import Cluster, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(20)]
 
@@ -22,31 +21,31 @@ def check_client(is_control: bool) -> bool:
     with start_deployment() as deployment:
         original = deployment.create_cluster()
         time.sleep(3)
-        original.kill_all_nodes()
-        drill = Cluster(deployment, "drill", [7500 + 4 * index for index in range(5)], "")
+        original.stop_nodes()
+        drill = deployment.define_cluster("drill", [7500 + 4 * index for index in range(5)], "")
         shutil.copytree(original.directory, drill.directory, dirs_exist_ok=True)
         for cluster in (drill, original):
             cluster.start_all_nodes()
             cluster.wait_until_healthy()
         time.sleep(5)
-        drill.kill_all_nodes()
+        drill.stop_nodes()
 
         client = tiermem.Client(original.endpoints.split(",")[0], timeout=3)
         groups = [client.group(namespace, "chat") for namespace in NAMESPACES]
         for group in groups:
             group.commit(puts={"state": b"before"})
-        original.kill_node(0)
+        original.nodes[0].stop()
         if not is_control:
-            shutil.rmtree(original.directory / "node-1")
-            shutil.copytree(drill.directory / "node-1", original.directory / "node-1")
-            original.start_node(0)
+            shutil.rmtree(original.nodes[0].data_directory)
+            shutil.copytree(drill.nodes[0].data_directory, original.nodes[0].data_directory)
+            original.nodes[0].start()
         deadline = time.monotonic() + 8
         for group in groups * 1000:
             with contextlib.suppress(tiermem.TiermemError):
                 group.commit(puts={"state": b"during"})
             if time.monotonic() > deadline:
                 break
-        assert original.processes[0].poll() is not None, "node-1 has not exited"
+        assert original.nodes[0].process.poll() is not None, "node-1 has not exited"
         tiermem.Client(original.endpoints).group(NAMESPACES[0], "chat").commit(
             puts={"state": b"other client"}
         )
@@ -61,4 +60,4 @@ def check_client(is_control: bool) -> bool:
         return bool(errors)
 
 
-run_scenario(check_client)
+run_main(check_client)

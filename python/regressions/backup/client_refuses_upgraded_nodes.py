@@ -11,16 +11,14 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import _deployment
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, select_binary, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(100)]
 
 
 def check_client(is_control: bool) -> bool:
-    _deployment.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+    select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
     with start_deployment() as deployment:
         cluster = deployment.create_cluster()
         endpoints = cluster.endpoints.split(",")[:3]
@@ -28,11 +26,11 @@ def check_client(is_control: bool) -> bool:
         for namespace in NAMESPACES:
             running_client.group(namespace, "chat").commit(puts={"state": b"before"})
 
-        _deployment.BINARY = os.environ["TIERMEM_BINARY"]
+        select_binary(BINARY)
         index = 0 if is_control else 4
-        cluster.processes[index].terminate()
-        cluster.processes[index].wait()
-        cluster.start_node(index)
+        cluster.nodes[index].process.terminate()
+        cluster.nodes[index].process.wait()
+        cluster.nodes[index].start()
         cluster.wait_until_healthy()
         time.sleep(6)  # The node gets its leaderships back.
 
@@ -59,4 +57,4 @@ def check_client(is_control: bool) -> bool:
         return has_bug
 
 
-run_scenario(check_client)
+run_main(check_client)

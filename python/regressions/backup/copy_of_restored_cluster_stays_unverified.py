@@ -11,9 +11,9 @@ import os
 import shutil
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import select_directory
 
 TIMEOUT_S = 60
 
@@ -27,19 +27,19 @@ def check_copy(is_control: bool) -> bool:
             group.commit(puts={"file": os.urandom(8 << 20)})
             if is_control:
                 group.move("archive")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
         shutil.rmtree(source.directory)
 
         cluster = deployment.restore_cluster()
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         copy_directory = shutil.copytree(cluster.directory, deployment.directory / "copy")
         shutil.rmtree(cluster.directory)
-        cluster.directory = copy_directory
+        select_directory(cluster, copy_directory)
         cluster.start_all_nodes()
         start_time = time.monotonic()
         while time.monotonic() - start_time < TIMEOUT_S:
-            status = cluster.get_status()
+            status = cluster.try_get_status()
             if status.get("healthy") and "take-ownership" in "".join(status["warnings"]):
                 break
             time.sleep(1)
@@ -48,4 +48,4 @@ def check_copy(is_control: bool) -> bool:
         return not status["healthy"]
 
 
-run_scenario(check_copy)
+run_main(check_copy)

@@ -8,9 +8,8 @@ Expected: `restore --accept-data-loss` succeeds with the groups of the other sha
 With --control, that object is deleted instead.
 """
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 CONFIG = '[archive.emulator]\nlatency_min = "5ms"\nlatency_p99 = "20ms"\n'
 NAMESPACES = [f"user-{index}" for index in range(200)]
@@ -23,8 +22,8 @@ def check_restore(is_control: bool) -> bool:
         for namespaces in (NAMESPACES, NAMESPACES[:10]):
             for namespace in namespaces:
                 client.group(namespace, "chat").commit(puts={"state": b"value"})
-            source.run_command("backup")
-        source.kill_all_nodes()
+            source.run_checked_command("backup")
+        source.stop_nodes()
 
         key = min(key for key in deployment.list_object_keys() if "/backups/shard-1/" in key)
         if is_control:
@@ -36,7 +35,7 @@ def check_restore(is_control: bool) -> bool:
 
         cluster = deployment.start_empty_nodes()
         for _ in range(3):
-            result = cluster.try_command("restore", "--accept-data-loss", timeout_s=40)
+            result = cluster.run_command("restore", "--accept-data-loss", timeout_s=40)
             print(f"restore exited with {result.returncode}: {result.stderr.strip()}")
             if result.returncode == 0:
                 client = tiermem.Client(cluster.endpoints, timeout=30)
@@ -44,4 +43,4 @@ def check_restore(is_control: bool) -> bool:
         return True
 
 
-run_scenario(check_restore)
+run_main(check_restore)

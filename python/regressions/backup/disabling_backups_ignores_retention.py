@@ -9,9 +9,9 @@ Control: the backups are new when they are turned off.
 import os
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time, get_backup_status_line
 
 RETENTION_S = 20
 
@@ -22,14 +22,14 @@ def reproduce_bug(is_control: bool) -> bool:
         tiermem.Client(source.endpoints).group("bela", "group").commit(
             puts={"state": os.urandom(1 << 20)}
         )
-        source.run_command("backup")
+        source.run_checked_command("backup")
         time.sleep(1 if is_control else RETENTION_S + 2)
-        print(source.get_backup_status_line())
+        print(get_backup_status_line(source))
         restore_time = format_current_time()
-        source.run_command("policy", "set", "backup.enabled=false")
+        source.run_checked_command("policy", "set", "backup.enabled=false")
         time.sleep(8)
-        source.kill_all_nodes()
-        result = deployment.start_empty_nodes().try_command("restore", "--at", restore_time)
+        source.stop_nodes()
+        result = deployment.start_empty_nodes().run_command("restore", "--at", restore_time)
         print(
             f"restore --at: expected exit code 0, actual {result.returncode}: {result.stderr.splitlines()[-1]}"
         )
@@ -37,4 +37,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

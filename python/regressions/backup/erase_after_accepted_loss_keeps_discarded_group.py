@@ -12,9 +12,8 @@ import os
 import sys
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 VALUE = os.urandom(2000)
 DEADLINE_S = 60
@@ -25,38 +24,38 @@ def check_erasure(is_control: bool) -> bool:
     with start_deployment(f'[erasure]\ndeadline = "{DEADLINE_S}s"\n') as deployment:
         cluster = deployment.create_cluster("--shards", "2")
         group = tiermem.Client(cluster.endpoints, timeout=60).group("bela", "chat")
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         for index in [] if is_control else SURVIVING_INDEXES:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         group.commit(puts={"state": VALUE})
         group.move("archive")
-        cluster.run_command("backup")
-        cluster.kill_all_nodes()
+        cluster.run_checked_command("backup")
+        cluster.stop_nodes()
 
         for index in SURVIVING_INDEXES:
-            cluster.start_node(index)
+            cluster.nodes[index].start()
         time.sleep(3)
-        cluster.run_command(
+        cluster.run_checked_command(
             "node", "declare-lost", *LOST_NAMES, "--accept-data-loss", "--timeout", "60s"
         )
-        cluster.ports += [7500, 7504, 7508]
+        cluster.add_nodes([7500, 7504, 7508])
         for index in [5, 6, 7]:
-            cluster.start_node(index)
-        cluster.run_command("rm", "bela/chat", "--timeout", "60s")
+            cluster.nodes[index].start()
+        cluster.run_checked_command("rm", "bela/chat", "--timeout", "60s")
         cluster.wait_until_healthy()
         time.sleep(5)
-        if "take-ownership" in cluster.run_command("status"):
+        if "take-ownership" in cluster.run_checked_command("status"):
             print("following the remedy of status: archive take-ownership")
-            cluster.run_command("archive", "take-ownership")
-        print(cluster.run_command("erase", "bela/chat", "--max-wait", "2m").strip())
+            cluster.run_checked_command("archive", "take-ownership")
+        print(cluster.run_checked_command("erase", "bela/chat", "--max-wait", "2m").strip())
         paths = deployment.find_archive_files(VALUE)
         print(f"expected: no file with the value\nactual:   {paths}")
         if "--beyond-deadline" in sys.argv:
             time.sleep(1.5 * DEADLINE_S)
-            cluster.run_command("erase", "bela/chat", "--max-wait", "2m")
+            cluster.run_checked_command("erase", "bela/chat", "--max-wait", "2m")
             print(f"after the deadline and a second erase: {deployment.find_archive_files(VALUE)}")
             print(f"health: {cluster.get_status()['health']}")
         return bool(paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

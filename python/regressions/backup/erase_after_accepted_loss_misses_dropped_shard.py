@@ -12,9 +12,8 @@ With --control, there is no split.
 import os
 import time
 
-from _deployment import Deployment, run_scenario, start_deployment
-
 import tiermem
+from harness import Deployment, run_main, start_deployment
 
 VALUE = os.urandom(2000)
 DEADLINE_S = 20
@@ -33,36 +32,36 @@ def run_attempt(is_control: bool) -> bool | None:
     """Returns None if the claim was replaced between the split and the loss."""
     with start_deployment(CONFIG) as deployment:
         cluster = deployment.create_cluster("--shards", "1")
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         time.sleep(2)
         claim_keys = list_claim_keys(deployment)
         for index in SURVIVING_INDEXES:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         if not is_control:
-            cluster.run_command("shard", "split", "--at", "app/m")
+            cluster.run_checked_command("shard", "split", "--at", "app/m")
         group = tiermem.Client(cluster.endpoints, timeout=60).group("app", "z")
         group.commit(puts={"state": VALUE})
         group.move("archive")
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         if list_claim_keys(deployment) != claim_keys:
             return None
 
         for index in SURVIVING_INDEXES:
-            cluster.start_node(index)
+            cluster.nodes[index].start()
         time.sleep(3)
-        cluster.run_command(
+        cluster.run_checked_command(
             "node", "declare-lost", *LOST_NAMES, "--accept-data-loss", "--timeout", "60s"
         )
-        cluster.ports += [7500, 7504, 7508]
+        cluster.add_nodes([7500, 7504, 7508])
         for index in [5, 6, 7]:
-            cluster.start_node(index)
+            cluster.nodes[index].start()
         cluster.wait_until_healthy()
-        print(cluster.run_command("erase", "app/z", "--max-wait", "2m").strip())
+        print(cluster.run_checked_command("erase", "app/z", "--max-wait", "2m").strip())
         paths = deployment.find_archive_files(VALUE)
         print(f"expected: no file with the value\nactual:   {paths}")
         if paths:
             time.sleep(1.5 * DEADLINE_S)
-            cluster.run_command("erase", "--max-wait", "2m")
+            cluster.run_checked_command("erase", "--max-wait", "2m")
             print(f"after the deadline and a second erase: {deployment.find_archive_files(VALUE)}")
         return bool(paths)
 
@@ -75,4 +74,4 @@ def check_erasure(is_control: bool) -> bool:
     raise RuntimeError("in each attempt, the claim was replaced before the loss")
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

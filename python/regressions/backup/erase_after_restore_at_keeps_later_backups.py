@@ -11,32 +11,33 @@ With --control, the first restore has no --at.
 import secrets
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time
 
 
 def check_erasure(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source, value = deployment.create_cluster(), secrets.token_hex(32)
-        source.run_command("put", "bela/chat/state", "--value", "kept")
-        source.run_command("backup")
+        source.run_checked_command("put", "bela/chat/state", "--value", "kept")
+        source.run_checked_command("backup")
         restore_time = format_current_time()
-        source.run_command("put", "alice/chat/state", "--value", value)
-        source.run_command("move", "alice/chat", "archive")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("put", "alice/chat/state", "--value", value)
+        source.run_checked_command("move", "alice/chat", "archive")
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         first = deployment.restore_cluster(*([] if is_control else ["--at", restore_time]))
         time.sleep(20)
-        result = first.try_command("erase", "alice", "--recursive", "--max-wait", "100s")
+        result = first.run_command("erase", "alice", "--recursive", "--max-wait", "100s")
         print(
             f"erase exited with {result.returncode}: {result.stdout.strip()!r}; {result.stderr.splitlines()[:1]}"
         )
         if result.returncode != 0:
             return False
         paths = deployment.find_archive_files(value.encode())
-        first.kill_all_nodes()
+        first.stop_nodes()
         is_restored = (
-            deployment.restore_cluster().try_command("get", "alice/chat/state").stdout == value
+            deployment.restore_cluster().run_command("get", "alice/chat/state").stdout == value
         )
         print("expected: 0 archive files have the value; the second restore has it: False")
         print(
@@ -45,4 +46,4 @@ def check_erasure(is_control: bool) -> bool:
         return bool(paths) or is_restored
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

@@ -13,9 +13,9 @@ import shutil
 import sys
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import run_main, start_deployment, wait_until
+from harness.deployment import select_directory
 
 VALUE = os.urandom(2000)
 DEADLINE_S = 60
@@ -32,36 +32,36 @@ def check_erasure(is_control: bool) -> bool:
         cluster = deployment.create_cluster("--shards", "2")
         if is_control:
             write_group(cluster.endpoints)
-        cluster.run_command("backup")
-        cluster.kill_all_nodes()
+        cluster.run_checked_command("backup")
+        cluster.stop_nodes()
         copy_directory = shutil.copytree(cluster.directory, deployment.directory / "copy")
         cluster.start_all_nodes()
         cluster.wait_until_healthy()
         if not is_control:
             write_group(cluster.endpoints)
-        cluster.run_command("backup")
-        cluster.kill_all_nodes()
+        cluster.run_checked_command("backup")
+        cluster.stop_nodes()
 
         shutil.rmtree(cluster.directory)
-        cluster.directory = copy_directory
+        select_directory(cluster, copy_directory)
         cluster.start_all_nodes()
         cluster.wait_until_healthy()
         wait_until(
-            lambda: "take-ownership" in cluster.run_command("status"),
+            lambda: "take-ownership" in cluster.run_checked_command("status"),
             60,
             "status names take-ownership",
         )
-        cluster.run_command("archive", "take-ownership")
-        cluster.run_command("backup")
-        print(cluster.run_command("erase", "bela/chat", "--max-wait", "2m").strip())
+        cluster.run_checked_command("archive", "take-ownership")
+        cluster.run_checked_command("backup")
+        print(cluster.run_checked_command("erase", "bela/chat", "--max-wait", "2m").strip())
         paths = deployment.find_archive_files(VALUE)
         print(f"expected: no file with the value\nactual:   {paths}")
         if "--beyond-deadline" in sys.argv:
             time.sleep(1.5 * DEADLINE_S)
-            cluster.run_command("erase", "bela/chat", "--max-wait", "2m")
+            cluster.run_checked_command("erase", "bela/chat", "--max-wait", "2m")
             print(f"after the deadline and a second erase: {deployment.find_archive_files(VALUE)}")
             print(f"health: {cluster.get_status()['health']}")
         return bool(paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

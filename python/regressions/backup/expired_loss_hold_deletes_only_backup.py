@@ -16,9 +16,10 @@ import sys
 import time
 
 import xxhash
-from _deployment import format_current_time, run_scenario, start_deployment, wait_until
 
 import tiermem
+from harness import run_main, start_deployment, wait_until
+from harness.deployment import format_current_time
 
 CONFIG = '[erasure]\ndeadline = "48s"\nrestart_hold = "1s"\n'
 VALUES = {name: os.urandom(2000) for name in ["a-parent", "z-child"]}
@@ -31,14 +32,14 @@ def select_member_indexes(cluster) -> list[int]:
         for node in cluster.get_status()["nodes"]
         if any(replica["shard_id"] == 0 for replica in node["replicas"])
     }
-    for shard in json.loads(cluster.run_command("shard", "list", "--json")):
+    for shard in json.loads(cluster.run_checked_command("shard", "list", "--json")):
         if len(control_names.intersection(shard["replicas"])) == 3:
             return [int(name.removeprefix("node-")) - 1 for name in shard["replicas"]]
     raise RuntimeError("no shard has three members of the control group")
 
 
 def find_namespace(cluster, member_names: list[str]) -> str:
-    shards = json.loads(cluster.run_command("shard", "list", "--json"))
+    shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
     for namespace in (f"user-{index}" for index in range(200)):
         # This is the hash of GroupKey::encode_prefix. The initial shards have equal ranges.
         key = b"".join(
@@ -69,37 +70,39 @@ def check_restore(is_control: bool) -> bool:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for name, value in VALUES.items():
             client.group(namespace, name).commit(puts={"state": value})
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
 
         for index in surviving_indexes:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         time.sleep(3)
         if not is_control:
-            cluster.run_command("shard", "split", "--at", f"{namespace}/m", "--timeout", "40s")
-        cluster.run_command("policy", "set", "backup.max_age=10s")
+            cluster.run_checked_command(
+                "shard", "split", "--at", f"{namespace}/m", "--timeout", "40s"
+            )
+        cluster.run_checked_command("policy", "set", "backup.max_age=10s")
         for name in VALUES:
             client.group(namespace, name).commit(puts={"later": b"value"})
         time.sleep(30)
         loss_time = format_current_time()
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
 
         for index in surviving_indexes:
-            cluster.start_node(index)
+            cluster.nodes[index].start()
         time.sleep(3)
-        cluster.run_command(
+        cluster.run_checked_command(
             "node", "declare-lost", *lost_names, "--accept-data-loss", "--timeout", "60s"
         )
         for delay_s in [0, 40]:
             time.sleep(delay_s)
             paths = {name: deployment.find_archive_files(value) for name, value in VALUES.items()}
             print(f"{delay_s} s after the accepted loss, the archive has {paths}")
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
 
         restored = deployment.start_empty_nodes()
-        result = restored.try_command("restore", timeout_s=60)
+        result = restored.run_command("restore", timeout_s=60)
         print(f"restore exited with {result.returncode}: {result.stderr[-600:]}")
         if result.returncode and "--without-at" not in sys.argv:
-            result = restored.try_command("restore", "--at", loss_time, timeout_s=60)
+            result = restored.run_command("restore", "--at", loss_time, timeout_s=60)
             print(f"restore --at exited with {result.returncode}: {result.stderr[-600:]}")
         client = tiermem.Client(restored.endpoints)
         actual = (
@@ -109,4 +112,4 @@ def check_restore(is_control: bool) -> bool:
         return actual != list(VALUES)
 
 
-run_scenario(check_restore)
+run_main(check_restore)

@@ -7,9 +7,8 @@ Expected: the group is complete, or the second export or import fails or prints 
 With --control, the first import has no quota.
 """
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 RECORD_COUNT = 40_000
 
@@ -21,20 +20,22 @@ def check_export(is_control: bool) -> bool:
         for _ in range(RECORD_COUNT // 5000):
             group.commit(appends={"log": [b"r" * 100] * 5000})
         first_path, second_path = (str(deployment.directory / name) for name in ["first", "second"])
-        cluster.run_command("export", first_path)
-        cluster.run_command("tenant", "create", "a", "--max-bytes", "none" if is_control else "1MB")
-        cluster.run_command("tenant", "create", "b")
-        result = cluster.try_command("import", first_path, "--tenant", "a")
+        cluster.run_checked_command("export", first_path)
+        cluster.run_checked_command(
+            "tenant", "create", "a", "--max-bytes", "none" if is_control else "1MB"
+        )
+        cluster.run_checked_command("tenant", "create", "b")
+        result = cluster.run_command("import", first_path, "--tenant", "a")
         assert result.returncode == int(not is_control), result.stderr
         is_reported = False
         for command, tenant in [("export", "a"), ("import", "b")]:
-            result = cluster.try_command(command, second_path, "--tenant", tenant)
+            result = cluster.run_command(command, second_path, "--tenant", tenant)
             print(f"{command} exited with {result.returncode}: {result.stderr.strip()}")
             is_reported |= result.returncode != 0 or "warning" in result.stderr
-        tail = cluster.try_command("tail", "bela/chat/log", "--from", "0", "--tenant", "b")
+        tail = cluster.run_command("tail", "bela/chat/log", "--from", "0", "--tenant", "b")
         record_count = len(tail.stdout.splitlines())
         print(f"expected {RECORD_COUNT} records, actual {record_count}; is_reported={is_reported}")
         return record_count != RECORD_COUNT and not is_reported
 
 
-run_scenario(check_export)
+run_main(check_export)

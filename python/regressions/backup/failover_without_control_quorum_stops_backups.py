@@ -13,9 +13,8 @@ import itertools
 import json
 import time
 
-from _deployment import Cluster, run_scenario, start_deployment
-
 import tiermem
+from harness import Cluster, run_main, start_deployment
 
 MAX_AGE_S = 6
 NAMESPACES = [f"user-{index}" for index in range(40)]
@@ -23,7 +22,7 @@ NAMESPACES = [f"user-{index}" for index in range(40)]
 
 def select_failed_names(cluster: Cluster) -> list[str]:
     """Selects three control members that lead the most data shards, and take no quorum from one."""
-    shards = json.loads(cluster.run_command("shard", "list", "--json"))
+    shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
     control_names = [
         node["name"]
         for node in cluster.get_status()["nodes"]
@@ -42,17 +41,17 @@ def select_failed_names(cluster: Cluster) -> list[str]:
 def check_backups(is_control: bool) -> bool:
     with start_deployment(f'backup.max_age = "{MAX_AGE_S}s"\n') as deployment:
         source = deployment.create_cluster("--shards", "2", node_count=10)
-        source.run_command("backup")
+        source.run_checked_command("backup")
         for name in select_failed_names(source)[: 2 if is_control else 3]:
-            source.kill_node(int(name.removeprefix("node-")) - 1)
+            source.nodes[int(name.removeprefix("node-")) - 1].stop()
         client = tiermem.Client(source.endpoints, timeout=30)
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"value"})
         time.sleep(4 * MAX_AGE_S)
-        for line in source.try_command("status").stdout.splitlines():
+        for line in source.run_command("status").stdout.splitlines():
             if line.startswith("warning"):
                 print(line)
-        source.kill_all_nodes()
+        source.stop_nodes()
         client = tiermem.Client(deployment.restore_cluster().endpoints)
         missing_count = sum(
             "state" not in client.group(namespace, "chat").read(["state"]).objects
@@ -62,4 +61,4 @@ def check_backups(is_control: bool) -> bool:
         return missing_count > 0
 
 
-run_scenario(check_backups)
+run_main(check_backups)

@@ -12,9 +12,8 @@ With --control, the namespace has too few groups to split.
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import run_main, start_deployment, wait_until
 
 
 def check_overrides(is_control: bool) -> bool:
@@ -26,11 +25,11 @@ def check_overrides(is_control: bool) -> bool:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         client.group("bela", "a").commit(puts={"state": b"value"})
         client.group("bela", "a").set_ttl(86400)
-        cluster.run_command("export", export_directory)
+        cluster.run_checked_command("export", export_directory)
         client.group("bela", "a").delete()
 
         def count_shards() -> int:
-            return len(json.loads(cluster.run_command("shard", "list", "--json")))
+            return len(json.loads(cluster.run_checked_command("shard", "list", "--json")))
 
         def create_group(index: int) -> None:
             client.group("bela", f"chat-{index:04}").commit(puts={"state": b"value"})
@@ -43,16 +42,18 @@ def check_overrides(is_control: bool) -> bool:
         cluster.wait_until_healthy()
 
         results = [
-            cluster.try_command("override", "bela/chat-0000", "--ttl", "2d"),
-            cluster.try_command("import", export_directory, "--timeout", "5s"),
+            cluster.run_command("override", "bela/chat-0000", "--ttl", "2d"),
+            cluster.run_command("import", export_directory, "--timeout", "5s"),
         ]
         print("expected: override and import exit with 0, and bela/a has the objects ['state']")
         for result in results:
             print(
                 f"actual:   {result.args[1]} exits with {result.returncode}: {result.stderr.strip()}"
             )
-        print("          bela/a has the objects", cluster.run_command("ls", "bela/a").split())
+        print(
+            "          bela/a has the objects", cluster.run_checked_command("ls", "bela/a").split()
+        )
         return any(result.returncode for result in results)
 
 
-run_scenario(check_overrides)
+run_main(check_overrides)

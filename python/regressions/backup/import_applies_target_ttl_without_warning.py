@@ -10,9 +10,8 @@ With --control, the exported namespace has a latency target, and the import prin
 
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import run_main, start_deployment, wait_until
 
 GROUP_COUNT = 20
 TTL_S = 4
@@ -29,11 +28,11 @@ def check_import(is_control: bool) -> bool:
             client.group("bela", f"chat-{index}").commit(puts={"state": b"value"})
         if is_control:
             client.set_target("bela", 1.0)
-        cluster.run_command("export", export_directory)
+        cluster.run_checked_command("export", export_directory)
         client.set_ttl("bela", TTL_S)
         wait_until(lambda: not list(client.list_groups("bela")), 60, "the groups have expired")
 
-        result = cluster.try_command("import", export_directory)
+        result = cluster.run_command("import", export_directory)
         print(f"import exited with {result.returncode}: {result.stderr.strip()}")
         time.sleep(3 * TTL_S)
         group_count = len(list(client.list_groups("bela")))
@@ -43,4 +42,4 @@ def check_import(is_control: bool) -> bool:
         return not has_warning and group_count != GROUP_COUNT
 
 
-run_scenario(check_import)
+run_main(check_import)

@@ -11,9 +11,8 @@ import subprocess
 import time
 from datetime import timedelta
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 EXPORTED_TTL = timedelta(seconds=8)
 
@@ -30,7 +29,7 @@ def reproduce_bug(is_control: bool) -> bool:
         for name in object_names:
             group.set_target("nvme", object_name=name)
         group.set_ttl(EXPORTED_TTL)
-        cluster.run_command("export", export_directory, "--namespace", "bela")
+        cluster.run_checked_command("export", export_directory, "--namespace", "bela")
         group.delete()
 
         importer = subprocess.Popen(
@@ -59,4 +58,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

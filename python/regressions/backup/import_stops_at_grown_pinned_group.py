@@ -11,9 +11,8 @@ With --control, the group has no pin.
 
 import os
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 GROUP_COUNT = 200
 
@@ -31,20 +30,20 @@ def check_import(is_control: bool) -> bool:
         for index in range(GROUP_COUNT - 1):
             client.group("bela", f"chat-{index}").commit(puts={"state": b"value"})
         # With --concurrency 1, the order of the groups is deterministic.
-        source.run_command("export", export_directory, "--concurrency", "1")
-        source.kill_all_nodes()
+        source.run_checked_command("export", export_directory, "--concurrency", "1")
+        source.stop_nodes()
 
         target = deployment.create_cluster()
         for options in [[], [], ["--overwrite"]]:
-            result = target.try_command("import", export_directory, "--concurrency", "1", *options)
+            result = target.run_command("import", export_directory, "--concurrency", "1", *options)
             print(f"import {options} exited with {result.returncode}: {result.stderr.strip()}")
         client = tiermem.Client(target.endpoints)
         group_count = len(list(client.list_groups("bela")))
-        has_marker = ".tiermem-import" in target.run_command("ls", "bela/active")
+        has_marker = ".tiermem-import" in target.run_checked_command("ls", "bela/active")
         print(
             f"expected: {GROUP_COUNT} groups, marker False\nactual:   {group_count} groups, marker {has_marker}"
         )
         return group_count != GROUP_COUNT or has_marker
 
 
-run_scenario(check_import)
+run_main(check_import)

@@ -11,9 +11,8 @@ With --control, the group does not grow.
 
 import os
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 GROUP_COUNT = 20
 
@@ -30,16 +29,16 @@ def check_import(is_control: bool) -> bool:
             client.group("bela", "active").commit(puts={f"file-{index}": os.urandom(8 << 20)})
         for index in range(GROUP_COUNT):
             client.group("carl", f"chat-{index}").commit(puts={"state": b"value"})
-        cluster.run_command("export", export_directory)
+        cluster.run_checked_command("export", export_directory)
         client.set_ttl("bela", 3600)
         client.delete_namespace("carl")
 
         for _ in range(2):
-            result = cluster.try_command("import", export_directory, "--overwrite")
+            result = cluster.run_command("import", export_directory, "--overwrite")
             print(f"import exited with {result.returncode}: {result.stderr.strip()}")
         actual = (len(list(client.list_groups("carl"))), client.get_overrides("bela").ttl)
         print(f"group count and TTL\nexpected: {(GROUP_COUNT, None)}\nactual:   {actual}")
         return actual != (GROUP_COUNT, None)
 
 
-run_scenario(check_import)
+run_main(check_import)

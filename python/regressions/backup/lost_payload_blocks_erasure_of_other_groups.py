@@ -10,9 +10,8 @@ With --control, the groups have no later value, so no payload is lost.
 import os
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import read_decoded_bytes, run_main, start_deployment, wait_until
 
 CONFIG = '[archive.emulator]\nlatency_min = "5ms"\nlatency_p99 = "20ms"\n'
 
@@ -26,9 +25,9 @@ def check_erasure(is_control: bool) -> bool:
         for group in groups:
             group.commit(puts={"state": os.urandom(2000)})
         time.sleep(3)
-        cluster.run_command("policy", "set", "policy.upload_delay=0s")
+        cluster.run_checked_command("policy", "set", "policy.upload_delay=0s")
         wait_until(lambda: cluster.get_status()["fresh_bytes"] == 0, 60, "all data is uploaded")
-        cluster.run_command("policy", "reset", "policy.upload_delay")
+        cluster.run_checked_command("policy", "reset", "policy.upload_delay")
         time.sleep(2)
         photo = os.urandom(300_000)
         if not is_control:
@@ -37,21 +36,21 @@ def check_erasure(is_control: bool) -> bool:
         time.sleep(2)
 
         def count_copies(index: int) -> int:
-            paths = (cluster.directory / f"node-{index + 1}" / "segments").glob("*.segment")
-            return sum(path.read_bytes().count(photo[:64]) for path in paths)
+            paths = (cluster.nodes[index].data_directory / "segments").glob("*.segment")
+            return sum(read_decoded_bytes(path).count(photo[:64]) for path in paths)
 
         lost_indexes = sorted(range(5), key=count_copies)[1:]
         for index in lost_indexes:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         names = [f"node-{index + 1}" for index in lost_indexes]
-        cluster.run_command(
+        cluster.run_checked_command(
             "node", "declare-lost", *names, "--accept-data-loss", "--timeout", "60s"
         )
-        cluster.ports += [7700, 7704, 7708, 7712]
+        cluster.add_nodes([7700, 7704, 7708, 7712])
         for index in range(5, 9):
-            cluster.start_node(index)
-        cluster.run_command("rm", "alice/chat", "--timeout", "40s")
-        erase = cluster.try_command("erase", "--max-wait", "60s")
+            cluster.nodes[index].start()
+        cluster.run_checked_command("rm", "alice/chat", "--timeout", "40s")
+        erase = cluster.run_command("erase", "--max-wait", "60s")
         print(f"erase exited with {erase.returncode}: {erase.stderr.splitlines()[-1]}")
         print(f"problems: {cluster.get_status()['problems']}")
         paths = deployment.find_archive_files(secret)
@@ -59,4 +58,4 @@ def check_erasure(is_control: bool) -> bool:
         return bool(erase.returncode or paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

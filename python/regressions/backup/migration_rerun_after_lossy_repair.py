@@ -11,11 +11,11 @@ import contextlib
 import subprocess
 import sys
 
-from _deployment import run_scenario, start_deployment, wait_until
 from _wrong_row import list_halted_nodes, restore_with_damaged_group
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import run_main, start_deployment, wait_until
 from tiermem.langgraph import TiermemStore
 
 LABELS = ("bela",)
@@ -29,7 +29,7 @@ def check_rerun(is_control: bool) -> bool:
         (namespace,) = client.list_namespaces()
         (group_name,) = client.list_groups(namespace)
         client.group(namespace, group_name).delete()
-        cluster = restore_with_damaged_group(cluster, namespace, group_name)
+        cluster = restore_with_damaged_group(deployment, cluster, namespace, group_name)
         client, path = tiermem.Client(cluster.endpoints), f"{deployment.directory}/source.db"
         with SqliteStore.from_conn_string(path) as source:
             source.setup()
@@ -43,7 +43,7 @@ def check_rerun(is_control: bool) -> bool:
             with contextlib.suppress(tiermem.OutcomeUnknownError):
                 client.with_timeout(3).group(namespace, group_name).commit(deletes=["photo"])
             wait_until(lambda: len(list_halted_nodes(cluster)) >= 3, 20, "the shard has halted")
-            cluster.run_command("shard", "repair", "1", "--accept-data-loss")
+            cluster.run_checked_command("shard", "repair", "1", "--accept-data-loss")
         rerun = subprocess.run(command, capture_output=True, text=True, timeout=120)
         item = TiermemStore(client).get(LABELS, "seat")
         print(f"{item=}; the rerun exited with {rerun.returncode}: {rerun.stderr}")
@@ -53,4 +53,4 @@ def check_rerun(is_control: bool) -> bool:
         return rerun.returncode != 1 or "accepted data loss" not in rerun.stderr
 
 
-run_scenario(check_rerun)
+run_main(check_rerun)

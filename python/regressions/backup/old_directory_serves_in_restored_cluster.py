@@ -10,9 +10,8 @@ With --control, node-5 starts with its current directory.
 import collections
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(60)]
 RECORD_COUNT = 9
@@ -27,24 +26,24 @@ def check_old_directory(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         commit_groups(source, puts={"state": b"backed up"})
-        source.run_command("backup")
+        source.run_checked_command("backup")
         for _ in range(3):
             commit_groups(source, puts={"state": b"old cluster"})
         time.sleep(8)
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         restored = deployment.start_empty_nodes(ports=source.ports)
-        restored.run_command("restore")
+        restored.run_checked_command("restore")
         restored.wait_until_healthy()
         commit_groups(restored, puts={"state": b"restored cluster"})
         for _ in range(RECORD_COUNT):
             commit_groups(restored, appends={"calls": [b"record"]})
         time.sleep(8)
 
-        restored.kill_node(4)
-        (restored if is_control else source).start_node(4)
+        restored.nodes[4].stop()
+        (restored if is_control else source).nodes[4].start()
         time.sleep(20)
-        status, client = restored.get_status(), tiermem.Client(restored.endpoints, timeout=30)
+        status, client = restored.try_get_status(), tiermem.Client(restored.endpoints, timeout=30)
         values = collections.Counter(
             client.group(namespace, "chat").get("state") for namespace in NAMESPACES
         )
@@ -60,4 +59,4 @@ def check_old_directory(is_control: bool) -> bool:
         return values != expected_values or offsets != expected_offsets
 
 
-run_scenario(check_old_directory)
+run_main(check_old_directory)

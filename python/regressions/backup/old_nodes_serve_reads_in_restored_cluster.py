@@ -15,9 +15,8 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(60)]
 
@@ -58,27 +57,27 @@ def check_old_nodes(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         write_values(source, b"backed up")
-        source.run_command("backup")
+        source.run_checked_command("backup")
         for _ in range(8):
             write_values(source, b"old cluster")
         time.sleep(5)
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         restored = deployment.start_empty_nodes(ports=[*source.ports[:3], 7500, 7504])
-        restored.run_command("restore")
+        restored.run_checked_command("restore")
         restored.wait_until_healthy()
         time.sleep(10)
         write_values(restored, b"restored cluster")
 
-        restored.processes[4].terminate()
-        restored.processes[4].wait()
+        restored.nodes[4].process.terminate()
+        restored.nodes[4].process.wait()
         if not is_control:
-            source.start_node(3)
-            source.start_node(4)
+            source.nodes[3].start()
+            source.nodes[4].start()
         time.sleep(10)
-        restored.start_node(4)
+        restored.nodes[4].start()
         time.sleep(15)
-        actual, status = count_values(restored), restored.get_status()
+        actual, status = count_values(restored), restored.try_get_status()
         expected = {b"restored cluster": len(NAMESPACES)}
         print(f"expected: {expected}, health 'healthy'")
         print(
@@ -86,18 +85,18 @@ def check_old_nodes(is_control: bool) -> bool:
         )
         print(
             "exit codes of the new nodes:",
-            [process.poll() for process in restored.processes.values()],
+            [node.process.poll() for node in restored.nodes],
         )
         has_bug = actual != expected or not status.get("healthy")
         if has_bug:
             acknowledged = append_records(restored)
-            source.kill_all_nodes()
-            restored.kill_all_nodes()
+            source.stop_nodes()
+            restored.stop_nodes()
             restored.start_all_nodes()
             time.sleep(20)
             print("after the old nodes have been stopped and all new nodes restarted:")
             print(
-                f"          {count_values(restored)}, health {restored.get_status().get('health')!r}"
+                f"          {count_values(restored)}, health {restored.try_get_status().get('health')!r}"
             )
             with contextlib.suppress(tiermem.TiermemError):
                 client = tiermem.Client(restored.endpoints)
@@ -111,4 +110,4 @@ def check_old_nodes(is_control: bool) -> bool:
         return has_bug
 
 
-run_scenario(check_old_nodes)
+run_main(check_old_nodes)

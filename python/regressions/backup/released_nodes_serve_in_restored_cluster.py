@@ -17,10 +17,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import _deployment
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, select_binary, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(60)]
 
@@ -59,44 +57,44 @@ def append_records(cluster) -> list[str]:
 
 def check_old_nodes(is_control: bool) -> bool:
     with start_deployment() as deployment:
-        _deployment.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+        select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
         source = deployment.create_cluster()
         write_values(source, b"backed up")
-        source.run_command("backup")
+        source.run_checked_command("backup")
         for _ in range(8):
             write_values(source, b"old cluster")
         time.sleep(5)
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         is_upgraded_later = os.environ.get("RESTORE_WITH_RELEASE") == "1"
         if not is_upgraded_later:
-            _deployment.BINARY = os.environ["TIERMEM_BINARY"]
+            select_binary(BINARY)
         restored = deployment.start_empty_nodes(ports=[*source.ports[:3], 7500, 7504])
         options = [] if is_upgraded_later else ["--archive-service-count", "1"]
-        restored.run_command("restore", *options)
+        restored.run_checked_command("restore", *options)
         restored.wait_until_healthy()
         if is_upgraded_later:
-            _deployment.BINARY = os.environ["TIERMEM_BINARY"]
+            select_binary(BINARY)
             for index in range(5):
-                restored.processes[index].terminate()
-                restored.processes[index].wait()
-                restored.start_node(index)
+                restored.nodes[index].process.terminate()
+                restored.nodes[index].process.wait()
+                restored.nodes[index].start()
                 restored.wait_until_healthy()
         if is_control:
-            restored.run_command("upgrade", "finalize")
+            restored.run_checked_command("upgrade", "finalize")
         time.sleep(10)
         write_values(restored, b"restored cluster")
 
-        restored.processes[4].terminate()
-        restored.processes[4].wait()
-        _deployment.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
-        source.start_node(3)
-        source.start_node(4)
-        _deployment.BINARY = os.environ["TIERMEM_BINARY"]
+        restored.nodes[4].process.terminate()
+        restored.nodes[4].process.wait()
+        select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
+        source.nodes[3].start()
+        source.nodes[4].start()
+        select_binary(BINARY)
         time.sleep(10)
-        restored.start_node(4)
+        restored.nodes[4].start()
         time.sleep(15)
-        actual, status = count_values(restored), restored.get_status()
+        actual, status = count_values(restored), restored.try_get_status()
         expected = {b"restored cluster": len(NAMESPACES)}
         print(f"expected: {expected}, health 'healthy'")
         print(
@@ -104,18 +102,18 @@ def check_old_nodes(is_control: bool) -> bool:
         )
         print(
             "exit codes of the new nodes:",
-            [process.poll() for process in restored.processes.values()],
+            [node.process.poll() for node in restored.nodes],
         )
         has_bug = actual != expected or not status.get("healthy")
         if has_bug:
             acknowledged = append_records(restored)
-            source.kill_all_nodes()
-            restored.kill_all_nodes()
+            source.stop_nodes()
+            restored.stop_nodes()
             restored.start_all_nodes()
             time.sleep(20)
             print("after the old nodes have been stopped and all new nodes restarted:")
             print(
-                f"          {count_values(restored)}, health {restored.get_status().get('health')!r}"
+                f"          {count_values(restored)}, health {restored.try_get_status().get('health')!r}"
             )
             with contextlib.suppress(tiermem.TiermemError):
                 client = tiermem.Client(restored.endpoints)
@@ -129,4 +127,4 @@ def check_old_nodes(is_control: bool) -> bool:
         return has_bug
 
 
-run_scenario(check_old_nodes)
+run_main(check_old_nodes)

@@ -8,15 +8,15 @@ With --control, the command is killed earlier, while the replicas are being load
 
 import subprocess
 
-from _deployment import BINARY, run_scenario, start_deployment
+from harness import BINARY, run_main, start_deployment
 
 
 def check_repetition(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
-        source.run_command("put", "bela/chat/state", "--value", "value")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("put", "bela/chat/state", "--value", "value")
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         message = "replicas are loaded" if is_control else "waiting until every shard has a leader"
         for _ in range(5):
@@ -29,12 +29,12 @@ def check_repetition(is_control: bool) -> bool:
                 process.kill()
             if is_interrupted:
                 break
-            target.kill_all_nodes()
+            target.stop_nodes()
         assert is_interrupted, f"restore never printed {message!r}"
-        result = target.try_command("restore")
+        result = target.run_command("restore")
         print("expected: the repeated restore exits with 0")
         print(f"actual:   it exits with {result.returncode}: {result.stderr.splitlines()[-1]}")
         return result.returncode != 0
 
 
-run_scenario(check_repetition)
+run_main(check_repetition)

@@ -11,9 +11,9 @@ import contextlib
 import os
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import read_decoded_bytes, run_main, start_deployment, wait_until
+from harness.deployment import ARCHIVE_PORT
 
 CONFIG = '[archive.emulator]\nlatency_min = "5ms"\nlatency_p99 = "20ms"\n'
 
@@ -26,10 +26,10 @@ def check_erasure(is_control: bool) -> bool:
 
         def list_holders(value: bytes) -> list[int]:
             indexes = set()
-            for index in (i for i, process in cluster.processes.items() if process.poll() is None):
-                for path in (cluster.directory / f"node-{index + 1}" / "segments").iterdir():
+            for index in (node.index for node in cluster.nodes if node.is_running()):
+                for path in (cluster.nodes[index].data_directory / "segments").iterdir():
                     with contextlib.suppress(OSError):
-                        indexes.update([index] if value in path.read_bytes() else [])
+                        indexes.update([index] if value in read_decoded_bytes(path) else [])
             return sorted(indexes)
 
         client.group("bela", "warm").commit(puts={"state": warm_value})
@@ -39,20 +39,20 @@ def check_erasure(is_control: bool) -> bool:
             client.group("bela", "fresh").commit(puts={name: value})
         wait_until(lambda: len(list_holders(secret)) == 3, 20, "three segments have the value")
         time.sleep(1)
-        deployment.processes[0].kill()
+        deployment.archives[ARCHIVE_PORT].process.kill()
         if not is_control:
             # The leader of a shard has its warm copies.
-            leader_name = cluster.run_command("shard", "list").splitlines()[1].split()[2]
-            cluster.kill_node(int(leader_name.removeprefix("node-")) - 1)
-            cluster.run_command("node", "declare-lost", leader_name)
-            cluster.ports.append(7700)
-            cluster.start_node(5)
+            leader_name = cluster.run_checked_command("shard", "list").splitlines()[1].split()[2]
+            cluster.nodes[int(leader_name.removeprefix("node-")) - 1].stop()
+            cluster.run_checked_command("node", "declare-lost", leader_name)
+            cluster.add_node(7700)
+            cluster.nodes[5].start()
             time.sleep(8)
         client.group("bela", "fresh").commit(deletes=["alice"])
-        print(cluster.try_command("erase", "--max-wait", "50s").stderr.splitlines()[-1])
+        print(cluster.run_command("erase", "--max-wait", "50s").stderr.splitlines()[-1])
         actual = list_holders(secret)
         print(f"indexes of running nodes with the deleted value: expected [], actual {actual}")
         return bool(actual)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

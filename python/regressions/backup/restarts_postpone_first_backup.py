@@ -10,34 +10,35 @@ With --control, no node restarts.
 
 import time
 
-from _deployment import run_scenario, start_deployment
+from harness import run_main, start_deployment
+from harness.deployment import get_backup_status_line
 
 
 def check_first_backup(is_control: bool) -> bool:
     with start_deployment('backup.max_age = "90s"') as deployment:
         source = deployment.create_cluster()
-        source.run_command("put", "bela/chat/state", "--value", "value")
+        source.run_checked_command("put", "bela/chat/state", "--value", "value")
         deadline, restart_count = time.monotonic() + 110, 0
         while time.monotonic() < deadline:
             time.sleep(3)
             if not is_control:
                 index, restart_count = restart_count % 5, restart_count + 1
-                source.processes[index].terminate()
-                source.processes[index].wait()
-                source.start_node(index)
+                source.nodes[index].process.terminate()
+                source.nodes[index].process.wait()
+                source.nodes[index].start()
                 source.wait_until_healthy()
         print(
-            "status:", source.get_backup_status_line(), "warnings:", source.get_status()["warnings"]
+            "status:", get_backup_status_line(source), "warnings:", source.get_status()["warnings"]
         )
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         target = deployment.start_empty_nodes()
-        result = target.try_command("restore")
+        result = target.run_command("restore")
         value = (
-            target.try_command("get", "bela/chat/state").stdout if result.returncode == 0 else None
+            target.run_command("get", "bela/chat/state").stdout if result.returncode == 0 else None
         )
         print(f"expected: 'value'\nactual:   {value!r}; {result.stderr.splitlines()[-1]}")
         return value != "value"
 
 
-run_scenario(check_first_backup)
+run_main(check_first_backup)

@@ -10,9 +10,8 @@ With --control, both shards are backed up after the removal.
 
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACE, TTL_S = "app", 15
 
@@ -21,18 +20,18 @@ def check_restored_group(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         client = tiermem.Client(source.endpoints)
-        source.run_command("shard", "split", "--at", f"{NAMESPACE}/m")
+        source.run_checked_command("shard", "split", "--at", f"{NAMESPACE}/m")
         client.group(NAMESPACE, "x").commit(puts={"state": b"value"})
-        source.run_command("erase", f"{NAMESPACE}/x")
+        source.run_checked_command("erase", f"{NAMESPACE}/x")
         client.set_ttl(NAMESPACE, TTL_S)
-        source.run_command("backup")
+        source.run_checked_command("backup")
         client.set_ttl(NAMESPACE, None)
         for name in ("y", "z"):
             client.group(NAMESPACE, name).commit(puts={"state": b"value"})
-        source.run_command("erase", f"{NAMESPACE}/y")
+        source.run_checked_command("erase", f"{NAMESPACE}/y")
         if is_control:
-            source.run_command("backup")
-        source.kill_all_nodes()
+            source.run_checked_command("backup")
+        source.stop_nodes()
 
         client = tiermem.Client(deployment.restore_cluster().endpoints)
         restored_groups = list(client.list_groups(NAMESPACE))
@@ -46,4 +45,4 @@ def check_restored_group(is_control: bool) -> bool:
         return actual != ["z"]
 
 
-run_scenario(check_restored_group)
+run_main(check_restored_group)

@@ -10,9 +10,9 @@ Control: no first restore.
 
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time
 
 NAMESPACE_COUNT = 20
 
@@ -20,32 +20,32 @@ NAMESPACE_COUNT = 20
 def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
         cluster = deployment.create_cluster()
-        cluster.run_command("tenant", "create", "acme")
-        token = cluster.run_command("token", "create", "acme").strip()
+        cluster.run_checked_command("tenant", "create", "acme")
+        token = cluster.run_checked_command("token", "create", "acme").strip()
         client = tiermem.Client(cluster.endpoints, token=token)
         for index in range(NAMESPACE_COUNT):
             client.group(f"user-{index}", "group").commit(puts={"state": b"value"})
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         time.sleep(1)
         restore_time = format_current_time()
         time.sleep(1)
-        cluster.run_command("tenant", "delete", "acme", "--recursive")
-        cluster.run_command("backup")
+        cluster.run_checked_command("tenant", "delete", "acme", "--recursive")
+        cluster.run_checked_command("backup")
         if not is_control:
-            cluster.kill_all_nodes()
+            cluster.stop_nodes()
             cluster = deployment.restore_cluster()
-            cluster.run_command("archive", "take-ownership")
-            cluster.run_command("backup")
+            cluster.run_checked_command("archive", "take-ownership")
+            cluster.run_checked_command("backup")
         time.sleep(30)
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
 
         restored = deployment.start_empty_nodes()
-        result = restored.try_command("restore", "--at", restore_time)
+        result = restored.run_command("restore", "--at", restore_time)
         print(
             f"restore --at {restore_time}: exit code {result.returncode}: {result.stderr.splitlines()[-1]}"
         )
         actual_count = 0
-        if result.returncode == 0 and "acme" in restored.run_command("tenant", "list"):
+        if result.returncode == 0 and "acme" in restored.run_checked_command("tenant", "list"):
             actual_count = len(
                 list(tiermem.Client(restored.endpoints, token=token).list_namespaces())
             )
@@ -54,4 +54,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

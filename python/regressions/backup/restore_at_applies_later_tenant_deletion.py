@@ -10,7 +10,8 @@ With --control, no token is created.
 
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time
 
 NAMESPACE_COUNT = 20
 
@@ -18,30 +19,30 @@ NAMESPACE_COUNT = 20
 def check_restore_at(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
-        source.run_command("tenant", "create", "acme")
-        source.run_command("backup")
+        source.run_checked_command("tenant", "create", "acme")
+        source.run_checked_command("backup")
         if not is_control:
-            source.run_command("token", "create", "--metrics")
+            source.run_checked_command("token", "create", "--metrics")
         addresses = [f"user-{index}/chat/state" for index in range(NAMESPACE_COUNT)]
         for address in addresses:
-            source.run_command("put", address, "--value", address, "--tenant", "acme")
-        print("tiermem backup:", source.run_command("backup").strip())
+            source.run_checked_command("put", address, "--value", address, "--tenant", "acme")
+        print("tiermem backup:", source.run_checked_command("backup").strip())
         time.sleep(2)
         restore_time = format_current_time()
         time.sleep(2)
-        source.run_command("tenant", "delete", "acme", "--recursive")
+        source.run_checked_command("tenant", "delete", "acme", "--recursive")
         # The cluster map is backed up within about 10 s.
         time.sleep(25)
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         restored = deployment.start_empty_nodes()
-        result = restored.try_command("restore", "--at", restore_time)
+        result = restored.run_command("restore", "--at", restore_time)
         print(f"restore --at exited with {result.returncode}: {result.stderr.splitlines()[-1]}")
         present_count = 0
         if result.returncode == 0:
-            print(restored.run_command("tenant", "list"))
+            print(restored.run_checked_command("tenant", "list"))
             values = [
-                restored.try_command("get", address, "--tenant", "acme").stdout
+                restored.run_command("get", address, "--tenant", "acme").stdout
                 for address in addresses
             ]
             present_count = sum(
@@ -54,4 +55,4 @@ def check_restore_at(is_control: bool) -> bool:
         return present_count != NAMESPACE_COUNT
 
 
-run_scenario(check_restore_at)
+run_main(check_restore_at)

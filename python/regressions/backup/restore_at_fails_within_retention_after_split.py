@@ -12,7 +12,7 @@ With --control, the shard does not split.
 
 from datetime import datetime, timedelta, timezone
 
-from _deployment import run_scenario, start_deployment, wait_until
+from harness import run_main, start_deployment, wait_until
 
 CONFIG = 'erasure.deadline = "240s"\nbackup.retention = "30s"\n'
 
@@ -21,12 +21,12 @@ def check_restore_at(is_control: bool) -> bool:
     with start_deployment(CONFIG) as deployment:
         source = deployment.create_cluster("--shards", "1")
         for group in ["a", "z"]:
-            source.run_command("put", f"bela/{group}/state", "--value", "value")
-        source.run_command("backup")
+            source.run_checked_command("put", f"bela/{group}/state", "--value", "value")
+        source.run_checked_command("backup")
         first_keys = {key for key in deployment.list_object_keys() if "backups/shard-1/" in key}
         if not is_control:
-            source.run_command("shard", "split", "--at", "bela/m")
-        source.run_command("rm", "bela/a")
+            source.run_checked_command("shard", "split", "--at", "bela/m")
+        source.run_checked_command("rm", "bela/a")
         wait_until(
             lambda: first_keys.isdisjoint(deployment.list_object_keys()),
             170,
@@ -35,11 +35,13 @@ def check_restore_at(is_control: bool) -> bool:
         restore_time = (datetime.now(timezone.utc) - timedelta(seconds=20)).strftime(
             "%Y-%m-%dT%H:%M:%S.%fZ"
         )
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         target = deployment.start_empty_nodes()
-        result = target.try_command("restore", "--at", restore_time)
-        value = target.run_command("get", "bela/z/state") if result.returncode == 0 else None
+        result = target.run_command("restore", "--at", restore_time)
+        value = (
+            target.run_checked_command("get", "bela/z/state") if result.returncode == 0 else None
+        )
         print("expected: restore exits with 0, and bela/z has 'value'")
         print(
             f"actual:   it exits with {result.returncode}, and bela/z has {value!r}: {result.stderr.splitlines()[-1]}"
@@ -47,4 +49,4 @@ def check_restore_at(is_control: bool) -> bool:
         return value != "value"
 
 
-run_scenario(check_restore_at)
+run_main(check_restore_at)

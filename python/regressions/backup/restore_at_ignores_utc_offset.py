@@ -9,9 +9,8 @@ Control: the same instant with the offset +00:00.
 import time
 from datetime import datetime, timedelta, timezone
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACE_COUNT = 20
 
@@ -22,18 +21,18 @@ def reproduce_bug(is_control: bool) -> bool:
         client = tiermem.Client(source.endpoints)
         for index in range(NAMESPACE_COUNT):
             client.group(f"user-{index}", "group").commit(puts={"state": b"value"})
-        source.run_command("backup")
+        source.run_checked_command("backup")
         time.sleep(1)
         zone = timezone(timedelta(hours=0 if is_control else 2))
         restore_time = datetime.now(zone).isoformat(timespec="microseconds")
         time.sleep(1)
         for index in range(NAMESPACE_COUNT):
             client.delete_namespace(f"user-{index}")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         restored = deployment.start_empty_nodes()
-        result = restored.try_command("restore", "--at", restore_time)
+        result = restored.run_command("restore", "--at", restore_time)
         print(f"restore --at {restore_time}: exit code {result.returncode}")
         if result.returncode == 2 and not is_control:
             return False
@@ -44,4 +43,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

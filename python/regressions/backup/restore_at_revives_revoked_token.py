@@ -11,25 +11,26 @@ With --control, no tenant is created.
 
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time
 
 
 def check_revocation(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source, token_path = deployment.create_cluster(), str(deployment.directory / "leaked.token")
-        source.run_command("token", "create", "default", "--output", token_path)
-        source.run_command("put", "bela/chat/state", "--value", "private")
-        source.run_command("backup")
-        source.run_command("token", "revoke", "1")
+        source.run_checked_command("token", "create", "default", "--output", token_path)
+        source.run_checked_command("put", "bela/chat/state", "--value", "private")
+        source.run_checked_command("backup")
+        source.run_checked_command("token", "revoke", "1")
         time.sleep(25)
         restore_time = format_current_time()
         if not is_control:
-            source.run_command("tenant", "create", "acme")
+            source.run_checked_command("tenant", "create", "acme")
         time.sleep(25)
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         restored = deployment.restore_cluster("--at", restore_time)
-        result = restored.try_command("get", "bela/chat/state", "--token-file", token_path)
+        result = restored.run_command("get", "bela/chat/state", "--token-file", token_path)
         print("expected: the revoked token is refused")
         print(
             f"actual:   get exits with {result.returncode}: {(result.stdout or result.stderr).strip()}"
@@ -37,4 +38,4 @@ def check_revocation(is_control: bool) -> bool:
         return result.returncode == 0
 
 
-run_scenario(check_revocation)
+run_main(check_revocation)

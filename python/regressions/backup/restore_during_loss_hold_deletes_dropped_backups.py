@@ -13,9 +13,9 @@ import os
 import sys
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time
 
 CONFIG = '[erasure]\nrestart_hold = "1s"\n'
 VALUES = {name: os.urandom(2000) for name in ["a-parent", "z-child"]}
@@ -25,42 +25,42 @@ SURVIVING_INDEXES, LOST_NAMES = [1, 2], ["node-1", "node-4", "node-5"]
 def check_recovery(is_control: bool) -> bool:
     with start_deployment(CONFIG) as deployment:
         cluster = deployment.create_cluster("--shards", "2")
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         for index in SURVIVING_INDEXES:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         if "--without-split" not in sys.argv:
-            cluster.run_command("shard", "split", "--at", "bela/m", "--timeout", "40s")
+            cluster.run_checked_command("shard", "split", "--at", "bela/m", "--timeout", "40s")
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for name, value in VALUES.items():
             client.group("bela", name).commit(puts={"state": value})
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         backup_time = format_current_time()
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
 
         for index in SURVIVING_INDEXES:
-            cluster.start_node(index)
+            cluster.nodes[index].start()
         time.sleep(3)
-        cluster.run_command(
+        cluster.run_checked_command(
             "node", "declare-lost", *LOST_NAMES, "--accept-data-loss", "--timeout", "60s"
         )
-        cluster.ports += [7700, 7704, 7708]
+        cluster.add_nodes([7700, 7704, 7708])
         for index in [5, 6, 7]:
-            cluster.start_node(index)
+            cluster.nodes[index].start()
         cluster.wait_until_healthy()
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         if not is_control:
-            cluster.kill_all_nodes()
+            cluster.stop_nodes()
             deployment.restore_cluster()
         time.sleep(25)
 
         stored = [name for name, value in VALUES.items() if deployment.find_archive_files(value)]
         print(f"the archive has the values of {stored}")
         clone = deployment.start_empty_nodes()
-        result = clone.try_command("restore", "--clone", "--at", backup_time)
+        result = clone.run_command("restore", "--clone", "--at", backup_time)
         print(f"restore exited with {result.returncode}: {result.stderr.splitlines()[-1]}")
         actual = [] if result.returncode else [*tiermem.Client(clone.endpoints).list_groups("bela")]
         print(f"expected: {list(VALUES)}\nactual:   {actual}")
         return actual != list(VALUES)
 
 
-run_scenario(check_recovery)
+run_main(check_recovery)

@@ -9,9 +9,8 @@ With --control, the restore follows at once.
 
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACE, TTL_S = "app", 15
 
@@ -20,18 +19,18 @@ def check_restored_groups(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         client = tiermem.Client(source.endpoints)
-        source.run_command("shard", "split", "--at", f"{NAMESPACE}/m")
+        source.run_checked_command("shard", "split", "--at", f"{NAMESPACE}/m")
         for name in ("a", "x"):
             client.group(NAMESPACE, name).commit(puts={"state": b"value"})
-        source.run_command("erase", f"{NAMESPACE}/x")
+        source.run_checked_command("erase", f"{NAMESPACE}/x")
         client.set_ttl(NAMESPACE, TTL_S)
-        source.run_command("backup")
+        source.run_checked_command("backup")
         client.set_ttl(NAMESPACE, None)
         for name in ("y", "z"):
             client.group(NAMESPACE, name).commit(puts={"state": b"value"})
-        source.run_command("erase", f"{NAMESPACE}/y")
+        source.run_checked_command("erase", f"{NAMESPACE}/y")
         assert list(client.list_groups(NAMESPACE)) == ["a", "z"]
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         time.sleep(0 if is_control else TTL_S + 2)
         client = tiermem.Client(deployment.restore_cluster().endpoints)
@@ -43,4 +42,4 @@ def check_restored_groups(is_control: bool) -> bool:
         return actual != ["a", "z"]
 
 
-run_scenario(check_restored_groups)
+run_main(check_restored_groups)

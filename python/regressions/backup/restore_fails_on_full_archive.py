@@ -8,18 +8,18 @@ Control: the archive has free space.
 
 import os
 
-from _deployment import ARCHIVE_PORT, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import ARCHIVE_PORT
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source, value = deployment.create_cluster(), os.urandom(2 << 20)
         tiermem.Client(source.endpoints).group("bela", "group").commit(puts={"state": value})
-        source.run_command("backup")
-        source.kill_all_nodes()
-        archive_process = deployment.processes[0]
+        source.run_checked_command("backup")
+        source.stop_nodes()
+        archive_process = deployment.archives[ARCHIVE_PORT].process
         archive_process.kill()
         archive_process.wait()
         capacity = "1 GiB" if is_control else "2 MiB"
@@ -30,7 +30,7 @@ def reproduce_bug(is_control: bool) -> bool:
 
         restored = deployment.start_empty_nodes()
         for options in [[], ["--accept-data-loss"], ["--clone"]]:
-            result = restored.try_command("restore", *options)
+            result = restored.run_command("restore", *options)
             print(
                 f"restore {options}: exit code {result.returncode}: {result.stderr.splitlines()[-1]}"
             )
@@ -41,4 +41,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

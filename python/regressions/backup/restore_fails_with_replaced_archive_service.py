@@ -8,9 +8,8 @@ Expected: `restore --accept-data-loss` succeeds, and each group has one of its v
 With --control, the second service survives.
 """
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 CONFIG = '[archive.emulator]\nlatency_min = "5ms"\nlatency_p99 = "20ms"\n'
 SECOND_PORT, EMPTY_PORT = 7004, 7005
@@ -25,27 +24,27 @@ def check_restore(is_control: bool) -> bool:
         def back_up_value(value: bytes) -> None:
             for namespace in NAMESPACES:
                 client.group(namespace, "chat").commit(puts={"state": value})
-            source.run_command("backup")
+            source.run_checked_command("backup")
 
         back_up_value(b"0")
         deployment.start_archive(SECOND_PORT)
         first_address = deployment.archive_addresses
         deployment.archive_addresses = f"{first_address},127.0.0.1:{SECOND_PORT}"
         for index in range(5):
-            source.processes[index].terminate()
-            source.processes[index].wait()
-            source.start_node(index)
+            source.nodes[index].process.terminate()
+            source.nodes[index].process.wait()
+            source.nodes[index].start()
             source.wait_until_healthy()
         back_up_value(b"1")
         back_up_value(b"2")
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         if not is_control:
             deployment.start_archive(EMPTY_PORT)
             deployment.archive_addresses = f"{first_address},127.0.0.1:{EMPTY_PORT}"
         cluster = deployment.start_empty_nodes()
         for _ in range(3):
-            result = cluster.try_command("restore", "--accept-data-loss", timeout_s=40)
+            result = cluster.run_command("restore", "--accept-data-loss", timeout_s=40)
             print(f"restore exited with {result.returncode}: {result.stderr.strip()}")
             if result.returncode == 0:
                 client = tiermem.Client(cluster.endpoints, timeout=30)
@@ -57,4 +56,4 @@ def check_restore(is_control: bool) -> bool:
         return True
 
 
-run_scenario(check_restore)
+run_main(check_restore)

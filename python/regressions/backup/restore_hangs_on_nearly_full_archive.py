@@ -10,9 +10,9 @@ import os
 import re
 import subprocess
 
-from _deployment import ARCHIVE_PORT, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import ARCHIVE_PORT
 
 FREE_BYTES = 100_000
 
@@ -25,14 +25,14 @@ def check_restore(is_control: bool) -> bool:
             client.group("app", f"group-{index}").commit(
                 puts={os.urandom(50).hex(): b"value" for _ in range(200)}
             )
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
         listing = deployment.request_object("GET", "?list-type=2").decode()
         capacity = sum(map(int, re.findall(r"<Size>(\d+)</Size>", listing))) + (
             1 << 30 if is_control else FREE_BYTES
         )
-        deployment.processes[0].kill()
-        deployment.processes[0].wait()
+        deployment.archives[ARCHIVE_PORT].process.kill()
+        deployment.archives[ARCHIVE_PORT].process.wait()
         (deployment.directory / "config.toml").write_text(
             f'archive.emulator.capacity = "{capacity} B"'
         )
@@ -40,15 +40,15 @@ def check_restore(is_control: bool) -> bool:
 
         restored = deployment.start_empty_nodes()
         try:
-            result = restored.try_command("restore", timeout_s=40)
+            result = restored.run_command("restore", timeout_s=40)
         except subprocess.TimeoutExpired as error:
             print(
                 f"expected: restore exits\nactual:   it still runs after 40 s: {error.stderr.decode()}"
             )
-            print(restored.try_command("status").stdout)
+            print(restored.run_command("status").stdout)
             return True
         print(f"restore exits with {result.returncode}: {result.stderr}")
         return result.returncode != 0 and "full" not in result.stderr
 
 
-run_scenario(check_restore)
+run_main(check_restore)

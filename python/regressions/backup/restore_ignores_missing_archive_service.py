@@ -14,9 +14,8 @@ import contextlib
 import subprocess
 import sys
 
-from _deployment import Deployment, run_scenario, start_deployment
-
 import tiermem
+from harness import Deployment, run_main, start_deployment
 
 CONFIG = '[archive.emulator]\nlatency_min = "5ms"\nlatency_p99 = "20ms"\n'
 SECOND_PORT = 7004
@@ -32,23 +31,23 @@ def check_restore(is_control: bool) -> bool:
         source = deployment.create_cluster("--shards", "1")
         group = tiermem.Client(source.endpoints, timeout=30).group("alice", "chat")
         group.commit(puts={"state": b"version 0"})
-        source.run_command("backup")
+        source.run_checked_command("backup")
 
-        second_service = deployment.start_archive(SECOND_PORT)
+        second_service = deployment.start_archive(SECOND_PORT).process
         first_address = deployment.archive_addresses
         all_addresses = deployment.archive_addresses = f"{first_address},127.0.0.1:{SECOND_PORT}"
         for index in range(5):
-            source.processes[index].terminate()
-            source.processes[index].wait()
-            source.start_node(index)
+            source.nodes[index].process.terminate()
+            source.nodes[index].process.wait()
+            source.nodes[index].start()
             source.wait_until_healthy()
         for number in range(1, 30):
             previous_keys, expected = list_backup_keys(deployment), f"version {number}"
             group.commit(puts={"state": expected.encode()})
-            source.run_command("backup")
+            source.run_checked_command("backup")
             if list_backup_keys(deployment) == previous_keys:
                 break
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         volume, unmounted_volume = (
             deployment.directory / name for name in [f"archive-{SECOND_PORT}", "unmounted"]
@@ -57,15 +56,15 @@ def check_restore(is_control: bool) -> bool:
             second_service.kill()
             second_service.wait()
             volume.rename(unmounted_volume)
-            second_service = deployment.start_archive(SECOND_PORT)
+            second_service = deployment.start_archive(SECOND_PORT).process
         elif not is_control:
             deployment.archive_addresses = first_address
         cluster = deployment.start_empty_nodes()
         with contextlib.suppress(subprocess.TimeoutExpired):
-            print("first restore:", cluster.try_command("restore", timeout_s=15).stderr.strip())
+            print("first restore:", cluster.run_command("restore", timeout_s=15).stderr.strip())
         print("node-1:", (cluster.directory / "node-1.log").read_text().strip().splitlines()[-1])
 
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         if unmounted_volume.exists():
             second_service.kill()
             second_service.wait()
@@ -74,10 +73,10 @@ def check_restore(is_control: bool) -> bool:
             deployment.start_archive(SECOND_PORT)
         deployment.archive_addresses = all_addresses
         cluster.start_all_nodes()
-        cluster.run_command("restore")
-        actual = cluster.run_command("get", "alice/chat/state")
+        cluster.run_checked_command("restore")
+        actual = cluster.run_checked_command("get", "alice/chat/state")
         print(f"expected: {expected}\nactual:   {actual}")
         return actual != expected
 
 
-run_scenario(check_restore)
+run_main(check_restore)

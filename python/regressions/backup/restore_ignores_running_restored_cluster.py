@@ -9,28 +9,28 @@ With --control, `tiermem backup` runs on the restored cluster first.
 
 import time
 
-from _deployment import run_scenario, start_deployment
+from harness import run_main, start_deployment
 
 
 def check_refusal(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
-        source.run_command("put", "bela/chat/state", "--value", "first")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("put", "bela/chat/state", "--value", "first")
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         running = deployment.restore_cluster()
-        running.run_command("put", "bela/chat/state", "--value", "second")
+        running.run_checked_command("put", "bela/chat/state", "--value", "second")
         if is_control:
-            running.run_command("backup")
+            running.run_checked_command("backup")
         time.sleep(20)
-        result = deployment.start_empty_nodes().try_command("restore")
+        result = deployment.start_empty_nodes().run_command("restore")
         print("expected: restore exits with 1, because the nodes of the cluster answer")
         print(f"actual:   it exits with {result.returncode}: {result.stderr.splitlines()[-1]}")
         time.sleep(15)
-        backup = running.try_command("backup", "--max-wait", "30s")
+        backup = running.run_command("backup", "--max-wait", "30s")
         print("tiermem backup on the running cluster:", (backup.stdout or backup.stderr).strip())
         return result.returncode == 0
 
 
-run_scenario(check_refusal)
+run_main(check_refusal)

@@ -12,14 +12,12 @@ import shutil
 import subprocess
 import time
 
-from _deployment import ARCHIVE_PORT, BINARY, run_scenario, start_deployment
+from harness import BINARY, run_main, start_deployment
+from harness.deployment import ARCHIVE_PORT, select_directory
 
 
 def set_archive_capacity(deployment, capacity: str) -> None:
-    for process in deployment.processes:
-        if process.args[1] == "archive":
-            process.kill()
-            process.wait()
+    deployment.archives[ARCHIVE_PORT].stop()
     config = f'[archive.emulator]\ncapacity = "{capacity}"\n'
     (deployment.directory / "config.toml").write_text(config)
     credentials = os.environ.pop("TIERMEM_CREDENTIALS")
@@ -34,13 +32,6 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
         # Like a real bucket, the archive does not depend on the CA of a cluster.
         deployment.config = f'[archive]\nurl = "s3://tiermem"\nendpoint = "http://{deployment.archive_addresses}"\ndurable = true\n'
-        start_process = deployment.start_process
-
-        def start_process_without_archive_option(arguments, log_path):
-            index = arguments.index("--archive") if "--archive" in arguments else len(arguments)
-            return start_process(arguments[:index] + arguments[index + 2 :], log_path)
-
-        deployment.start_process = start_process_without_archive_option
         source_credentials, other_credentials = (
             deployment.directory / name for name in ["source", "other"]
         )
@@ -51,22 +42,22 @@ def reproduce_bug(is_control: bool) -> bool:
 
         os.environ["TIERMEM_CREDENTIALS"] = str(source_credentials)
         source = deployment.create_cluster("--shards", "1")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
         set_archive_capacity(deployment, "1 GiB" if is_control else "1 KiB")
-        source.directory = shutil.copytree(source.directory, deployment.directory / "moved")
+        select_directory(source, shutil.copytree(source.directory, deployment.directory / "moved"))
         source.start_all_nodes()
         time.sleep(5)
-        result = source.try_command("archive", "take-ownership")
+        result = source.run_command("archive", "take-ownership")
         print(f"take-ownership: exit code {result.returncode}: {result.stderr[:100]}")
         time.sleep(7)  # The owner replaces the claim that it has written as a copy.
         set_archive_capacity(deployment, "1 KiB")
         time.sleep(5)
-        print(source.try_command("archive", "claims").stdout)
+        print(source.run_command("archive", "claims").stdout)
 
         os.environ["TIERMEM_CREDENTIALS"] = str(other_credentials)
         options = ["--accept-data-loss"]
-        result = deployment.start_empty_nodes().try_command("restore", *options, timeout_s=40)
+        result = deployment.start_empty_nodes().run_command("restore", *options, timeout_s=40)
         set_archive_capacity(deployment, "1 GiB")
         print(
             f"restore: expected exit code 1, actual {result.returncode}: {result.stderr.splitlines()[-1]}"
@@ -74,7 +65,7 @@ def reproduce_bug(is_control: bool) -> bool:
 
         os.environ["TIERMEM_CREDENTIALS"] = str(source_credentials)
         time.sleep(12)
-        backup = source.try_command("backup", "--max-wait", "15s")
+        backup = source.run_command("backup", "--max-wait", "15s")
         print(
             f"backup of the source: exit code {backup.returncode}: {(backup.stdout + backup.stderr).strip()}"
         )
@@ -82,4 +73,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

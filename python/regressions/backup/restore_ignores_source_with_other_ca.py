@@ -10,7 +10,7 @@ import os
 import subprocess
 import time
 
-from _deployment import BINARY, run_scenario, start_deployment
+from harness import BINARY, run_main, start_deployment
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -20,13 +20,6 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
         # Like a real bucket, the archive does not depend on the CA of a cluster.
         deployment.config = f'[archive]\nurl = "s3://tiermem"\nendpoint = "http://{deployment.archive_addresses}"\ndurable = true\n'
-        start_process = deployment.start_process
-
-        def start_process_without_archive_option(arguments, log_path):
-            index = arguments.index("--archive")
-            return start_process(arguments[:index] + arguments[index + 2 :], log_path)
-
-        deployment.start_process = start_process_without_archive_option
         source_credentials, other_credentials = (
             deployment.directory / name for name in ["source", "other"]
         )
@@ -37,19 +30,19 @@ def reproduce_bug(is_control: bool) -> bool:
 
         os.environ["TIERMEM_CREDENTIALS"] = str(source_credentials)
         source = deployment.create_cluster()
-        source.run_command("backup")
+        source.run_checked_command("backup")
 
         os.environ["TIERMEM_CREDENTIALS"] = str(
             source_credentials if is_control else other_credentials
         )
-        result = deployment.start_empty_nodes().try_command("restore")
+        result = deployment.start_empty_nodes().run_command("restore")
         print(
             f"restore: expected exit code 1, actual {result.returncode}: {result.stderr.splitlines()[-1]}"
         )
 
         os.environ["TIERMEM_CREDENTIALS"] = str(source_credentials)
         time.sleep(12)
-        backup = source.try_command("backup", "--max-wait", "20s")
+        backup = source.run_command("backup", "--max-wait", "20s")
         print(
             f"backup of the source: exit code {backup.returncode}: {(backup.stdout + backup.stderr).strip()}"
         )
@@ -57,4 +50,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

@@ -9,10 +9,8 @@ With --control, the new nodes list both services.
 
 import os
 
-import _deployment
-from _deployment import Deployment, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, Deployment, run_main, select_binary, start_deployment
 
 CONFIG = '[archive.emulator]\nlatency_min = "5ms"\nlatency_p99 = "20ms"\n'
 SECOND_PORT = 7004
@@ -24,40 +22,40 @@ def list_backup_keys(deployment: Deployment) -> set[str]:
 
 
 def check_restore(is_control: bool) -> bool:
-    _deployment.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+    select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
     with start_deployment(CONFIG) as deployment:
         source = deployment.create_cluster("--shards", "1")
         group = tiermem.Client(source.endpoints, timeout=30).group("alice", "chat")
         group.commit(puts={"state": b"version 0"})
-        source.run_command("backup")
+        source.run_checked_command("backup")
 
         deployment.start_archive(SECOND_PORT)
         first_address = deployment.archive_addresses
         all_addresses = deployment.archive_addresses = f"{first_address},127.0.0.1:{SECOND_PORT}"
         for index in range(5):
-            source.processes[index].terminate()
-            source.processes[index].wait()
-            source.start_node(index)
+            source.nodes[index].process.terminate()
+            source.nodes[index].process.wait()
+            source.nodes[index].start()
             source.wait_until_healthy()
         for number in range(1, 30):
             previous_keys, expected = list_backup_keys(deployment), f"version {number}"
             group.commit(puts={"state": expected.encode()})
-            source.run_command("backup")
+            source.run_checked_command("backup")
             if list_backup_keys(deployment) == previous_keys:
                 break
-        source.kill_all_nodes()
+        source.stop_nodes()
 
-        _deployment.BINARY = os.environ["TIERMEM_BINARY"]
+        select_binary(BINARY)
         deployment.archive_addresses = all_addresses if is_control else first_address
         cluster = deployment.start_empty_nodes()
-        result = cluster.try_command("restore")
+        result = cluster.run_command("restore")
         print(f"restore exited with {result.returncode}: {result.stderr.strip()}")
         if result.returncode:
             return is_control
         cluster.wait_until_healthy()
-        actual = cluster.run_command("get", "alice/chat/state")
+        actual = cluster.run_checked_command("get", "alice/chat/state")
         print(f"expected: {expected}\nactual:   {actual}")
         return actual != expected
 
 
-run_scenario(check_restore)
+run_main(check_restore)

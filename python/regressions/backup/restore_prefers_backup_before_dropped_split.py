@@ -10,8 +10,9 @@ With --control, the shard does not split.
 
 import time
 
-from _deployment import run_scenario, start_deployment
 from _dropped_split import DroppedSplitScenario
+
+from harness import run_main, start_deployment
 
 CONFIG = '[backup]\nmax_age = "10s"\nretention = "1h"\n'
 
@@ -21,7 +22,7 @@ def check_restore(is_control: bool) -> bool:
         scenario = DroppedSplitScenario(deployment)
         namespace = scenario.find_namespace([5])
         scenario.write_groups(namespace, b"before the split")
-        scenario.cluster.run_command("backup")
+        scenario.cluster.run_checked_command("backup")
         scenario.kill_survivors()
         if not is_control:
             scenario.split_shard(namespace)
@@ -35,4 +36,4 @@ def check_restore(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_restore)
+run_main(check_restore)

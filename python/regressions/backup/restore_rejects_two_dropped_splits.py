@@ -9,10 +9,10 @@ With --control, the second shard does not split.
 
 import time
 
-from _deployment import run_scenario, start_deployment
 from _dropped_split import GROUP_NAMES, DroppedSplitScenario
 
 import tiermem
+from harness import run_main, start_deployment
 
 CONFIG = '[backup]\nmax_age = "10s"\nretention = "1h"\n'
 
@@ -23,7 +23,7 @@ def check_restore(is_control: bool) -> bool:
         namespaces = [scenario.find_namespace([5]), scenario.find_namespace([3, 4])]
         for namespace in namespaces:
             scenario.write_groups(namespace, b"before the split")
-        scenario.cluster.run_command("backup")
+        scenario.cluster.run_checked_command("backup")
         scenario.kill_survivors()
         for namespace in namespaces[: 1 if is_control else 2]:
             scenario.split_shard(namespace)
@@ -33,23 +33,23 @@ def check_restore(is_control: bool) -> bool:
         scenario.client = tiermem.Client(scenario.cluster.endpoints, timeout=60)
         scenario.write_groups(namespaces[1], b"after the loss")
         time.sleep(20)
-        scenario.cluster.kill_all_nodes()
+        scenario.cluster.stop_nodes()
         expected = [b"after the split"] * 2 + [b"after the loss"] * 2
         assert all(map(deployment.find_archive_files, expected)), "the archive lacks a value"
         print(f"expected: {expected}")
         for options in [(), ("--at", loss_time), ("--accept-data-loss",)]:
             restored = deployment.start_empty_nodes()
-            result = restored.try_command("restore", "--clone", *options, timeout_s=60)
+            result = restored.run_command("restore", "--clone", *options, timeout_s=60)
             actual = result.stderr
             if result.returncode == 0:
                 client = tiermem.Client(restored.endpoints, timeout=30)
                 groups = [client.group(n, name) for n in namespaces for name in GROUP_NAMES]
                 actual = [group.get("state") for group in groups]
             print(f"restore {options}: {actual}")
-            restored.kill_all_nodes()
+            restored.stop_nodes()
             if actual == expected:
                 return False
         return True
 
 
-run_scenario(check_restore)
+run_main(check_restore)

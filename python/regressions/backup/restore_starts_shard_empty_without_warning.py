@@ -4,18 +4,18 @@ Trigger: the archive has lost the backups of one of three shards. With --control
 Expected: a warning names exactly that shard, and there is no warning if no shard starts empty.
 """
 
-from _deployment import run_scenario, start_deployment
+from harness import run_main, start_deployment
 
 
 def check_warning(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster("--shards", "3")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
         for key in deployment.list_object_keys():
             if "/backups/shard-2/" in key and not is_control:
                 deployment.request_object("DELETE", key)
-        result = deployment.start_empty_nodes().try_command("restore", "--accept-data-loss")
+        result = deployment.start_empty_nodes().run_command("restore", "--accept-data-loss")
         result.check_returncode()
         expected = [] if is_control else ["warning: the shards [2] have no backup, and start empty"]
         actual = [line for line in result.stderr.splitlines() if line.startswith("warning")]
@@ -23,4 +23,4 @@ def check_warning(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_warning)
+run_main(check_warning)

@@ -12,9 +12,8 @@ import os
 import time
 from unittest import mock
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACE, TTL_S = "app", 86400
 
@@ -29,14 +28,14 @@ def check_ttl(is_control: bool) -> bool:
     with start_deployment() as deployment:
         with mock.patch.dict(os.environ, variables):
             source = deployment.start_empty_nodes()
-        source.run_command("init")
+        source.run_checked_command("init")
         source.wait_until_healthy()
         client = tiermem.Client(source.endpoints)
-        source.run_command("shard", "split", "--at", f"{NAMESPACE}/m")
+        source.run_checked_command("shard", "split", "--at", f"{NAMESPACE}/m")
         for name in ("a", "z"):
             client.group(NAMESPACE, name).commit(puts={"state": b"value"})
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         client = tiermem.Client(deployment.restore_cluster().endpoints)
         time.sleep(5)
@@ -46,4 +45,4 @@ def check_ttl(is_control: bool) -> bool:
         return overrides.ttl is None
 
 
-run_scenario(check_ttl)
+run_main(check_ttl)

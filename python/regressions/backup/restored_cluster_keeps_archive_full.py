@@ -13,9 +13,8 @@ import contextlib
 import os
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 CONFIG = 'archive.emulator.capacity = "12 MiB"\n'
 TIMEOUT_S = 150
@@ -28,23 +27,23 @@ def check_move(is_control: bool) -> bool:
         group.commit(puts={"state": os.urandom(8 << 20)})
         group.set_target("archive")
         group.move("archive")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
         cluster = deployment.restore_cluster()
         client = tiermem.Client(cluster.endpoints, timeout=5)
         client.group("app", "old").delete()
         time.sleep(3)
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         client.group("app", "new").commit(puts={"state": os.urandom(5 << 20)})
         with contextlib.suppress(tiermem.TierFullError):
             client.group("app", "new").move("archive")
             raise RuntimeError("the archive is not full")
         time.sleep(5)
-        status_text = cluster.try_command("status").stdout
+        status_text = cluster.run_command("status").stdout
         if "frees no space" not in status_text or "tiermem erase" not in status_text:
             print(f"expected: a warning that names the hold\nactual:   {status_text}")
             return True
-        cluster.run_command("erase", timeout_s=TIMEOUT_S)
+        cluster.run_checked_command("erase", timeout_s=TIMEOUT_S)
         start_time = time.monotonic()
         while (elapsed_s := time.monotonic() - start_time) < TIMEOUT_S:
             try:
@@ -61,9 +60,9 @@ def check_move(is_control: bool) -> bool:
                 except tiermem.TiermemError as error:
                     print(f"{elapsed_s:.0f} s: {error}")
             time.sleep(10)
-        print(cluster.try_command("status").stdout)
+        print(cluster.run_command("status").stdout)
         print(f"expected: the move succeeds within {TIMEOUT_S} s\nactual:   {last_error}")
         return True
 
 
-run_scenario(check_move)
+run_main(check_move)

@@ -10,7 +10,8 @@ With --control, `tiermem backup` runs once on the restored cluster before those 
 import json
 import time
 
-from _deployment import run_scenario, start_deployment
+from harness import run_main, start_deployment
+from harness.deployment import get_backup_status_line
 
 
 def check_map_backup(is_control: bool) -> bool:
@@ -18,27 +19,29 @@ def check_map_backup(is_control: bool) -> bool:
         source = deployment.create_cluster()
         token_path = str(deployment.directory / "acme.token")
         for tenant in ["acme", "former"]:
-            source.run_command("tenant", "create", tenant)
-            source.run_command("put", "bela/chat/state", "--value", "private", "--tenant", tenant)
-        source.run_command("token", "create", "acme", "--output", token_path)
-        source.run_command("backup")
-        source.kill_all_nodes()
+            source.run_checked_command("tenant", "create", tenant)
+            source.run_checked_command(
+                "put", "bela/chat/state", "--value", "private", "--tenant", tenant
+            )
+        source.run_checked_command("token", "create", "acme", "--output", token_path)
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         first = deployment.restore_cluster()
         if is_control:
-            first.run_command("backup")
-        (token,) = json.loads(first.run_command("token", "list", "--json"))
-        first.run_command("token", "revoke", str(token["id"]))
-        first.run_command("tenant", "delete", "former", "--recursive")
+            first.run_checked_command("backup")
+        (token,) = json.loads(first.run_checked_command("token", "list", "--json"))
+        first.run_checked_command("token", "revoke", str(token["id"]))
+        first.run_checked_command("tenant", "delete", "former", "--recursive")
         time.sleep(40)
-        print("status:", first.get_backup_status_line())
-        first.kill_all_nodes()
+        print("status:", get_backup_status_line(first))
+        first.stop_nodes()
 
         second = deployment.restore_cluster()
-        token_value = second.try_command(
+        token_value = second.run_command(
             "get", "bela/chat/state", "--token-file", token_path
         ).stdout
-        tenant_value = second.try_command("get", "bela/chat/state", "--tenant", "former").stdout
+        tenant_value = second.run_command("get", "bela/chat/state", "--tenant", "former").stdout
         print("expected: the revoked token reads '', and the deleted tenant has ''")
         print(
             f"actual:   the revoked token reads {token_value!r}, and the deleted tenant has {tenant_value!r}"
@@ -46,4 +49,4 @@ def check_map_backup(is_control: bool) -> bool:
         return bool(token_value or tenant_value)
 
 
-run_scenario(check_map_backup)
+run_main(check_map_backup)

@@ -9,11 +9,12 @@ With --control, both TTLs are set before the export starts.
 
 import math
 import os
+import subprocess
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import BINARY, run_main, start_deployment, wait_until
+from harness.deployment import ARCHIVE_PORT
 
 TTL_S = 10
 
@@ -34,13 +35,13 @@ def check_import(is_control: bool) -> bool:
         if is_control:
             set_ttls()
         # The export cannot read the cold group while the archive service is stopped.
-        deployment.processes[0].kill()
-        deployment.processes[0].wait()
+        deployment.archives[ARCHIVE_PORT].process.kill()
+        deployment.archives[ARCHIVE_PORT].process.wait()
         output_directory = deployment.directory / "export"
-        export = deployment.start_process(
-            ["export", str(output_directory), "--endpoints", cluster.endpoints],
-            deployment.directory / "export.log",
+        export = subprocess.Popen(
+            [BINARY, "export", str(output_directory), "--endpoints", cluster.endpoints]
         )
+        deployment.processes.append(export)
         wait_until(
             lambda: any(value.encode() in p.read_bytes() for p in output_directory.glob("data-*")),
             20,
@@ -51,16 +52,16 @@ def check_import(is_control: bool) -> bool:
         deployment.start_archive(deployment.archive_ports[0])
         if not is_control:
             set_ttls()
-        cluster.run_command("export", str(output_directory))
-        cluster.run_command("tenant", "create", "target")
-        cluster.run_command("import", str(output_directory), "--tenant", "target")
+        cluster.run_checked_command("export", str(output_directory))
+        cluster.run_checked_command("tenant", "create", "target")
+        cluster.run_checked_command("import", str(output_directory), "--tenant", "target")
         time.sleep(TTL_S + 8)
         actual = [
-            cluster.try_command("get", "bela/profile/state", "--tenant", tenant).stdout
+            cluster.run_command("get", "bela/profile/state", "--tenant", tenant).stdout
             for tenant in ["default", "target"]
         ]
         print(f"source and target\nexpected: {[value] * 2}\nactual:   {actual}")
         return actual != [value] * 2
 
 
-run_scenario(check_import)
+run_main(check_import)

@@ -11,21 +11,20 @@ import json
 import os
 import subprocess
 
-import _deployment
-from _deployment import BINARY, run_scenario, start_deployment
+from harness import BINARY, run_main, select_binary, start_deployment
 
 RELEASED_BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
 
 
 def check_export(is_control: bool) -> bool:
-    _deployment.BINARY = RELEASED_BINARY
+    select_binary(RELEASED_BINARY)
     with start_deployment() as deployment:
         cluster = deployment.create_cluster("--shards", "1")
         endpoint_options = ["--endpoints", cluster.endpoints]
         for group, size in [("a", 10), ("b", 1 << 20)]:
             arguments = [RELEASED_BINARY, "put", f"bela/{group}/state", *endpoint_options]
             subprocess.run(arguments, input=os.urandom(size), check=True, capture_output=True)
-        cluster.run_command("override", "bela", "--ttl", "30d", "--target", "nvme")
+        cluster.run_checked_command("override", "bela", "--ttl", "30d", "--target", "nvme")
         output_directory = deployment.directory / "export"
         # The file size limit interrupts the export within the second group.
         prefix = ["sh", "-c", "trap '' XFSZ; ulimit -f 16; exec \"$@\"", "sh"]
@@ -34,8 +33,8 @@ def check_export(is_control: bool) -> bool:
         result = subprocess.run([*prefix, first_binary, *arguments], capture_output=True, text=True)
         assert "is incomplete" in result.stderr, result.stderr
 
-        _deployment.BINARY = BINARY
-        result = cluster.try_command("export", str(output_directory))
+        select_binary(BINARY)
+        result = cluster.run_command("export", str(output_directory))
         print(f"export exited with {result.returncode}: {result.stderr.strip()}")
         if result.returncode != 0:
             assert "choose another directory" in result.stderr
@@ -45,4 +44,4 @@ def check_export(is_control: bool) -> bool:
         return not all(actual.get("bela", {}).get(key) for key in ["ttl_us", "pin"])
 
 
-run_scenario(check_export)
+run_main(check_export)

@@ -12,9 +12,8 @@ import contextlib
 import subprocess
 import time
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 NAMESPACES = [f"user-{index:02}" for index in range(30)]
 
@@ -29,8 +28,8 @@ def check_resumption(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         write_values(source, b"first")
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         target = deployment.start_empty_nodes()
         if not is_control:
@@ -41,20 +40,20 @@ def check_resumption(is_control: bool) -> bool:
         source.start_all_nodes()
         source.wait_until_healthy()
         write_values(source, b"second")
-        source.run_command("backup")
+        source.run_checked_command("backup")
 
-        result = target.try_command("restore")
+        result = target.run_command("restore")
         print("expected: restore exits with 1, because the old nodes answer")
         print(f"actual:   it exits with {result.returncode}: {result.stderr.splitlines()[-1]}")
         if result.returncode != 0:
             return False
         # The restored cluster would do this by itself within 10 minutes.
         print(
-            "tiermem backup on the restored cluster:", target.try_command("backup").stdout.strip()
+            "tiermem backup on the restored cluster:", target.run_command("backup").stdout.strip()
         )
-        target.kill_all_nodes()
+        target.stop_nodes()
         write_values(source, b"third")
-        print("tiermem backup on the source:", source.try_command("backup").stdout.strip())
+        print("tiermem backup on the source:", source.run_command("backup").stdout.strip())
         time.sleep(15)
         with contextlib.suppress(RuntimeError):
             client = tiermem.Client(deployment.restore_cluster("--clone").endpoints)
@@ -63,4 +62,4 @@ def check_resumption(is_control: bool) -> bool:
         return True
 
 
-run_scenario(check_resumption)
+run_main(check_resumption)

@@ -10,8 +10,9 @@ With --control, no shard splits after the loss.
 import secrets
 import time
 
-from _deployment import run_scenario, start_deployment
 from _dropped_split import DroppedSplitScenario
+
+from harness import run_main, start_deployment
 
 CONFIG = '[erasure]\ndeadline = "48s"\nrestart_hold = "1s"\n'
 VALUE = secrets.token_hex(12).encode()
@@ -24,16 +25,16 @@ def check_restore(is_control: bool) -> bool:
         namespace = scenario.find_namespace([5])
         other_namespace = scenario.find_namespace([0, 1, 2])
         scenario.write_groups(namespace, VALUE)
-        scenario.cluster.run_command("backup")
+        scenario.cluster.run_checked_command("backup")
         scenario.kill_survivors()
         scenario.split_shard(namespace)
-        scenario.cluster.run_command("policy", "set", "backup.max_age=10s")
+        scenario.cluster.run_checked_command("policy", "set", "backup.max_age=10s")
         scenario.write_groups(namespace, VALUE)
         time.sleep(30)
         loss_time = scenario.accept_loss()
         if not is_control:
             arguments = "shard", "split", "--at", f"{other_namespace}/m", "--timeout", "20s"
-            result = scenario.cluster.try_command(*arguments, timeout_s=60)
+            result = scenario.cluster.run_command(*arguments, timeout_s=60)
             print(f"shard split exited with {result.returncode}: {result.stderr}")
             if result.returncode != 0 and SPLIT_REFUSAL not in result.stderr:
                 raise RuntimeError(f"the split has failed without {SPLIT_REFUSAL!r}")
@@ -48,4 +49,4 @@ def check_restore(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_restore)
+run_main(check_restore)

@@ -9,9 +9,8 @@ With --control, the clone uses other addresses.
 
 import contextlib
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 
 def check_client(is_control: bool) -> bool:
@@ -20,18 +19,18 @@ def check_client(is_control: bool) -> bool:
         group = tiermem.Client(source.endpoints, timeout=15).group("user", "chat")
         expected = b"before the drill"
         group.commit(puts={"state": expected})
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         ports = [7488, 7492, 7496] if is_control else source.ports[:3]
         clone = deployment.start_empty_nodes(ports=[*ports, 7500, 7504])
-        clone.run_command("restore", "--clone")
+        clone.run_checked_command("restore", "--clone")
         clone.wait_until_healthy()
         with contextlib.suppress(tiermem.TiermemError):
             group.commit(puts={"state": b"acknowledged"})
             expected = b"acknowledged"
 
-        clone.kill_all_nodes()
+        clone.stop_nodes()
         source.start_all_nodes()
         source.wait_until_healthy()
         actual = group.get("state")
@@ -39,4 +38,4 @@ def check_client(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_client)
+run_main(check_client)

@@ -9,8 +9,9 @@ With --control, the second shard does not split.
 
 import time
 
-from _deployment import run_scenario, start_deployment
 from _dropped_split import DroppedSplitScenario
+
+from harness import run_main, start_deployment
 
 CONFIG = '[erasure]\ndeadline = "48s"\nrestart_hold = "1s"\n'
 
@@ -21,12 +22,12 @@ def check_restore(is_control: bool) -> bool:
         namespace, resumed_namespace = scenario.find_namespace([5]), scenario.find_namespace([3, 4])
         for name in (namespace, resumed_namespace):
             scenario.write_groups(name, b"value")
-        scenario.cluster.run_command("backup")
+        scenario.cluster.run_checked_command("backup")
         scenario.kill_survivors()
         scenario.split_shard(namespace)
         if not is_control:
             scenario.split_shard(resumed_namespace)
-        scenario.cluster.run_command("policy", "set", "backup.max_age=10s")
+        scenario.cluster.run_checked_command("policy", "set", "backup.max_age=10s")
         scenario.write_groups(namespace, b"value")
         time.sleep(30)
         loss_time = scenario.accept_loss()
@@ -39,4 +40,4 @@ def check_restore(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_restore)
+run_main(check_restore)

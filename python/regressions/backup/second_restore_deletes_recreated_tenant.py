@@ -10,7 +10,7 @@ With --control, the shards are backed up between the deletion and the first rest
 
 import time
 
-from _deployment import run_scenario, start_deployment
+from harness import run_main, start_deployment
 
 NAMESPACE_COUNT = 40
 
@@ -18,27 +18,29 @@ NAMESPACE_COUNT = 40
 def check_second_restore(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
-        source.run_command("tenant", "create", "acme")
-        source.run_command("put", "trial/chat/state", "--value", "trial", "--tenant", "acme")
-        source.run_command("backup")
-        source.run_command("tenant", "delete", "acme", "--recursive")
-        source.run_command("tenant", "create", "acme")
+        source.run_checked_command("tenant", "create", "acme")
+        source.run_checked_command(
+            "put", "trial/chat/state", "--value", "trial", "--tenant", "acme"
+        )
+        source.run_checked_command("backup")
+        source.run_checked_command("tenant", "delete", "acme", "--recursive")
+        source.run_checked_command("tenant", "create", "acme")
         if is_control:
-            source.run_command("backup")
+            source.run_checked_command("backup")
         # The cluster map is backed up within about 10 s.
         time.sleep(15)
-        source.kill_all_nodes()
+        source.stop_nodes()
 
         first = deployment.restore_cluster()
         addresses = [f"user-{index}/chat/state" for index in range(NAMESPACE_COUNT)]
         for address in addresses:
-            first.run_command("put", address, "--value", address, "--tenant", "acme")
-        print("tiermem backup:", first.run_command("backup").strip())
-        first.kill_all_nodes()
+            first.run_checked_command("put", address, "--value", address, "--tenant", "acme")
+        print("tiermem backup:", first.run_checked_command("backup").strip())
+        first.stop_nodes()
 
         second = deployment.restore_cluster()
         values = [
-            second.try_command("get", address, "--tenant", "acme").stdout for address in addresses
+            second.run_command("get", address, "--tenant", "acme").stdout for address in addresses
         ]
         present_count = sum(
             value == address for value, address in zip(values, addresses, strict=False)
@@ -48,4 +50,4 @@ def check_second_restore(is_control: bool) -> bool:
         return present_count != NAMESPACE_COUNT
 
 
-run_scenario(check_second_restore)
+run_main(check_second_restore)

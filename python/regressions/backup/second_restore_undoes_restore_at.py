@@ -12,9 +12,9 @@ With --control, `tiermem backup` runs on the first restored cluster.
 
 import time
 
-from _deployment import format_current_time, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time, get_backup_status_line
 
 NAMESPACES = [f"user-{index:02}" for index in range(30)]
 
@@ -25,20 +25,20 @@ def check_second_restore(is_control: bool) -> bool:
         client = tiermem.Client(source.endpoints)
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"value"})
-        source.run_command("backup")
+        source.run_checked_command("backup")
         restore_time = format_current_time()
         for namespace in NAMESPACES:
             client.delete_namespace(namespace)
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
 
         first = deployment.restore_cluster("--at", restore_time)
         assert list(tiermem.Client(first.endpoints).list_namespaces()) == NAMESPACES
         if is_control:
-            first.run_command("backup")
+            first.run_checked_command("backup")
         time.sleep(45)
-        print("status:", first.get_backup_status_line())
-        first.kill_all_nodes()
+        print("status:", get_backup_status_line(first))
+        first.stop_nodes()
 
         actual = list(tiermem.Client(deployment.restore_cluster().endpoints).list_namespaces())
         print(
@@ -47,4 +47,4 @@ def check_second_restore(is_control: bool) -> bool:
         return actual != NAMESPACES
 
 
-run_scenario(check_second_restore)
+run_main(check_second_restore)

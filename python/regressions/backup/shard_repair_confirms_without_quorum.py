@@ -9,7 +9,6 @@ Control: the restarted voter keeps running.
 
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
 from _wrong_row import (
     create_cluster_with_wrong_row,
     halt_shard,
@@ -17,24 +16,26 @@ from _wrong_row import (
     list_halted_nodes,
 )
 
+from harness import run_main, start_deployment, wait_until
+
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
         cluster = create_cluster_with_wrong_row(deployment)
         for index in (3, 4):
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         wait_until(lambda: is_shard_serving(cluster), 30, "three voters serve")
         halt_shard(cluster)
         wait_until(lambda: len(list_halted_nodes(cluster)) == 3, 30, "three replicas have halted")
         for index in (3, 4):
-            cluster.start_node(index)
+            cluster.nodes[index].start()
         time.sleep(8)  # Covers their return to the control group.
-        cluster.kill_node(2)
-        cluster.run_command("node", "declare-lost", "node-3")
+        cluster.nodes[2].stop()
+        cluster.run_checked_command("node", "declare-lost", "node-3")
         if not is_control:
-            cluster.kill_node(4)
+            cluster.nodes[4].stop()
         time.sleep(4)
-        result = cluster.try_command("shard", "repair", "1")
+        result = cluster.run_command("shard", "repair", "1")
         is_serving = is_shard_serving(cluster)
         output = (result.stdout + result.stderr).strip()
         print(f"shard repair: exit code {result.returncode}: {output}; {is_serving=}")
@@ -42,4 +43,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

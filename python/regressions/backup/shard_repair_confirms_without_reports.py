@@ -10,13 +10,14 @@ import signal
 import threading
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
 from _wrong_row import (
     create_cluster_with_wrong_row,
     halt_shard,
     is_shard_serving,
     list_halted_nodes,
 )
+
+from harness import run_main, start_deployment, wait_until
 
 
 def run_attempt(is_control: bool, delay_s: float) -> bool | None:
@@ -29,11 +30,13 @@ def run_attempt(is_control: bool, delay_s: float) -> bool | None:
 
         def pause_halted_nodes() -> None:
             for name in [] if is_control else halted_names:
-                cluster.processes[int(name.removeprefix("node-")) - 1].send_signal(signal.SIGSTOP)
+                cluster.nodes[int(name.removeprefix("node-")) - 1].process.send_signal(
+                    signal.SIGSTOP
+                )
 
         time.sleep(delay_s)
         threading.Timer(0.15, pause_halted_nodes).start()
-        result = cluster.try_command("shard", "repair", "1", "--timeout", "20s")
+        result = cluster.run_command("shard", "repair", "1", "--timeout", "20s")
         print(f"exit code {result.returncode}: {(result.stdout + result.stderr).strip()}")
         resumed_names = [
             name
@@ -55,4 +58,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

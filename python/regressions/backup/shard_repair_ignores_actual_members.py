@@ -9,13 +9,14 @@ Control: no drain.
 
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
 from _wrong_row import (
     create_cluster_with_wrong_row,
     halt_shard,
     is_shard_serving,
     list_halted_nodes,
 )
+
+from harness import run_main, start_deployment, wait_until
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -26,15 +27,15 @@ def reproduce_bug(is_control: bool) -> bool:
         if not is_control:
             for name in list_halted_nodes(cluster)[:3]:
                 print(
-                    f"drain {name}: exit code {cluster.try_command('node', 'drain', name, '--no-wait').returncode}"
+                    f"drain {name}: exit code {cluster.run_command('node', 'drain', name, '--no-wait').returncode}"
                 )
         for restarts_nodes in [False, True]:
             if restarts_nodes:
-                cluster.kill_all_nodes()
+                cluster.stop_nodes()
                 cluster.start_all_nodes()
             time.sleep(6)
             print("halted:", list_halted_nodes(cluster))
-            result = cluster.try_command("shard", "repair", "1")
+            result = cluster.run_command("shard", "repair", "1")
             print(
                 f"shard repair: exit code {result.returncode}: {(result.stdout + result.stderr).strip()}"
             )
@@ -45,4 +46,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

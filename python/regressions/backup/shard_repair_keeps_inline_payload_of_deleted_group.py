@@ -13,16 +13,16 @@ import contextlib
 import os
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
 from _wrong_row import list_halted_nodes, restore_with_damaged_group
 
 import tiermem
+from harness import read_decoded_bytes, run_main, start_deployment, wait_until
 
 
 def check_repair(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster("--shards", "1")
-        cluster = restore_with_damaged_group(source, "bela", "damaged")
+        cluster = restore_with_damaged_group(deployment, source, "bela", "damaged")
         group = tiermem.Client(cluster.endpoints, timeout=3).group("bela", "damaged")
         secret = os.urandom(64)
         group.commit(puts={"secret": secret})
@@ -31,22 +31,22 @@ def check_repair(is_control: bool) -> bool:
         with contextlib.suppress(tiermem.OutcomeUnknownError):
             group.commit(deletes=["photo"])
         wait_until(lambda: len(list_halted_nodes(cluster)) >= 3, 20, "three replicas have halted")
-        print(cluster.try_command("shard", "repair", "1").stderr.strip())
-        print(cluster.run_command("shard", "repair", "1", "--accept-data-loss").strip())
-        erase = cluster.try_command("erase", "bela/damaged", "--max-wait", "40s")
+        print(cluster.run_command("shard", "repair", "1").stderr.strip())
+        print(cluster.run_checked_command("shard", "repair", "1", "--accept-data-loss").strip())
+        erase = cluster.run_command("erase", "bela/damaged", "--max-wait", "40s")
         print(f"erase exited with {erase.returncode}: {erase.stderr.splitlines()[-1:]}")
-        cluster.run_command("backup", "--max-wait", "20s")
+        cluster.run_checked_command("backup", "--max-wait", "20s")
         print(f"conditions: {cluster.get_status()['conditions']}")
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         paths = deployment.find_archive_files(secret) + [
             str(path.relative_to(cluster.directory))
             for path in cluster.directory.rglob("*")
-            if path.is_file() and secret in path.read_bytes()
+            if path.is_file() and secret in read_decoded_bytes(path)
         ]
         print(f"files with the deleted value: expected [], actual {paths}")
-        restore = deployment.start_empty_nodes().try_command("restore", "--accept-data-loss")
+        restore = deployment.start_empty_nodes().run_command("restore", "--accept-data-loss")
         print(f"restore: expected exit code 0, actual {restore.returncode}: {restore.stderr}")
         return bool(erase.returncode or paths or restore.returncode)
 
 
-run_scenario(check_repair)
+run_main(check_repair)

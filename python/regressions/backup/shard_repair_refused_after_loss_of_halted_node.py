@@ -12,13 +12,14 @@ import shutil
 import sys
 import time
 
-from _deployment import run_scenario, start_deployment, wait_until
 from _wrong_row import (
     create_cluster_with_wrong_row,
     halt_shard,
     is_shard_serving,
     list_halted_nodes,
 )
+
+from harness import run_main, start_deployment, wait_until
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -30,17 +31,17 @@ def reproduce_bug(is_control: bool) -> bool:
         indexes = sorted(range(5), key=lambda index: f"node-{index + 1}" in halted_names)
         failed_index = indexes[0 if is_control else -1]
         print(f"halted: {halted_names}; failed: node-{failed_index + 1}")
-        cluster.kill_node(failed_index)
+        cluster.nodes[failed_index].stop()
         if "--wipe" in sys.argv:
-            shutil.rmtree(cluster.directory / f"node-{failed_index + 1}")
-            cluster.start_node(failed_index)
+            shutil.rmtree(cluster.nodes[failed_index].data_directory)
+            cluster.nodes[failed_index].start()
         else:
-            cluster.run_command("node", "declare-lost", f"node-{failed_index + 1}")
-            cluster.ports.append(cluster.ports[-1] + 4)
-            cluster.start_node(len(cluster.ports) - 1)
+            cluster.run_checked_command("node", "declare-lost", f"node-{failed_index + 1}")
+            cluster.add_node(cluster.ports[-1] + 4)
+            cluster.nodes[len(cluster.ports) - 1].start()
         for _ in range(4):
             time.sleep(4)
-            result = cluster.try_command("shard", "repair", "1")
+            result = cluster.run_command("shard", "repair", "1")
             output = (result.stdout + result.stderr).strip()
             print(f"shard repair: exit code {result.returncode}: {output}")
             if is_shard_serving(cluster):
@@ -50,4 +51,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

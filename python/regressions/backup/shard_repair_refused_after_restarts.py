@@ -8,8 +8,9 @@ Expected: the repair succeeds.
 
 import time
 
-from _deployment import run_scenario, start_deployment
 from _wrong_row import create_cluster_with_wrong_row, halt_shard, list_halted_nodes
+
+from harness import run_main, start_deployment
 
 
 def check_repair(is_control: bool) -> bool:
@@ -19,14 +20,14 @@ def check_repair(is_control: bool) -> bool:
         kept_name = list_halted_nodes(cluster)[-1]
         for index in range(5):
             if f"node-{index + 1}" != kept_name:
-                cluster.kill_node(index)
-                cluster.start_node(index)
+                cluster.nodes[index].stop()
+                cluster.nodes[index].start()
                 time.sleep(3)
         for _ in range(2 if is_control else 1):
             time.sleep(3)
-            result = cluster.try_command("shard", "repair", "1", "--timeout", "30s")
+            result = cluster.run_command("shard", "repair", "1", "--timeout", "30s")
             print(f"exit code {result.returncode}: {result.stdout}{result.stderr}")
         return result.returncode != 0
 
 
-run_scenario(check_repair)
+run_main(check_repair)

@@ -9,7 +9,6 @@ Control: one machine fails.
 
 import time
 
-from _deployment import run_scenario, start_deployment
 from _wrong_row import (
     create_cluster_with_wrong_row,
     halt_shard,
@@ -17,24 +16,26 @@ from _wrong_row import (
     list_halted_nodes,
 )
 
+from harness import run_main, start_deployment
+
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_deployment() as deployment:
         cluster = create_cluster_with_wrong_row(deployment)
         failed_indexes = [4] if is_control else [3, 4]
         for index in failed_indexes:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         halt_shard(cluster)
-        cluster.run_command(
+        cluster.run_checked_command(
             "node", "declare-lost", *(f"node-{index + 1}" for index in failed_indexes)
         )
         for _ in failed_indexes:
-            cluster.ports.append(cluster.ports[-1] + 4)
-            cluster.start_node(len(cluster.ports) - 1)
+            cluster.add_node(cluster.ports[-1] + 4)
+            cluster.nodes[len(cluster.ports) - 1].start()
         for _ in range(3):
             time.sleep(4)
             print("halted:", list_halted_nodes(cluster))
-            result = cluster.try_command("shard", "repair", "1")
+            result = cluster.run_command("shard", "repair", "1")
             print(
                 f"shard repair: exit code {result.returncode}: {(result.stdout + result.stderr).strip()}"
             )
@@ -45,4 +46,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_scenario(reproduce_bug)
+    run_main(reproduce_bug)

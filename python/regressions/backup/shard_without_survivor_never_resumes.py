@@ -9,27 +9,28 @@ With --control, four members are lost.
 
 import time
 
-from _deployment import run_scenario, start_deployment
 from _shard_selection import select_replica_indexes
+
+from harness import run_main, start_deployment
 
 
 def check_recovery(is_control: bool) -> bool:
     with start_deployment() as deployment:
         cluster = deployment.create_cluster("--shards", "4", node_count=10)
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         lost_indexes = select_replica_indexes(cluster)[1 if is_control else 0 :]
         for index in lost_indexes:
-            cluster.kill_node(index)
+            cluster.nodes[index].stop()
         names = [f"node-{index + 1}" for index in lost_indexes]
         for _ in range(2):
-            result = cluster.try_command("node", "declare-lost", *names, "--accept-data-loss")
+            result = cluster.run_command("node", "declare-lost", *names, "--accept-data-loss")
             print(f"declare-lost exited with {result.returncode}: {result.stderr.strip()}")
             time.sleep(20)
-        status = cluster.get_status()
+        status = cluster.try_get_status()
         print("expected: an available cluster, or a remedy with `restore`")
         print(f"actual:   {status['health']}: {status['problems']}")
         has_remedy = "restore" in result.stderr + "".join(status["problems"])
         return status["health"] == "unavailable" and not has_remedy
 
 
-run_scenario(check_recovery)
+run_main(check_recovery)

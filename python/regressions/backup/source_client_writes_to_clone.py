@@ -9,9 +9,8 @@ With --control, the clone does not use the retired address.
 
 import collections
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(60)]
 
@@ -19,20 +18,20 @@ NAMESPACES = [f"user-{index}" for index in range(60)]
 def check_client(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster(node_count=6)
-        source.endpoints = source.endpoints.split(",", 1)[1]
+        source.fixed_endpoints = source.endpoints.split(",", 1)[1]
         client = tiermem.Client(source.endpoints, timeout=30)
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"before the drill"})
-        source.run_command("node", "drain", "node-1")
-        source.kill_node(0)
-        source.run_command("node", "declare-lost", "node-1")
+        source.run_checked_command("node", "drain", "node-1")
+        source.nodes[0].stop()
+        source.run_checked_command("node", "declare-lost", "node-1")
         source.wait_until_healthy()
-        source.run_command("backup")
+        source.run_checked_command("backup")
 
         clone = deployment.start_empty_nodes(
             ports=[7496 if is_control else source.ports[0], 7500, 7504, 7508, 7512]
         )
-        clone.run_command("restore", "--clone")
+        clone.run_checked_command("restore", "--clone")
         clone.wait_until_healthy()
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"acknowledged"})
@@ -44,10 +43,10 @@ def check_client(is_control: bool) -> bool:
             )
 
         print("values in the clone:", count_values(clone))
-        clone.kill_all_nodes()
+        clone.stop_nodes()
         actual, expected = count_values(source), {b"acknowledged": len(NAMESPACES)}
         print(f"expected values in the source: {expected}\nactual values in the source:   {actual}")
         return actual != expected
 
 
-run_scenario(check_client)
+run_main(check_client)

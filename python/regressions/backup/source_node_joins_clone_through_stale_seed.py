@@ -16,9 +16,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(40)]
 
@@ -56,49 +55,49 @@ def count_values(cluster, namespaces=NAMESPACES) -> dict:
 def check_drill(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster("--shards", "4", node_count=6)
-        source.run_command("node", "drain", "node-1")
-        source.kill_node(0)
-        source.endpoints = source.endpoints.split(",", 1)[1]
-        source.run_command("node", "declare-lost", "node-1")
+        source.run_checked_command("node", "drain", "node-1")
+        source.nodes[0].stop()
+        source.fixed_endpoints = source.endpoints.split(",", 1)[1]
+        source.run_checked_command("node", "declare-lost", "node-1")
         source.wait_until_healthy()
         assert write_values(source, b"backed up") == NAMESPACES
-        source.run_command("backup")
+        source.run_checked_command("backup")
 
         clone = deployment.start_empty_nodes(
             ports=[7496 if is_control else source.ports[0], 7500, 7504, 7508, 7512]
         )
-        clone.run_command("restore", "--clone")
+        clone.run_checked_command("restore", "--clone")
         clone.wait_until_healthy()
         assert write_values(clone, b"clone") == write_values(source, b"source") == NAMESPACES
         time.sleep(5)
 
-        clone.kill_node(4)
+        clone.nodes[4].stop()
         for signal_number in [signal.SIGSTOP, signal.SIGCONT]:
             for index in [4, 5]:
-                source.processes[index].send_signal(signal_number)
+                source.nodes[index].process.send_signal(signal_number)
             time.sleep(12)
         during_drill, expected = count_values(source), {b"source": len(NAMESPACES)}
         print(f"expected reads from the source during the drill: {expected}")
         print(f"actual reads from the source during the drill:   {during_drill}")
         acknowledged = write_values(source, b"acknowledged")
 
-        clone.kill_all_nodes()
+        clone.stop_nodes()
         time.sleep(15)
         after_drill = count_values(source, acknowledged)
         print(f"expected reads after the drill: {{b'acknowledged': {len(acknowledged)}}}")
         print(
-            f"actual reads after the drill:   {after_drill}, health {source.get_status().get('health')!r}"
+            f"actual reads after the drill:   {after_drill}, health {source.try_get_status().get('health')!r}"
         )
         has_bug = during_drill != expected or set(after_drill) != {b"acknowledged"}
         if has_bug:
-            source.kill_all_nodes()
+            source.stop_nodes()
             for index in range(1, 6):
-                source.start_node(index)
+                source.nodes[index].start()
             time.sleep(15)
             print(f"after a restart of the source:  {count_values(source, acknowledged)},", end=" ")
-            print("exit codes", [source.processes[index].poll() for index in range(1, 6)])
-            print(source.try_command("node", "list").stdout)
+            print("exit codes", [source.nodes[index].process.poll() for index in range(1, 6)])
+            print(source.run_command("node", "list").stdout)
         return has_bug
 
 
-run_scenario(check_drill)
+run_main(check_drill)

@@ -13,10 +13,10 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import Cluster, run_scenario, start_deployment
 from _shard_selection import select_replica_indexes
 
 import tiermem
+from harness import Cluster, run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(60)]
 
@@ -37,23 +37,23 @@ def list_readable_namespaces(cluster: Cluster, timeout_s: float) -> set[str]:
 def check_restore(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster("--shards", "4", node_count=10)
-        source.run_command("backup")
+        source.run_checked_command("backup")
         client = tiermem.Client(source.endpoints)
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"value"})
         lost_indexes = select_replica_indexes(source)[: 2 if is_control else 5]
         for index in lost_indexes:
-            source.kill_node(index)
+            source.nodes[index].stop()
         time.sleep(3)
         expected = list_readable_namespaces(source, 4)
         for _ in range(3):
-            result = source.try_command("backup", "--max-wait", "20s", "--timeout", "5s")
+            result = source.run_command("backup", "--max-wait", "20s", "--timeout", "5s")
             print(f"backup exited with {result.returncode}: {result.stderr.strip()}")
-        source.kill_all_nodes()
+        source.stop_nodes()
         missing = expected - list_readable_namespaces(deployment.restore_cluster(), 30)
         print(f"expected: all {len(expected)} values of the serving shards")
         print(f"actual:   {len(missing)} are missing")
         return bool(missing)
 
 
-run_scenario(check_restore)
+run_main(check_restore)

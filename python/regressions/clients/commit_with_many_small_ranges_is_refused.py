@@ -9,14 +9,13 @@ Trigger: one commit with 400 `delete_ranges` of 10 objects each. `--control` del
 Expected: the commit succeeds, and the objects are absent.
 """
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_commit(is_control: bool) -> bool:
     prefixes = [f"turn/{index}/" for index in range(200 if is_control else 400)]
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = tiermem.Client(cluster.endpoints, timeout=30).group("bela", "trip")
         group.commit(puts={f"{prefix}{index}": b"x" for prefix in prefixes for index in range(10)})
         print("expected: 0 objects remain")
@@ -29,4 +28,4 @@ def check_commit(is_control: bool) -> bool:
     return object_count > 0
 
 
-run_check(check_commit)
+run_main(check_commit)

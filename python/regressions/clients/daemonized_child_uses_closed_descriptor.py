@@ -13,9 +13,8 @@ import socket
 import sys
 import time
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 MESSAGE = b"data of the application"
 DESCRIPTOR_COUNT = 40
@@ -54,7 +53,7 @@ def run_child(endpoints: str, case_name: str, is_control: bool) -> bool:
 
 
 def check_children(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         tiermem.Client(cluster.endpoints).group("bela", "trip").commit({"state": b"Lisbon"})
         statuses = []
         for case_name in ("nothing", "files", "sockets"):
@@ -67,4 +66,4 @@ def check_children(is_control: bool) -> bool:
         return any(statuses)
 
 
-run_check(check_children)
+run_main(check_children)

@@ -13,9 +13,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def read_pipe(descriptor: int) -> bytes:
@@ -28,7 +27,7 @@ def read_pipe(descriptor: int) -> bytes:
 
 def check_download(is_control: bool) -> bool:
     value = os.urandom(8 << 20)
-    with start_cluster() as cluster, ThreadPoolExecutor() as executor:
+    with launch_cluster() as cluster, ThreadPoolExecutor() as executor:
         group = tiermem.Client(cluster.endpoints).group("bela", "trip")
         group.commit(puts={"video": value})
         read_descriptor, write_descriptor = os.pipe()
@@ -45,4 +44,4 @@ def check_download(is_control: bool) -> bool:
         return received.result() != value
 
 
-run_check(check_download)
+run_main(check_download)

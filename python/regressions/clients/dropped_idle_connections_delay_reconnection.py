@@ -13,9 +13,8 @@ import socket
 import subprocess
 import time
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 ROUND_COUNT = 6
 
@@ -35,7 +34,7 @@ def block_open_connections(target: list[str]) -> None:
 
 
 def check_commits(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         cluster.wait_until_healthy()
         group = tiermem.Client(cluster.endpoints, timeout=5).group("bela", "trip")
         group.commit(puts={"state": b""})
@@ -55,4 +54,4 @@ def check_commits(is_control: bool) -> bool:
         return failure_count > 0
 
 
-run_check(check_commits)
+run_main(check_commits)

@@ -13,16 +13,19 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import BINARY, run_check, start_cluster
 from _slow_link import CLIENT_GROUP_ID, SlowLink
 
 import tiermem
+from harness import BINARY, launch_cluster, read_decoded_bytes, run_main
 
 CONFIG = '[erasure]\ndeadline = "80s"\n'
 
 
 def check_export(is_control: bool) -> bool:
-    with start_cluster(config=CONFIG) as cluster, tempfile.TemporaryDirectory() as output_directory:
+    with (
+        launch_cluster(config=CONFIG) as cluster,
+        tempfile.TemporaryDirectory() as output_directory,
+    ):
         client, old_value = tiermem.Client(cluster.endpoints), os.urandom(30_000)
         group = client.group("bela", "files")
         other_groups = [client.group("bela", f"other-{index}") for index in range(20)]
@@ -40,10 +43,10 @@ def check_export(is_control: bool) -> bool:
                     other_group.delete()
                 client.erase(timeout=120)
         paths = Path(output_directory).glob("data-*.bin")
-        has_old_value = any(old_value[-64:] in path.read_bytes() for path in paths)
+        has_old_value = any(old_value[-64:] in read_decoded_bytes(path) for path in paths)
         print("expected: exit code 0, has_old_value=True")
         print(f"actual:   exit code {export.returncode}, {has_old_value=}")
         return export.returncode != 0 or not has_old_value
 
 
-run_check(check_export)
+run_main(check_export)

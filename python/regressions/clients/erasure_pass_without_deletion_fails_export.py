@@ -11,17 +11,17 @@ import subprocess
 import tempfile
 import time
 
-from _cluster import BINARY, run_check, start_cluster
 from _slow_link import CLIENT_GROUP_ID, SlowLink
 
 import tiermem
+from harness import BINARY, launch_cluster, run_main
 
 CONFIG = '[erasure]\ndeadline = "30s"\n'
 
 
 def check_export(is_control: bool) -> bool:
     with (
-        start_cluster(config="" if is_control else CONFIG) as cluster,
+        launch_cluster(config="" if is_control else CONFIG) as cluster,
         tempfile.TemporaryDirectory() as output_directory,
     ):
         client = tiermem.Client(cluster.endpoints)
@@ -43,4 +43,4 @@ def check_export(is_control: bool) -> bool:
         return result.returncode != 0
 
 
-run_check(check_export)
+run_main(check_export)

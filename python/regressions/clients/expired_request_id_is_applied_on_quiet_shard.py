@@ -12,13 +12,12 @@ Expected: the deletion is refused as expired, and the value remains.
 
 import time
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_expiry(is_control: bool) -> bool:
-    with start_cluster(config='[cluster]\ndeduplication_window = "5s"\n') as cluster:
+    with launch_cluster(config='[cluster]\ndeduplication_window = "5s"\n') as cluster:
         client = tiermem.Client(cluster.endpoints)
         group = client.group("bela", "trip")
         group.commit(puts={"state": b"old"})
@@ -38,4 +37,4 @@ def check_expiry(is_control: bool) -> bool:
     return value != b"new"
 
 
-run_check(check_expiry)
+run_main(check_expiry)

@@ -9,9 +9,8 @@ With --control, the same 4 KiB of metadata are one value.
 
 import tempfile
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 GROUP_COUNT, EXPORT_COUNT = 4, 3
 
@@ -20,7 +19,7 @@ def check_exports(is_control: bool) -> bool:
     characters = [chr(code) for code in range(128)]
     keys = characters + [first + second for first in characters for second in characters][:1984]
     metadata = {"k": "v" * 4095} if is_control else dict.fromkeys(keys, "")
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for group_index in range(GROUP_COUNT):
             for start in range(0, 1000, 100):
@@ -38,4 +37,4 @@ def check_exports(is_control: bool) -> bool:
         return any(exit_codes)
 
 
-run_check(check_exports)
+run_main(check_exports)

@@ -14,15 +14,14 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import BINARY, run_check, start_cluster
-
 import tiermem
+from harness import BINARY, launch_cluster, run_main
 
 PREVIOUS_CONTENT = b"previous content"
 
 
 def check_output(is_control: bool) -> bool:
-    with start_cluster() as cluster, tempfile.TemporaryDirectory() as directory:
+    with launch_cluster() as cluster, tempfile.TemporaryDirectory() as directory:
         tiermem.Client(cluster.endpoints, timeout=60).group("bela", "trip").commit(
             puts={"video": bytes(96 << 20)}
         )
@@ -46,7 +45,7 @@ def check_output(is_control: bool) -> bool:
         ):
             time.sleep(0.001)
         process.send_signal(signal.SIGSTOP)
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         process.send_signal(signal.SIGCONT)
         assert process.wait(60) == 1, "the download ended before the nodes were killed"
         content = output_path.read_bytes()
@@ -55,4 +54,4 @@ def check_output(is_control: bool) -> bool:
     return content != PREVIOUS_CONTENT
 
 
-run_check(check_output)
+run_main(check_output)

@@ -20,9 +20,8 @@ import signal
 import sys
 import time
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 DURATION_S = 120 if "--valid-commits" in sys.argv else 40
 HANG_THRESHOLD_S = 20
@@ -75,8 +74,8 @@ async def fork_during_commits(endpoints: str, value_size: int) -> bool:
 
 
 def check_forks(is_control: bool) -> bool:
-    with start_cluster(config='[nvme]\ncapacity = "512 MiB"\n') as cluster:
+    with launch_cluster(config='[nvme]\ncapacity = "512 MiB"\n') as cluster:
         return asyncio.run(fork_during_commits(cluster.endpoints, (16 << 10) - is_control))
 
 
-run_check(check_forks)
+run_main(check_forks)

@@ -19,9 +19,8 @@ import subprocess
 import time
 from multiprocessing.connection import Connection
 
-from _cluster import Cluster, run_check, start_cluster
-
 import tiermem
+from harness import Cluster, launch_cluster, run_main
 
 ROUND_COUNT = 6
 WORKER_COUNT = 3
@@ -41,13 +40,13 @@ def serve_reads(client: tiermem.Client, connection: Connection) -> None:
 def find_leader_index(cluster: Cluster) -> int:
     shards = json.loads(cluster.run_command("shard", "list", "--json").stdout)
     leader_name = next(shard["leader"] for shard in shards if shard["group_count"])
-    return [node["name"] for node in cluster.nodes].index(leader_name)
+    return [node.name for node in cluster.nodes].index(leader_name)
 
 
 def check_reads(is_control: bool) -> bool:
     context = multiprocessing.get_context("spawn" if is_control else "fork")
     stale_count = 0
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         client = tiermem.Client(cluster.endpoints)
         group = client.group("bela", "trip")
         for round_index in range(ROUND_COUNT):
@@ -57,7 +56,7 @@ def check_reads(is_control: bool) -> bool:
             for _ in range(3):
                 group.get("state")
             leader_index = find_leader_index(cluster)
-            peer_port = int(cluster.nodes[leader_index]["endpoint"].split(":")[1]) + 1
+            peer_port = int(cluster.nodes[leader_index].endpoint.split(":")[1]) + 1
             rule = ["INPUT", "-p", "tcp", "--dport", str(peer_port), "-j", "DROP"]
 
             connections = []
@@ -75,13 +74,13 @@ def check_reads(is_control: bool) -> bool:
             connections[0].send(3)
             connections[0].recv()
 
-            cluster.send_signal(leader_index, signal.SIGSTOP)
+            cluster.nodes[leader_index].process.send_signal(signal.SIGSTOP)
             subprocess.run(["iptables", "-A", *rule], check=True)
             group.commit(puts={"state": new_value})
             for connection in connections[1:]:
                 connection.send(1)
             time.sleep(0.05)
-            cluster.send_signal(leader_index, signal.SIGCONT)
+            cluster.nodes[leader_index].process.send_signal(signal.SIGCONT)
             values = [connection.recv() for connection in connections[1:]]
             subprocess.run(["iptables", "-D", *rule], check=True)
 
@@ -95,4 +94,4 @@ def check_reads(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_check(check_reads)
+    run_main(check_reads)

@@ -15,13 +15,12 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_check, start_cluster, wait_until
-
 import tiermem
+from harness import launch_cluster, run_main, wait_until
 
 
 def check_overrides(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
 
         def count_shards() -> int:
             return len(json.loads(cluster.run_command("shard", "list", "--json").stdout))
@@ -34,7 +33,12 @@ def check_overrides(is_control: bool) -> bool:
         with ThreadPoolExecutor(32) as executor:
             list(executor.map(lambda group: group.commit(puts={"state": b"x"}), groups))
         if not is_control:
-            wait_until(lambda: count_shards() > initial_shard_count, 90, "the shard has split")
+            wait_until(
+                lambda: count_shards() > initial_shard_count,
+                90,
+                "the shard has split",
+                interval_s=0.1,
+            )
             time.sleep(3)
             cluster.wait_until_healthy()
         calls = {
@@ -56,4 +60,4 @@ def check_overrides(is_control: bool) -> bool:
     return failure_count > 0
 
 
-run_check(check_overrides)
+run_main(check_overrides)

@@ -10,14 +10,13 @@ Expected: `NotFoundError` at once.
 
 import time
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_errors(is_control: bool) -> bool:
     failure_count = 0
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         client = tiermem.Client(cluster.endpoints, timeout=3)
         for name in ["a" * 1024] if is_control else ["\u0301" * 512, "\x01" * 1024]:
             group = client.group(name, name)
@@ -39,4 +38,4 @@ def check_errors(is_control: bool) -> bool:
     return failure_count > 0
 
 
-run_check(check_errors)
+run_main(check_errors)

@@ -16,10 +16,10 @@ import tempfile
 import time
 
 import _slow_link
-from _cluster import run_check, start_cluster
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import launch_cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 LABELS, GROUP_NAME, TTL_S = ("bela", "memories"), b"bela.memories.", 10
@@ -31,7 +31,7 @@ def run_migration(path: str, endpoints: str, group_id: int | None = None) -> int
 
 
 def check_rerun(is_control: bool) -> bool:
-    with start_cluster() as cluster, tempfile.TemporaryDirectory() as directory:
+    with launch_cluster() as cluster, tempfile.TemporaryDirectory() as directory:
         path, store = f"{directory}/source.db", TiermemStore(tiermem.Client(cluster.endpoints))
         swept_counts: list[int] = []
 
@@ -63,4 +63,4 @@ def check_rerun(is_control: bool) -> bool:
         return not keys and exit_code == 0
 
 
-run_check(check_rerun)
+run_main(check_rerun)

@@ -12,13 +12,12 @@ Expected: `TierFullError`, and `get_overrides` shows no target.
 import os
 import time
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_pin(is_control: bool) -> bool:
-    with start_cluster(config='[dram]\ncapacity = "32 MiB"\n') as cluster:
+    with launch_cluster(config='[dram]\ncapacity = "32 MiB"\n') as cluster:
         client, error_name = tiermem.Client(cluster.endpoints), None
         if not is_control:
             cluster.run_command("shard", "split", "--at", "bela/m").check_returncode()
@@ -35,4 +34,4 @@ def check_pin(is_control: bool) -> bool:
     return error_name != "TierFullError" or namespace_target is not None
 
 
-run_check(check_pin)
+run_main(check_pin)

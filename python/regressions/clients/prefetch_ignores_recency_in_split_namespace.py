@@ -14,13 +14,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_prefetch(is_control: bool) -> bool:
-    with start_cluster(config="[split]\nautomatic = false\n") as cluster:
+    with launch_cluster(config="[split]\nautomatic = false\n") as cluster:
         client = tiermem.Client(cluster.endpoints, timeout=30)
         if not is_control:
             cluster.run_command("shard", "split", "--at", "bela/m").check_returncode()
@@ -42,4 +41,4 @@ def check_prefetch(is_control: bool) -> bool:
     return prefixes != {"z"} or group_count > 1000
 
 
-run_check(check_prefetch)
+run_main(check_prefetch)

@@ -16,27 +16,24 @@ import subprocess
 import time
 
 import grpc
-from _cluster import BINARY, load_grpc_modules, run_check, start_cluster
 from _slow_link import SlowLink, join_slow_link
 
 import tiermem
+from harness import BINARY, launch_cluster, run_main
+from harness.grpc_api import MemoryStub, api
 
 OBJECT_BYTES = 3_000_000
 
 
 def read_object(endpoints: str) -> bool:
     """Returns whether a client of tiermem has failed."""
-    api, services = load_grpc_modules()
     join_slow_link()
     start_time = time.monotonic()
     with grpc.insecure_channel(endpoints.split(",")[0]) as channel:
         request = api.ReadRequest(
             namespace="bela", group="trip", objects=[api.ObjectRead(name="photo")]
         )
-        assert (
-            len(services.MemoryStub(channel).Read(request, timeout=30).objects[0].data)
-            == OBJECT_BYTES
-        )
+        assert len(MemoryStub(channel).Read(request, timeout=30).objects[0].data) == OBJECT_BYTES
     print(
         f"expected: {OBJECT_BYTES} bytes, which plain gRPC has read in {time.monotonic() - start_time:.1f} s"
     )
@@ -57,7 +54,7 @@ def read_object(endpoints: str) -> bool:
 
 
 def check_reads(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         tiermem.Client(cluster.endpoints).group("bela", "trip").commit(
             puts={"photo": os.urandom(OBJECT_BYTES)}
         )
@@ -71,4 +68,4 @@ def check_reads(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_check(check_reads)
+    run_main(check_reads)

@@ -9,13 +9,12 @@ page.
 Expected: the read returns all selected objects.
 """
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_read(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = tiermem.Client(cluster.endpoints, timeout=60).group("bela", "trip")
         put = tiermem.Put(b"x", metadata={"k": "v" * 4095})
         for batch_index in range(20):
@@ -36,4 +35,4 @@ def check_read(is_control: bool) -> bool:
         return object_count != len(ranges) * 10_000
 
 
-run_check(check_read)
+run_main(check_read)

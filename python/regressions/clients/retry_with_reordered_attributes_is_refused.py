@@ -8,15 +8,14 @@ them after its own crash. `--control` keeps the order.
 Expected: both attempts have the same result.
 """
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_retry(is_control: bool) -> bool:
     entries = [("topic", "travel"), ("rank", 2)]
     results: list[object] = []
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         client = tiermem.Client(cluster.endpoints)
         group, request_id = client.group("bela", "trip"), client.create_request_id()
         for attempt_entries in (entries, entries if is_control else entries[::-1]):
@@ -29,4 +28,4 @@ def check_retry(is_control: bool) -> bool:
     return results[0] != results[1]
 
 
-run_check(check_retry)
+run_main(check_retry)

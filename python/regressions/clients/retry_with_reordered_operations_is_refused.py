@@ -14,9 +14,8 @@ import os
 import subprocess
 import sys
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 PROGRAM = """
 import sys, tiermem
@@ -29,7 +28,7 @@ except tiermem.InvalidArgumentError as error:
 
 
 def check_retry(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         request_id = tiermem.Client(cluster.endpoints).create_request_id()
         command = [sys.executable, "-c", PROGRAM, cluster.endpoints, request_id]
         first_result, second_result = [
@@ -42,4 +41,4 @@ def check_retry(is_control: bool) -> bool:
     return first_result != second_result
 
 
-run_check(check_retry)
+run_main(check_retry)

@@ -7,13 +7,12 @@ Trigger: `text=""`. `--control` searches for a space, which has no word either.
 Expected: no hit, or `InvalidArgumentError` as for an empty vector.
 """
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 
 def check_search(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = tiermem.Client(cluster.endpoints).group("bela", "memories")
         group.commit(puts={"fact": tiermem.Put(b"", text="Lisbon in May")})
         try:
@@ -24,4 +23,4 @@ def check_search(is_control: bool) -> bool:
     return bool(names)
 
 
-run_check(check_search)
+run_main(check_search)

@@ -14,9 +14,10 @@ import time
 from pathlib import Path
 
 import grpc
-from _cluster import load_grpc_modules, run_check, start_cluster
 
 import tiermem
+from harness import launch_cluster, read_decoded_bytes, run_main
+from harness.grpc_api import MemoryStub, api
 
 CONFIG = '[erasure]\ndeadline = "30s"\n'
 TIMEOUT_S = 75
@@ -27,13 +28,12 @@ def find_files() -> list[Path]:
     paths = []
     for path in Path(tempfile.gettempdir()).glob("**/node-*/**/*"):
         with contextlib.suppress(OSError):
-            paths += [path] if VALUE.encode() in path.read_bytes() else []
+            paths += [path] if VALUE.encode() in read_decoded_bytes(path) else []
     return paths
 
 
 def check_erasure(is_control: bool) -> bool:
-    api, services = load_grpc_modules()
-    with start_cluster(config=CONFIG) as cluster:
+    with launch_cluster(config=CONFIG) as cluster:
         client = tiermem.Client(cluster.endpoints)
         client.group("bela", "files").commit({"audio": os.urandom(128 << 20)})
         client.group("carol", "chat").commit(
@@ -41,7 +41,7 @@ def check_erasure(is_control: bool) -> bool:
         )
         client.group("bela", "files").commit({"title": b"text"})
         with grpc.insecure_channel(cluster.endpoints.split(",")[0]) as channel:
-            stub, address = services.MemoryStub(channel), {"namespace": "bela", "group": "files"}
+            stub, address = MemoryStub(channel), {"namespace": "bela", "group": "files"}
             if is_control:
                 objects = [{"name": "audio"}, {"name": "title"}]
                 parts = stub.ReadStream(api.ReadRequest(**address, objects=objects))
@@ -61,4 +61,4 @@ def check_erasure(is_control: bool) -> bool:
             return bool(paths)
 
 
-run_check(check_erasure)
+run_main(check_erasure)

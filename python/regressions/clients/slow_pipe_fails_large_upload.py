@@ -11,11 +11,11 @@ import contextlib
 import subprocess
 import time
 
-from _cluster import BINARY, run_check, start_cluster
+from harness import BINARY, launch_cluster, run_main
 
 
 def check_upload(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         command = [BINARY, "put", "bela/trip/log", "--endpoints", cluster.endpoints]
         process = subprocess.Popen(command, stdin=subprocess.PIPE)
         with contextlib.suppress(BrokenPipeError), process.stdin as pipe:
@@ -28,4 +28,4 @@ def check_upload(is_control: bool) -> bool:
         return process.returncode != 0
 
 
-run_check(check_upload)
+run_main(check_upload)

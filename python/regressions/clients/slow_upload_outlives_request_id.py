@@ -13,9 +13,8 @@ Expected: the commit succeeds.
 import sys
 import time
 
-from _cluster import run_check, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 CHUNK_COUNT = 80
 
@@ -42,7 +41,7 @@ def check_upload(is_control: bool) -> bool:
     has_default_window = "--default-window" in sys.argv
     config = "" if has_default_window else '[cluster]\ndeduplication_window = "10s"\n'
     duration_s = 0 if is_control else 1050 if has_default_window else 45
-    with start_cluster(config=config) as cluster:
+    with launch_cluster(config=config) as cluster:
         client = tiermem.Client(cluster.endpoints)
         print(f"expected: the upload of {CHUNK_COUNT} MiB in {duration_s} s succeeds")
         try:
@@ -54,4 +53,4 @@ def check_upload(is_control: bool) -> bool:
     return False
 
 
-run_check(check_upload)
+run_main(check_upload)

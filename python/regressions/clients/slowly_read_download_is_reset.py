@@ -11,16 +11,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
-from _cluster import load_grpc_modules, run_check, start_cluster
 
 import tiermem
+from harness import launch_cluster, run_main
+from harness.grpc_api import MemoryStub, api
 
 BUFFERED_BYTES = 16 << 20
 SLOW_PERIOD_S = 110
 
 
 def check_downloads(is_control: bool) -> bool:
-    api, services = load_grpc_modules()
     data = os.urandom(96 << 20)
 
     def read_object(endpoint: str) -> str:
@@ -28,7 +28,7 @@ def check_downloads(is_control: bool) -> bool:
         received, end_time = bytearray(), time.monotonic() + SLOW_PERIOD_S
         with grpc.insecure_channel(endpoint) as channel:
             try:
-                for part in services.MemoryStub(channel).ReadStream(request):
+                for part in MemoryStub(channel).ReadStream(request):
                     received += part.data
                     if len(received) >= BUFFERED_BYTES and time.monotonic() < end_time:
                         time.sleep(0.1 if is_control else 40)
@@ -36,11 +36,11 @@ def check_downloads(is_control: bool) -> bool:
                 return f"{error.code().name} after {len(received)} bytes"
         return "complete" if received == data else "wrong data"
 
-    with start_cluster() as cluster, ThreadPoolExecutor(5) as executor:
+    with launch_cluster() as cluster, ThreadPoolExecutor(5) as executor:
         tiermem.Client(cluster.endpoints).group("bela", "files").commit({"audio": data})
         results = list(executor.map(read_object, cluster.endpoints.split(",")))
     print(f"expected: {['complete'] * 5}\nactual:   {results}")
     return set(results) != {"complete"}
 
 
-run_check(check_downloads)
+run_main(check_downloads)

@@ -15,9 +15,10 @@ import time
 from pathlib import Path
 
 import grpc
-from _cluster import load_grpc_modules, run_check, start_cluster
 
 import tiermem
+from harness import launch_cluster, read_decoded_bytes, run_main
+from harness.grpc_api import MemoryStub, api
 
 CONFIG = '[erasure]\ndeadline = "30s"\n'
 TIMEOUT_S = 110
@@ -28,13 +29,12 @@ def find_files() -> list[Path]:
     paths = []
     for path in Path(tempfile.gettempdir()).glob("**/node-*/**/*"):
         with contextlib.suppress(OSError):
-            paths += [path] if VALUE.encode() in path.read_bytes() else []
+            paths += [path] if VALUE.encode() in read_decoded_bytes(path) else []
     return paths
 
 
 def check_erasure(is_control: bool) -> bool:
-    api, services = load_grpc_modules()
-    with start_cluster(config=CONFIG) as cluster:
+    with launch_cluster(config=CONFIG) as cluster:
         client = tiermem.Client(cluster.endpoints)
         client.group("bela", "files").commit({"audio": os.urandom(64 << 20)})
         client.group("carol", "chat").commit(
@@ -46,7 +46,7 @@ def check_erasure(is_control: bool) -> bool:
             namespace="bela", group="files", objects=[{"name": name} for name in names]
         )
         with grpc.insecure_channel(cluster.endpoints.split(",")[0]) as channel:
-            parts, received_bytes = services.MemoryStub(channel).ReadStream(request), 0
+            parts, received_bytes = MemoryStub(channel).ReadStream(request), 0
             while received_bytes < 10 << 20:
                 received_bytes += len(next(parts).data)
             time.sleep(12)
@@ -62,4 +62,4 @@ def check_erasure(is_control: bool) -> bool:
             return bool(paths)
 
 
-run_check(check_erasure)
+run_main(check_erasure)

@@ -13,14 +13,13 @@ import json
 import subprocess
 import time
 
-from _cluster import BINARY, run_check, start_cluster
-
 import tiermem
+from harness import BINARY, launch_cluster, run_main
 
 
 def check_tail(is_control: bool) -> bool:
     records = [b"%08000d" % index for index in range(9000)]
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         tiermem.Client(cluster.endpoints, timeout=60).group("bela", "trip").commit(
             appends={"log": records}
         )
@@ -31,7 +30,7 @@ def check_tail(is_control: bool) -> bool:
         tail = subprocess.Popen(command, stdout=subprocess.PIPE)
         output = tail.stdout.readline()
         if not is_control:
-            cluster.kill_node([node["name"] for node in cluster.nodes].index(leader_name))
+            cluster.nodes[[node.name for node in cluster.nodes].index(leader_name)].stop()
         lines, exit_code = (output + tail.stdout.read()).splitlines(), tail.wait()
     print(
         f"expected: {len(records)} records, exit code 0\nactual:   {len(lines)} records, exit code {exit_code}"
@@ -39,4 +38,4 @@ def check_tail(is_control: bool) -> bool:
     return lines != records
 
 
-run_check(check_tail)
+run_main(check_tail)

@@ -14,13 +14,12 @@ trace.
 import subprocess
 import time
 
-from _cluster import BINARY, run_check, start_cluster
-
 import tiermem
+from harness import BINARY, launch_cluster, run_main
 
 
 def check_tail(is_control: bool) -> bool:
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = tiermem.Client(cluster.endpoints).group("bela", "trip")
         group.commit(appends={"log": [b"old 0", b"old 1", b"old 2"]})
         command = [
@@ -47,4 +46,4 @@ def check_tail(is_control: bool) -> bool:
     return output.splitlines() != records and not diagnostics
 
 
-run_check(check_tail)
+run_main(check_tail)

@@ -12,14 +12,13 @@ Expected: after the commit, the listing of unmarked groups has the group.
 
 import time
 
-from _cluster import run_check, start_cluster, wait_until
-
 import tiermem
+from harness import launch_cluster, run_main, wait_until
 
 
 def check_listing(is_control: bool) -> bool:
     failure_count = 0
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for namespace in ["a", "b", "c"]:
             group = client.group(namespace, "trip")
@@ -37,7 +36,10 @@ def check_listing(is_control: bool) -> bool:
             tagged = list(client.list_groups(namespace, tags=tiermem.NameRange()))
             unmarked = list(client.list_groups(namespace, unmarked=True))
             wait_until(
-                lambda: any(client.list_groups(namespace, unmarked=True)), 60, "the group is listed"
+                lambda: any(client.list_groups(namespace, unmarked=True)),
+                60,
+                "the group is listed",
+                interval_s=0.1,
             )
             print("expected: marker=None tagged=[] unmarked=['trip']")
             print(
@@ -47,4 +49,4 @@ def check_listing(is_control: bool) -> bool:
     return failure_count > 0
 
 
-run_check(check_listing)
+run_main(check_listing)

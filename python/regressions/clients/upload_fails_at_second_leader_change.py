@@ -16,9 +16,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from _cluster import BINARY, Cluster, is_running, run_check, start_cluster, wait_until
-
 import tiermem
+from harness import BINARY, Cluster, launch_cluster, run_main, wait_until
 
 CHUNK_BYTES = 1 << 20
 MAX_CHUNK_COUNT = 60
@@ -40,10 +39,12 @@ class SlowSource:
 def restart_leader(cluster: Cluster) -> None:
     shards = json.loads(cluster.run_command("shard", "list", "--json").stdout)
     leader_name = next(shard["leader"] for shard in shards if shard["group_count"])
-    index = [node["name"] for node in cluster.nodes].index(leader_name)
-    cluster.send_signal(index, signal.SIGKILL)
-    wait_until(lambda: not is_running(cluster.nodes[index]["pid"]), 30, "the leader has exited")
-    cluster.start_node(index)
+    index = [node.name for node in cluster.nodes].index(leader_name)
+    cluster.nodes[index].process.send_signal(signal.SIGKILL)
+    wait_until(
+        lambda: not cluster.nodes[index].is_running(), 30, "the leader has exited", interval_s=0.1
+    )
+    cluster.nodes[index].start()
     cluster.wait_until_healthy()
 
 
@@ -61,7 +62,7 @@ def run_put_command(cluster: Cluster, source: SlowSource) -> None:
 
 
 def check_uploads(is_control: bool) -> bool:
-    with start_cluster() as cluster, ThreadPoolExecutor(2) as executor:
+    with launch_cluster() as cluster, ThreadPoolExecutor(2) as executor:
         group = tiermem.Client(cluster.endpoints).group("bela", "files")
         group.commit({"state": b"x"})
         is_finished = threading.Event()
@@ -86,4 +87,4 @@ def check_uploads(is_control: bool) -> bool:
         return is_bug_present
 
 
-run_check(check_uploads)
+run_main(check_uploads)

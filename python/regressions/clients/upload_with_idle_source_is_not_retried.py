@@ -16,9 +16,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import BINARY, Cluster, is_running, run_check, start_cluster, wait_until
-
 import tiermem
+from harness import BINARY, Cluster, launch_cluster, run_main, wait_until
 
 CHUNKS = [bytes([1]) * (1 << 20), bytes([2]) * (1 << 20)]
 
@@ -39,15 +38,19 @@ class IdleSource:
 def restart_leader(cluster: Cluster) -> None:
     shards = json.loads(cluster.run_command("shard", "list", "--json").stdout)
     leader_name = next(shard["leader"] for shard in shards if shard["group_count"])
-    index = [node["name"] for node in cluster.nodes].index(leader_name)
-    cluster.send_signal(index, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
-    wait_until(lambda: not is_running(cluster.nodes[index]["pid"]), 30, "the leader has exited")
-    cluster.start_node(index)
+    index = [node.name for node in cluster.nodes].index(leader_name)
+    cluster.nodes[index].process.send_signal(
+        signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM
+    )
+    wait_until(
+        lambda: not cluster.nodes[index].is_running(), 30, "the leader has exited", interval_s=0.1
+    )
+    cluster.nodes[index].start()
     cluster.wait_until_healthy()
 
 
 def check_uploads(is_control: bool) -> bool:
-    with start_cluster() as cluster, ThreadPoolExecutor(1) as executor:
+    with launch_cluster() as cluster, ThreadPoolExecutor(1) as executor:
         group, source = tiermem.Client(cluster.endpoints).group("bela", "files"), IdleSource()
         group.commit({"state": b"x"})
         command = [BINARY, "put", "bela/files/cli", "--endpoints", cluster.endpoints]
@@ -69,4 +72,4 @@ def check_uploads(is_control: bool) -> bool:
         return any(error or group.get(name) != b"".join(CHUNKS) for name, error in errors.items())
 
 
-run_check(check_uploads)
+run_main(check_uploads)

@@ -17,9 +17,8 @@ are then declared.
 import contextlib
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
 
 NAMESPACE_COUNT = 100
 
@@ -34,7 +33,7 @@ def count_readable_values(cluster):
 
 def select_nodes(cluster):
     """Returns three voters of one data shard, of which at most two are voters of the control group."""
-    nodes = cluster.get_status()["nodes"]
+    nodes = cluster.list_node_statuses()
     names = {node["node_id"]: node["name"] for node in nodes}
     voters = {
         replica["shard_id"]: replica["voter_ids"] for node in nodes for replica in node["replicas"]
@@ -57,7 +56,7 @@ def main(is_control):
         for node in stopped_nodes:
             node.stop()
         time.sleep(3)
-        print("status:", *cluster.get_status()["problems"], sep="\n  ")
+        print("status:", *cluster.list_problems(), sep="\n  ")
         names, exit_codes = [node.name for node in stopped_nodes], []
         for arguments in [names, names[:2]] if is_control else [[name] for name in names]:
             exit_codes.append(cluster.run_command("node", "declare-lost", *arguments).returncode)

@@ -18,9 +18,9 @@ import os
 import signal
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_ext4
 
 OBJECTS_PER_COMMIT, MAX_COMMIT_COUNT = 100, 2000
 
@@ -36,7 +36,7 @@ def describe_result(call):
 def main(is_control):
     with Cluster(config='[nvme]\ncapacity = "64 MiB"\n') as cluster:
         for node in cluster.nodes:
-            node.create_ext4(300)
+            create_ext4(node, 300)
         cluster.start()
         client, value = tiermem.Client(cluster.endpoints), b"x" if is_control else b""
         other_group = client.group("bela", "trip")

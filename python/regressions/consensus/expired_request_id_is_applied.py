@@ -17,9 +17,8 @@ With --control, the shard also receives other writes during the wait, which rais
 
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
 
 WINDOW_S = 3
 

@@ -16,9 +16,8 @@ import os
 import signal
 import time
 
-from _cluster import Cluster, run_checked, run_main
-
 import tiermem
+from harness import Cluster, run_checked, run_main
 
 FILE_BYTES, LINK_RATE = 128 << 20, "150mbit"
 
@@ -41,10 +40,10 @@ class PausingFile(io.RawIOBase):
 def main(is_control):
     with Cluster() as cluster:
         cluster.start(shard_count=1)
-        replicas = cluster.get_status()["nodes"][0]["replicas"]
+        replicas = cluster.list_node_statuses()[0]["replicas"]
         leader_id = next(replica["leader_id"] for replica in replicas if replica["shard_id"] == 1)
         leader_name = next(
-            node["name"] for node in cluster.get_status()["nodes"] if node["node_id"] == leader_id
+            node["name"] for node in cluster.list_node_statuses() if node["node_id"] == leader_id
         )
         end_times = []
 
@@ -53,7 +52,7 @@ def main(is_control):
                 if node.name != leader_name and not is_control:
                     node.stop(signal.SIGTERM)
                     node.start()
-                assert cluster.wait_until_healthy(30), (
+                assert cluster.poll_until_healthy(30), (
                     f"the cluster is not healthy after the restart of {node.name}"
                 )
             run_checked(

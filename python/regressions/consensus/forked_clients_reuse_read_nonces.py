@@ -20,9 +20,9 @@ import os
 import signal
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
+from harness.network import partition_nodes, remove_partitions
 
 ROUND_COUNT = 6
 ADDRESS = ("bela", "trip")
@@ -40,7 +40,7 @@ def run_worker(endpoints, pipe):
 
 
 def find_leader(cluster):
-    for node in cluster.get_status()["nodes"]:
+    for node in cluster.list_node_statuses():
         if any(
             replica["shard_id"] == 1 and replica["leader_id"] == node["node_id"]
             for replica in node["replicas"]
@@ -73,7 +73,7 @@ def main(is_control):
             leader = find_leader(cluster)
             pipes[0].send((4, leader.process.pid))
             pipes[0].recv()
-            cluster.partition([leader], [node for node in cluster.nodes if node is not leader])
+            partition_nodes([leader], [node for node in cluster.nodes if node is not leader])
 
             expected_value = b"value %d" % round_number
             group.commit(puts={"state": expected_value})
@@ -86,8 +86,8 @@ def main(is_control):
 
             for pipe in pipes:
                 pipe.send(None)
-            cluster.remove_partitions()
-            assert cluster.wait_until_healthy(30), "the cluster is not healthy after the pause"
+            remove_partitions()
+            assert cluster.poll_until_healthy(30), "the cluster is not healthy after the pause"
             time.sleep(2.5)
         print(f"expected: 0 of {ROUND_COUNT} reads are stale")
         print(f"actual:   {stale_count} are stale")

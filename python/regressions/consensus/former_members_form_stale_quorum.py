@@ -23,16 +23,15 @@ import threading
 import time
 from collections import Counter
 
-from _cluster import Cluster, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_main
 
 SHARD_ID = 1
 
 
 def get_voter_names(cluster):
     """Returns the voters of SHARD_ID according to its leader, or None while the cluster is not healthy."""
-    status = cluster.get_status()
+    status = cluster.try_get_status()
     names = {node["node_id"]: node["name"] for node in status["nodes"]}
     for node in status["nodes"] if status["healthy"] else []:
         for replica in node["replicas"]:
@@ -49,7 +48,7 @@ def stop_and_replace(cluster, nodes):
     def is_replaced():
         return names.isdisjoint(get_voter_names(cluster) or names)
 
-    assert wait_until(is_replaced, 90), f"{names} were not replaced"
+    assert poll_until(is_replaced, 90), f"{names} were not replaced"
 
 
 def main(is_control):
@@ -113,7 +112,7 @@ def main(is_control):
             thread.start()
         for thread in threads:
             thread.join()
-        is_healthy = cluster.wait_until_healthy(30)
+        is_healthy = cluster.poll_until_healthy(30)
         lost_count = len(set(acknowledged_groups) - set(client.list_groups("bela")))
         print(
             f"expected: all reads return b'new', and 0 of {len(acknowledged_groups)} acknowledged commits are lost"

@@ -17,10 +17,9 @@ import os
 import subprocess
 import time
 
-from _cluster import BINARY, Cluster, run_main
-from _log_reserve import deallocate_log_reserves
-
 import tiermem
+from harness import BINARY, Cluster, run_main
+from harness.disks import create_ext4, deallocate_log_reserves
 
 ATTEMPT_COUNT = 12
 
@@ -36,7 +35,7 @@ def fill_file_system(descriptor, free_bytes):
 def main(is_control):
     with Cluster() as cluster:
         node = cluster.nodes[0]
-        node.create_ext4(1200)
+        create_ext4(node, 1200)
         cluster.start()
         client = tiermem.Client(cluster.endpoints)
         descriptor = os.open(node.mount_point / "foreign-file", os.O_CREAT | os.O_WRONLY)

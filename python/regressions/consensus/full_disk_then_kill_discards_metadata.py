@@ -21,10 +21,9 @@ import sys
 import threading
 import time
 
-from _cluster import Cluster, run_main, wait_until
-from _log_reserve import deallocate_log_reserves
-
 import tiermem
+from harness import Cluster, poll_until, run_main
+from harness.disks import create_ext4, deallocate_log_reserves
 
 VALUE_BYTES = 200_000
 INITIAL_FREE_BYTES = 128 << 10
@@ -71,7 +70,7 @@ def keep_file_systems_full(nodes):
     def is_blocked(node):
         return "the device of Raft log" in node.read_log()[log_lengths[node] :]
 
-    if wait_until(lambda: any(map(is_blocked, nodes)), 2):
+    if poll_until(lambda: any(map(is_blocked, nodes)), 2):
         time.sleep(2)
         deadline = time.monotonic() + MAX_FULL_DURATION_S
         while time.monotonic() < deadline and not all(map(has_empty_rewrite_file, nodes)):
@@ -85,7 +84,7 @@ def keep_file_systems_full(nodes):
 def main(is_control):
     with Cluster() as cluster:
         for node in cluster.nodes:
-            node.create_ext4(1200)
+            create_ext4(node, 1200)
         cluster.start()
         client = tiermem.Client(cluster.endpoints, timeout=3.0)
         for index in range(50):
@@ -114,12 +113,12 @@ def main(is_control):
                 nodes = nodes[:1] if "--one-at-a-time" in sys.argv else nodes
                 print("filling the file system of", *(node.name for node in nodes))
                 keep_file_systems_full(nodes)
-                assert cluster.wait_until_healthy(60), (
+                assert cluster.poll_until_healthy(60), (
                     "the cluster is not healthy after space was freed"
                 )
                 time.sleep(2)
         stop_event.set()
-        assert cluster.wait_until_healthy(60), "the cluster is not healthy before the kill"
+        assert cluster.poll_until_healthy(60), "the cluster is not healthy before the kill"
         for node in cluster.nodes:
             files = list_rewrite_files(node)
             print(
@@ -132,7 +131,7 @@ def main(is_control):
             node.stop()
         for node in cluster.nodes:
             node.start()
-        is_healthy = cluster.wait_until_healthy(30)
+        is_healthy = cluster.poll_until_healthy(30)
 
         client = tiermem.Client(cluster.endpoints, timeout=10.0 if is_healthy else 0.3)
         readable_count = 0
@@ -149,7 +148,7 @@ def main(is_control):
         print(
             f"actual:   healthy={is_healthy}, {readable_count} of 50 acknowledged values are readable"
         )
-        print("problems:", *cluster.get_status()["problems"], sep="\n  ")
+        print("problems:", *cluster.list_problems(), sep="\n  ")
         return readable_count < 50 or not is_healthy
 
 

@@ -14,10 +14,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
+from harness.network import partition_nodes, remove_partitions
 
 TTL_S, JUMP_S, NAMESPACE_COUNT, WRITER_COUNT = 5, 3600, 60, 8
 
@@ -28,7 +29,7 @@ def main(is_control):
         cluster.start()
         node, client = cluster.nodes[0], tiermem.Client(cluster.endpoints)
         if not is_control:
-            cluster.partition([node], cluster.nodes[3:])
+            partition_nodes([node], cluster.nodes[3:])
         time.sleep(3)
         for index in range(NAMESPACE_COUNT):
             client.set_ttl(f"user-{index}", TTL_S)
@@ -51,7 +52,7 @@ def main(is_control):
             node.process.send_signal(signal.SIGCONT)
             jump_time = time.monotonic()
             list(results)
-        cluster.remove_partitions()
+        remove_partitions()
         time.sleep(25)
         delays_s = [end - jump_time for end, group in commits if group.get("state") is not None]
         print(

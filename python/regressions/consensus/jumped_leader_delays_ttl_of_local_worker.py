@@ -17,10 +17,10 @@ import subprocess
 import sys
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 TTL_S, JUMP_S, ATTEMPT_COUNT = 1, 5, 6
@@ -38,7 +38,7 @@ store.put(("bela",), "code", dict(text="1234"), ttl={TTL_S / 60})
 def find_leader(cluster):
     (name,) = (
         node["name"]
-        for node in cluster.get_status()["nodes"]
+        for node in cluster.list_node_statuses()
         for replica in node["replicas"]
         if replica["shard_id"] == 1 and replica["leader_id"] == node["node_id"]
     )

@@ -12,10 +12,10 @@ With --control, the clocks do not jump.
 
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, jump_clocks
 
 import tiermem
+from harness import Cluster, run_main
 
 
 def main(is_control):
@@ -35,8 +35,8 @@ def main(is_control):
         for node in cluster.nodes[3:]:
             node.start()
         time.sleep(15)
-        cluster.wait_until_healthy(30)
-        problems = cluster.get_status()["problems"]
+        cluster.poll_until_healthy(30)
+        problems = cluster.list_problems()
         print(f"expected: problems=[]\nactual:   {problems=}")
         return any("erasure is behind" in problem for problem in problems)
 

@@ -15,10 +15,10 @@ import contextlib
 import signal
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 TTL_S, JUMP_S, WALL_OFFSET_S, WORKER_COUNT = 600, 3600, 86400, 5

@@ -13,10 +13,10 @@ With --control, the clocks of the leader do not jump.
 
 import time
 
-from _cluster import Cluster, run_main, wait_until
 from _machine_pause import install_clock_offsets, jump_clocks
 
 import tiermem
+from harness import Cluster, poll_until, run_main
 
 
 def main(is_control):
@@ -39,7 +39,7 @@ def main(is_control):
         time.sleep(3)
         for node in cluster.nodes[3:]:
             node.start()
-        has_expired = wait_until(lambda: not list(client.list_groups("bela")), 30)
+        has_expired = poll_until(lambda: not list(client.list_groups("bela")), 30)
         if not has_expired:
             print(f"the group expires in {client.group('bela', 'chat').explain().expiry_delay}")
         return not has_expired

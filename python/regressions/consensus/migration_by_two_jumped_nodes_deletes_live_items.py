@@ -16,11 +16,11 @@ import subprocess
 import sys
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 JUMP_S, LABELS = 3600, ("bela",)
@@ -68,7 +68,7 @@ def main(is_control):
         for node in cluster.nodes:
             if not node.is_running():
                 node.start()
-        assert cluster.wait_until_healthy(40), "the cluster is not healthy after the restarts"
+        assert cluster.poll_until_healthy(40), "the cluster is not healthy after the restarts"
         # The other nodes keep their bounds until the next round of clock samples.
         time.sleep(11)
         keys = list_keys(cluster)

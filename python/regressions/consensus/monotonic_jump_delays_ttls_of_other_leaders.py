@@ -15,10 +15,10 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 
 TTL_S, JUMP_S, NAMESPACE_COUNT, WRITER_COUNT = 5, 3600, 60, 8
 

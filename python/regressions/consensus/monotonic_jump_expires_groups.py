@@ -14,10 +14,10 @@ With --control, only the wall clock jumps.
 import signal
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 
 TTL_S, JUMP_S, NAMESPACE_COUNT = 600, 3600, 60
 

@@ -15,10 +15,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_main, wait_until
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, poll_until, run_main
 
 TTL_S, PAUSE_S, NAMESPACE_COUNT = 30, 35, 60
 
@@ -52,7 +52,7 @@ def main(is_control):
         def count_absent_groups():
             return sum(group.get("state") is None for group in groups)
 
-        wait_until(count_absent_groups, commit_time + 20 - time.monotonic(), 1)
+        poll_until(count_absent_groups, commit_time + 20 - time.monotonic(), 1)
         time.sleep(1)
         absent_count, age_s = count_absent_groups(), time.monotonic() - commit_time
         assert age_s < TTL_S - 3, f"the reads ended too late: age_s={age_s}"

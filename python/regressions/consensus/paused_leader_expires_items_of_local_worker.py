@@ -17,10 +17,11 @@ import subprocess
 import sys
 import time
 
-from _cluster import Cluster, run_checked, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_checked, run_main
+from harness.network import partition_nodes, remove_partitions
 from tiermem.langgraph import TiermemStore
 
 TTL_S, PAUSE_S, NETWORK_DELAY_S = 6, 8, 1
@@ -38,7 +39,7 @@ store.put(("bela",), "seat", dict(text="window"), ttl={TTL_S / 60})
 def find_leader(cluster):
     (name,) = (
         node["name"]
-        for node in cluster.get_status()["nodes"]
+        for node in cluster.list_node_statuses()
         for replica in node["replicas"]
         if replica["shard_id"] == 1 and replica["leader_id"] == node["node_id"]
     )
@@ -65,7 +66,7 @@ def main(is_control):
             for process in leader.process, worker:
                 process.send_signal(signal.SIGSTOP)
             # A paused machine receives no packets, whereas the kernel queues those of a stopped process.
-            cluster.partition([leader], followers)
+            partition_nodes([leader], followers)
             for port in range(leader.port + 1, leader.port + 4):
                 run_checked(*f"iptables -A OUTPUT -p tcp --dport {port} -j DROP".split())
             time.sleep(PAUSE_S + 0.05)
@@ -76,7 +77,7 @@ def main(is_control):
                 process.send_signal(signal.SIGCONT)
             worker.stdin.close()
             time.sleep(NETWORK_DELAY_S)
-            cluster.remove_partitions()
+            remove_partitions()
             worker.wait(30)
         assert worker.returncode == 0, f"the worker failed: returncode={worker.returncode}"
         reader = TiermemStore(tiermem.Client(followers[0].endpoint))

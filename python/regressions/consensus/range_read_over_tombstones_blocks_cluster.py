@@ -13,9 +13,8 @@ With --control, the objects are not deleted, so the same read returns 1,000 obje
 import threading
 import time
 
-from _cluster import Cluster, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_main
 
 OBJECT_COUNT, BATCH_LENGTH, SELECTION_COUNT, PROBE_COUNT, PROBE_DURATION_S = (
     200_000,
@@ -38,7 +37,7 @@ def main(is_control):
         time.sleep(6)
         if not is_control:
             group.commit(delete_ranges=[tiermem.NameRange(prefix="event/")])
-            assert wait_until(lambda: group.stat().object_count == 0, 60), (
+            assert poll_until(lambda: group.stat().object_count == 0, 60), (
                 "the deleted range was not collected"
             )
         client, latencies_s, errors = tiermem.Client(cluster.endpoints), [], []

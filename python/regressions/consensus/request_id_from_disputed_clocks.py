@@ -12,10 +12,10 @@ With --control, the clocks do not jump.
 
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, jump_clocks
 
 import tiermem
+from harness import Cluster, run_main
 
 JUMP_S, CLIENT_COUNT = 365 * 86400, 3
 
@@ -41,7 +41,7 @@ def main(is_control):
         expected = list(map(append_record, request_ids))
         for down_node in cluster.nodes[3:]:
             down_node.start()
-        assert cluster.wait_until_healthy(40), "the cluster is not healthy after the starts"
+        assert cluster.poll_until_healthy(40), "the cluster is not healthy after the starts"
         time.sleep(3)
         try:
             actual = list(map(append_record, request_ids))

@@ -15,9 +15,9 @@ libfaketime.
 import glob
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
+from harness.network import partition_nodes
 
 CLIENT_COUNT = 30
 
@@ -27,7 +27,7 @@ def main(is_control):
         cluster.start()
         node = cluster.nodes[0]
         node.stop()
-        cluster.partition([node], cluster.nodes[1:])
+        partition_nodes([node], cluster.nodes[1:])
         node.environment = {
             "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
             "FAKETIME": "+0d" if is_control else "+365d",

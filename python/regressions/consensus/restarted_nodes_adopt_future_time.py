@@ -13,10 +13,10 @@ With --control, no node restarts.
 import signal
 import time
 
-from _cluster import Cluster, run_main, wait_until
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, poll_until, run_main
 
 TTL_S, JUMP_S, NAMESPACE_COUNT = 600, 3600, 60
 
@@ -46,7 +46,7 @@ def main(is_control):
         def count_absent_groups():
             return sum(group.get("state") is None for group in groups)
 
-        wait_until(lambda: count_absent_groups() == len(groups), 15, 1)
+        poll_until(lambda: count_absent_groups() == len(groups), 15, 1)
         absent_count = count_absent_groups()
         print(f"expected: none of {len(groups)} groups with a TTL of {TTL_S} s is absent")
         print(f"actual:   {absent_count} are absent")

@@ -16,10 +16,10 @@ import shutil
 import signal
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 
 PAUSE_S, NAMESPACE_COUNT = 20, 60
 

@@ -17,10 +17,10 @@ import signal
 import sys
 import time
 
-from _cluster import Cluster, run_main, wait_until
 from _machine_pause import install_clock_offsets, shift_clocks, skip_uptime
 
 import tiermem
+from harness import Cluster, poll_until, run_main
 
 TTL_S, PAUSE_S, UPTIME_S, NAMESPACE_COUNT = 40, 45, 610, 60
 
@@ -33,7 +33,7 @@ def main(is_control):
             time.sleep(UPTIME_S)
         else:
             skip_uptime(cluster, UPTIME_S)
-        assert cluster.wait_until_healthy(30), "the cluster is not healthy before the pause"
+        assert cluster.poll_until_healthy(30), "the cluster is not healthy before the pause"
         node = cluster.nodes[0]
         client = tiermem.Client(",".join(other.endpoint for other in cluster.nodes[1:]))
         namespaces = [f"user-{index}" for index in range(NAMESPACE_COUNT)]
@@ -53,7 +53,7 @@ def main(is_control):
         def count_absent_groups():
             return sum(group.get("state") is None for group in groups)
 
-        wait_until(count_absent_groups, commit_time + 27 - time.monotonic(), 1)
+        poll_until(count_absent_groups, commit_time + 27 - time.monotonic(), 1)
         time.sleep(1)
         absent_count, age_s = count_absent_groups(), time.monotonic() - commit_time
         assert age_s < TTL_S - 5, f"the reads ended too late: age_s={age_s}"

@@ -15,10 +15,10 @@ With --control, node-1 is paused for as long, but its monotonic clock continues.
 import signal
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 TTL_S, SUSPENSION_S = 30, 35
@@ -36,7 +36,7 @@ def main(is_control):
         node.process.send_signal(signal.SIGCONT)
         writer = TiermemStore(tiermem.Client(node.endpoint))
         writer.put(("bela",), "first", {"text": "no TTL"})
-        assert cluster.wait_until_healthy(20), "the cluster is not healthy after the suspension"
+        assert cluster.poll_until_healthy(20), "the cluster is not healthy after the suspension"
         time.sleep(12)
 
         writer.put(("bela",), "seat", {"text": "window"}, ttl=TTL_S / 60)

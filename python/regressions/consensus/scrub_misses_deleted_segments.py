@@ -18,9 +18,8 @@ import os
 import signal
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
 
 VALUE_COUNT, SCRUB_INTERVAL_S = 20, 2
 
@@ -37,11 +36,11 @@ def main(is_control):
             for path in paths:
                 os.truncate(path, 0) if is_control else path.unlink()
             time.sleep(5 * SCRUB_INTERVAL_S)
-            assert cluster.wait_until_healthy(30), (
+            assert cluster.poll_until_healthy(30), (
                 f"the cluster is not healthy after the damage on {node.name}"
             )
             status = next(
-                status for status in cluster.get_status()["nodes"] if status["name"] == node.name
+                status for status in cluster.list_node_statuses() if status["name"] == node.name
             )
             print(
                 f"{node.name}: damaged {len(paths)} files; scrub counters {status['scrub']['segments']}"
@@ -50,7 +49,7 @@ def main(is_control):
             node.stop(signal.SIGTERM)
         for node in cluster.nodes:
             node.start()
-        cluster.wait_until_healthy(10)
+        cluster.poll_until_healthy(10)
         client, readable_count = tiermem.Client(cluster.endpoints, timeout=1.5), 0
         for index in range(VALUE_COUNT):
             with contextlib.suppress(tiermem.TiermemError):

@@ -16,9 +16,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_checked, run_main
-
 import tiermem
+from harness import Cluster, run_checked, run_main
 
 FILE_BYTES, LINK_RATE, TTL_S, TOLERANCE_S = 96 << 20, "100mbit", 15, 1.5
 
@@ -41,7 +40,7 @@ class PausingFile(io.RawIOBase):
 def main(is_control):
     with Cluster() as cluster, ThreadPoolExecutor(1) as executor:
         cluster.start(shard_count=1)
-        nodes = cluster.get_status()["nodes"]
+        nodes = cluster.list_node_statuses()
         leader_id = next(
             replica["leader_id"] for replica in nodes[0]["replicas"] if replica["shard_id"] == 1
         )
@@ -52,7 +51,7 @@ def main(is_control):
                 if node.name != leader_name and not is_control:
                     node.stop(signal.SIGTERM)
                     node.start()
-                assert cluster.wait_until_healthy(30), (
+                assert cluster.poll_until_healthy(30), (
                     f"the cluster is not healthy after the restart of {node.name}"
                 )
             run_checked(

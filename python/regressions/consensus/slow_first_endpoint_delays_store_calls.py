@@ -15,9 +15,8 @@ import statistics
 import threading
 import time
 
-from _cluster import Cluster, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_main
 from tiermem.langgraph import TiermemStore
 
 MAX_LATENCY_MS, CALL_COUNT = 50, 25
@@ -51,7 +50,9 @@ def main(is_control):
         thread = threading.Thread(target=throttle_process, args=arguments)
         thread.start()
         try:
-            assert wait_until(lambda: "node_slow" in str(cluster.get_status()), 30), "no node_slow"
+            assert poll_until(lambda: "node_slow" in str(cluster.try_get_status()), 30), (
+                "no node_slow"
+            )
             time.sleep(6)
             plain_put_ms = measure_median_ms(lambda: store.put(namespace, "name", value))
             ttl_put_ms = measure_median_ms(lambda: store.put(namespace, "seat", value, ttl=60))

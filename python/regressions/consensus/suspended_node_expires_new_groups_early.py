@@ -21,9 +21,8 @@ import threading
 import time
 from pathlib import Path
 
-from _cluster import Cluster, run_checked, run_main
-
 import tiermem
+from harness import Cluster, run_checked, run_main
 
 TTL_S, SUSPENSION_S, NAMESPACE_COUNT = 30, 35, 20
 

@@ -20,9 +20,8 @@ import os
 import signal
 import time
 
-from _cluster import Cluster, run_checked, run_main
-
 import tiermem
+from harness import Cluster, run_checked, run_main
 
 VALUE_COUNT = 50
 THREAD_LIMITS = range(6, 16)
@@ -44,7 +43,9 @@ def main(is_control):
         for limit in THREAD_LIMITS:
             for node in cluster.nodes:
                 limit_wrapper = [] if is_control else ["prlimit", f"--nproc={limit}"]
-                node.start("setpriv", f"--reuid={BASE_USER_ID + node.index}", *limit_wrapper)
+                node.start(
+                    wrapper=["setpriv", f"--reuid={BASE_USER_ID + node.index}", *limit_wrapper]
+                )
             time.sleep(0.7)
             print(
                 f"limit={limit}: exit codes {[node.process.poll() for node in cluster.nodes]},",
@@ -58,7 +59,7 @@ def main(is_control):
 
         for node in cluster.nodes:
             node.start()
-        is_healthy = cluster.wait_until_healthy(30)
+        is_healthy = cluster.poll_until_healthy(30)
         client, readable_count = (
             tiermem.Client(cluster.endpoints, timeout=10.0 if is_healthy else 0.2),
             0,
@@ -81,7 +82,7 @@ def main(is_control):
             f"expected: healthy=True, {VALUE_COUNT} of {VALUE_COUNT} acknowledged values are readable"
         )
         print(
-            f"actual:   healthy={is_healthy}, {readable_count} of {VALUE_COUNT}; {cluster.get_status()['problems']}"
+            f"actual:   healthy={is_healthy}, {readable_count} of {VALUE_COUNT}; {cluster.list_problems()}"
         )
         return readable_count < VALUE_COUNT
 

@@ -14,10 +14,10 @@ With --control, the clocks do not jump.
 import signal
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 JUMP_S, TTL_S = 86400, 5
@@ -44,7 +44,7 @@ def main(is_control):
             node.stop()
             node.environment = {}
             node.start()
-        assert cluster.wait_until_healthy(40), "the cluster is not healthy after the restarts"
+        assert cluster.poll_until_healthy(40), "the cluster is not healthy after the restarts"
         store = TiermemStore(tiermem.Client(cluster.endpoints))
         store.get(("bela",), "code", refresh_ttl=True)
         time.sleep(TTL_S + 3)

@@ -14,10 +14,10 @@ With --control, node-2 keeps running.
 import signal
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 JUMP_S = 3600

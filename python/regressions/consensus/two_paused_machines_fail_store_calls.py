@@ -13,10 +13,10 @@ With --control, the nodes are paused for as long, but their clocks continue.
 import signal
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 PAUSE_S = 3

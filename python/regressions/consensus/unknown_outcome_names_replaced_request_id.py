@@ -18,9 +18,9 @@ import time
 from pathlib import Path
 
 import grpc
-from _cluster import Cluster, run_main
 
 import tiermem
+from harness import Cluster, run_main
 
 IS_FORWARDED = "--forwarded" in sys.argv
 # An empty record needs no copies, so the leader proposes it although its followers are paused.
@@ -49,7 +49,7 @@ def main(is_control):
         cluster.start(shard_count=1)
         group = tiermem.Client(cluster.endpoints, timeout=30).group("user", "chat")
         group.commit(appends={"trace": [b"first"]})
-        nodes = cluster.get_status()["nodes"]
+        nodes = cluster.list_node_statuses()
         leader_id = next(
             replica["leader_id"] for replica in nodes[0]["replicas"] if replica["shard_id"] == 1
         )
@@ -102,7 +102,7 @@ def main(is_control):
             )
         for node in followers:
             node.process.send_signal(signal.SIGCONT)
-        assert cluster.wait_until_healthy(60), "the cluster is not healthy after SIGCONT"
+        assert cluster.poll_until_healthy(60), "the cluster is not healthy after SIGCONT"
         stub.Commit(create_request(retry_id), timeout=20)
         records = list(group.read([], {"trace": None}).traces["trace"].records)
         print(f"records: expected {[b'first', RECORD]}, actual {records}")

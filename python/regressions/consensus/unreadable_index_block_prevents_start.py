@@ -16,9 +16,8 @@ With --control, the same file is overwritten with zeros instead.
 
 import signal
 
-from _cluster import Cluster, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_main
 
 START_COUNT = 3
 
@@ -40,9 +39,9 @@ def main(is_control):
             wrapper = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-P", str(damaged_path)]
             wrapper += ["-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"]
         while len(exit_codes) < START_COUNT and not is_healthy:
-            node.start(*wrapper)
-            wait_until(lambda: not node.is_running() or cluster.get_status()["healthy"], 40)
-            is_healthy = node.is_running() and cluster.wait_until_healthy(10)
+            node.start(wrapper=[*wrapper])
+            poll_until(lambda: not node.is_running() or cluster.is_healthy(), 40)
+            is_healthy = node.is_running() and cluster.poll_until_healthy(10)
             exit_codes.append(node.process.poll())
         print("expected: healthy=True")
         print(f"actual:   healthy={is_healthy}, exit codes {exit_codes}")

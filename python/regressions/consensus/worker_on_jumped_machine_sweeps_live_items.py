@@ -16,10 +16,10 @@ import subprocess
 import sys
 import time
 
-from _cluster import Cluster, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_main
 from tiermem.langgraph import TiermemStore
 
 JUMP_S, ITEM_COUNT = 3600, 20

@@ -17,10 +17,11 @@ import subprocess
 import sys
 import time
 
-from _cluster import Cluster, run_checked, run_main
 from _machine_pause import install_clock_offsets, shift_clocks
 
 import tiermem
+from harness import Cluster, run_checked, run_main
+from harness.network import partition_nodes, remove_partitions
 from tiermem.langgraph import TiermemStore
 
 TTL_S, PAUSE_S, ITEM_COUNT, NETWORK_DELAY_S = 6, 8, 20, 1
@@ -52,7 +53,7 @@ def main(is_control):
             for process in node.process, worker:
                 process.send_signal(signal.SIGSTOP)
             # A paused machine receives no packets, whereas the kernel queues those of a stopped process.
-            cluster.partition([node], cluster.nodes[1:])
+            partition_nodes([node], cluster.nodes[1:])
             for port in range(node.port + 1, node.port + 4):
                 run_checked(*f"iptables -A OUTPUT -p tcp --dport {port} -j DROP".split())
             time.sleep(PAUSE_S + 0.05)
@@ -63,7 +64,7 @@ def main(is_control):
                 process.send_signal(signal.SIGCONT)
             worker.stdin.close()
             time.sleep(NETWORK_DELAY_S)
-            cluster.remove_partitions()
+            remove_partitions()
             worker.wait(30)
         assert worker.returncode == 0, f"the worker failed: returncode={worker.returncode}"
         reader = TiermemStore(tiermem.Client(cluster.nodes[1].endpoint))

@@ -5,7 +5,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from _cluster import SetupError, wait_until
+from harness import SetupError, poll_until
 
 IMAGE_BYTES = 1 << 30
 FLUSH_DELAY_MS = 2
@@ -45,7 +45,9 @@ class VolatileDisk:
         self.control[:3] = bytes([DISCARDING, 0, loss_percent])
         subprocess.run(["umount", "--lazy", self.mount_path], check=True)
         command = ["umount", self.device_path]
-        if not wait_until(lambda: not subprocess.run(command, capture_output=True).returncode, 60):
+        if not poll_until(
+            lambda: not subprocess.run(command, capture_output=True).returncode, 60, interval_s=0.3
+        ):
             raise SetupError(f"{self.device_path} is still in use after 60 s")
         self.server.wait()
         self.mount_file_system()

@@ -13,16 +13,16 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import run_main
+from harness.network import drop_connections, partition_hosts, start_cluster_on_hosts
 
 GROUP_COUNT = 60
 MAX_DURATION_S = 5
 
 
-def run_case(directory, is_control):
-    with Cluster(directory) as cluster, ThreadPoolExecutor(GROUP_COUNT) as pool:
+def run_case(is_control):
+    with start_cluster_on_hosts() as cluster, ThreadPoolExecutor(GROUP_COUNT) as pool:
         client = tiermem.Client(cluster.endpoints)
 
         def measure_reads():
@@ -34,8 +34,8 @@ def run_case(directory, is_control):
 
         measure_reads()
         hosts = [node.host for node in cluster.nodes]
-        cluster.drop_connections("127.0.0.1", hosts[4], "REJECT --reject-with tcp-reset")
-        cluster.partition_hosts([hosts.pop(3 if is_control else 0)], hosts)
+        drop_connections("127.0.0.1", hosts[4], "REJECT --reject-with tcp-reset")
+        partition_hosts([hosts.pop(3 if is_control else 0)], hosts)
         durations_s = []
         for _ in range(3):
             time.sleep(3)

@@ -9,23 +9,29 @@ Expected: all groups are readable without any node for which `can-stop` succeeds
 
 import signal
 import subprocess
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from _cluster import Cluster, run_main
-from _full_disk import fill_disk
-
 import tiermem
+from harness import run_main
+from harness.disks import fill_disk
+from harness.network import start_cluster_on_hosts
+from harness.servers import stop_servers
 
 GROUP_COUNT = 60
 
 
-def run_case(directory, is_control):
+def run_case(is_control):
+    directory = tempfile.mkdtemp()
     paths = [Path(directory, f"node-{number}") for number in range(1, 6)]
     for path in paths:
         subprocess.run(["mount", "--mkdir", "-t", "tmpfs", "tmpfs", path], check=True)
-    with Cluster(directory, shard_count=20) as cluster, ThreadPoolExecutor(GROUP_COUNT) as pool:
+    with (
+        start_cluster_on_hosts(shard_count=20, data_directories=paths) as cluster,
+        ThreadPoolExecutor(GROUP_COUNT) as pool,
+    ):
         client = tiermem.Client(cluster.endpoints)
         groups = [client.group(f"user-{index}", "trip") for index in range(GROUP_COUNT)]
 
@@ -38,20 +44,20 @@ def run_case(directory, is_control):
         for group in groups:
             group.commit(puts={"state": b"Lisbon"})
         time.sleep(5)  # The payloads get their locations.
-        cluster.kill_nodes(cluster.nodes)
+        stop_servers(cluster.nodes)
         for node in [] if is_control else cluster.nodes[:2]:
-            cluster.wipe_disk(node)
+            node.erase_directory()
         for node in cluster.nodes:
             fill_disk(node.data_directory)
-            cluster.start_node(node)
+            node.start()
         time.sleep(20)
         print("tolerance:", cluster.get_status()["tolerance"])
         unreadable_counts = {}
         for node in cluster.nodes[2:]:
             if cluster.run_command("node", "can-stop", node.name, "--wait", "5s").returncode == 0:
-                cluster.send_signal(node, signal.SIGSTOP)
+                node.send_signal(signal.SIGSTOP)
                 unreadable_counts[node.name] = sum(pool.map(is_unreadable, groups))
-                cluster.send_signal(node, signal.SIGCONT)
+                node.send_signal(signal.SIGCONT)
     subprocess.run(["umount", *paths], check=True)
     print(f"expected: no unreadable group\nactual:   {unreadable_counts}")
     return any(unreadable_counts.values())

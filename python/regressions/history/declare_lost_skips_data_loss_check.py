@@ -14,9 +14,10 @@ import json
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, SetupError, run_main, wait_until
-
 import tiermem
+from harness import SetupError, poll_until, run_main
+from harness.network import start_cluster_on_hosts
+from harness.servers import stop_servers
 
 # It only shortens the wait until the nodes are marked down.
 CONFIG = 'cluster.failure_timeout = "20s"\n'
@@ -37,25 +38,27 @@ def select_nodes(cluster):
     raise SetupError("no shard has two members outside the control group")
 
 
-def run_case(directory, is_control):
-    with Cluster(directory, 9, CONFIG) as cluster, ThreadPoolExecutor(100) as pool:
+def run_case(is_control):
+    with start_cluster_on_hosts(9, CONFIG) as cluster, ThreadPoolExecutor(100) as pool:
         client, value = tiermem.Client(cluster.endpoints), os.urandom(300_000)
         groups = [client.group(f"user-{index}", "chat") for index in range(100)]
         for group in groups:
             group.commit(puts={"state": value})
         names = select_nodes(cluster)
         nodes = [node for node in cluster.nodes if node.name in names]
-        cluster.kill_nodes(nodes)
+        stop_servers(nodes)
 
         def count_down_nodes():
-            return sum(node["state"] == "down" for node in cluster.get_status().get("nodes", []))
+            return sum(
+                node["state"] == "down" for node in cluster.try_get_status().get("nodes", [])
+            )
 
-        if not is_control and not wait_until(lambda: count_down_nodes() == 3, 90, 1):
+        if not is_control and not poll_until(lambda: count_down_nodes() == 3, 90, 1):
             raise SetupError("the nodes are not marked down after 90 s")
         result = cluster.run_command("node", "declare-lost", *names)
         for node in nodes:
-            cluster.start_node(node)
-        is_healthy = cluster.wait_until_healthy(25)
+            node.start()
+        is_healthy = cluster.poll_until_healthy(25)
 
         def is_readable(group):
             try:
@@ -68,7 +71,8 @@ def run_case(directory, is_control):
         )
         print(f"actual: exit_code={result.returncode} {result.stderr.strip()}")
         print(f"  readable_count={sum(pool.map(is_readable, groups))}, is_healthy={is_healthy}")
-        for node, exit_code, log_tail in cluster.collect_exits():
+        for node in cluster.list_exited_nodes():
+            exit_code, log_tail = node.process.returncode, node.read_log()[-700:]
             print(f"  {node.name} exits with {exit_code}: {log_tail.splitlines()[-1]}")
         return result.returncode == 0
 

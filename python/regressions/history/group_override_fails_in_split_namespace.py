@@ -13,13 +13,13 @@ import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, SetupError, run_main, wait_until
-
 import tiermem
+from harness import SetupError, poll_until, run_main
+from harness.network import start_cluster_on_hosts
 
 
-def run_case(directory, is_control):
-    with Cluster(directory) as cluster, ThreadPoolExecutor(32) as pool:
+def run_case(is_control):
+    with start_cluster_on_hosts() as cluster, ThreadPoolExecutor(32) as pool:
         client = tiermem.Client(cluster.endpoints)
 
         def count_shards():
@@ -30,10 +30,12 @@ def run_case(directory, is_control):
             client.group("bela", f"chat-{index:04}") for index in range(300 if is_control else 1300)
         ]
         list(pool.map(lambda group: group.commit(puts={"state": b"1"}), groups))
-        if not is_control and not wait_until(lambda: count_shards() > initial_shard_count, 90):
+        if not is_control and not poll_until(
+            lambda: count_shards() > initial_shard_count, 90, interval_s=0.3
+        ):
             raise SetupError("the namespace did not split within 90 s")
         time.sleep(3)
-        if not cluster.wait_until_healthy(60):
+        if not cluster.poll_until_healthy(60):
             raise SetupError("the cluster is not healthy")
         calls = {
             "set_ttl(inf)": lambda group: group.set_ttl(math.inf),

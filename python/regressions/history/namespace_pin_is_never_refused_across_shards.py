@@ -11,13 +11,13 @@ namespace.
 
 import os
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import run_main
+from harness.network import start_cluster_on_hosts
 
 
-def run_case(directory, is_control):
-    with Cluster(directory) as cluster:
+def run_case(is_control):
+    with start_cluster_on_hosts() as cluster:
         client = tiermem.Client(cluster.endpoints)
         if not is_control:
             cluster.run_command("shard", "split", "--at", "bela/m").check_returncode()

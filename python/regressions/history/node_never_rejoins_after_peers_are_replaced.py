@@ -11,31 +11,31 @@ node-5 in the cluster.
 
 import time
 
-from _cluster import Cluster, SetupError, run_main, wait_until
-
 import tiermem
+from harness import SetupError, poll_until, run_main
+from harness.network import add_node_on_host, start_cluster_on_hosts
 
 # It only shortens the wait for the replacement of node-1.
 CONFIG = 'cluster.failure_timeout = "10s"\n'
 
 
-def run_case(directory, is_control):
-    with Cluster(directory, config=CONFIG) as cluster:
+def run_case(is_control):
+    with start_cluster_on_hosts(config=CONFIG) as cluster:
         stopped_node, retired_nodes = cluster.nodes[0], cluster.nodes[1 : 4 if is_control else 5]
         tiermem.Client(cluster.endpoints).group("bela", "trip").commit(puts={"state": b"1"})
-        cluster.kill_node(stopped_node)
+        stopped_node.stop()
         for _ in range(len(retired_nodes) + 1):
-            cluster.add_node()
-        if not cluster.wait_until_healthy(90):
+            add_node_on_host(cluster).start(cluster.members)
+        if not cluster.poll_until_healthy(90):
             raise SetupError("node-1 was not replaced within 90 s")
         for node in retired_nodes:
             cluster.run_command("node", "drain", node.name).check_returncode()
-            node.is_member = False
-            cluster.kill_node(node)
+            cluster.excluded_nodes.append(node)
+            node.stop()
             cluster.run_command("node", "declare-lost", node.name).check_returncode()
-        cluster.start_node(stopped_node)
+        stopped_node.start(cluster.members)
         # From here on, commands use only the endpoints of the new nodes.
-        stopped_node.is_member = False
+        cluster.excluded_nodes.append(stopped_node)
         time.sleep(1)
 
         def describe_node():
@@ -44,11 +44,11 @@ def run_case(directory, is_control):
                 "active_replica_count": sum(replica["active"] for replica in node["replicas"])
             }
 
-        has_ended = wait_until(
+        has_ended = poll_until(
             lambda: stopped_node.process.poll() or describe_node()["active_replica_count"], 60, 2
         )
         erasure = cluster.run_command("erase", "bela/trip", "--max-wait", "40s")
-        status = cluster.get_status()
+        status = cluster.try_get_status()
         print("expected: node-1 has active replicas within 60 s, and erase completes")
         print(
             f"actual: {describe_node()}; health={status['health']!r}; conditions={status['problems'] + status['warnings']}"

@@ -6,15 +6,18 @@ Expected: each trace has exactly its acknowledged records. `--control` injects n
 import random
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from _cluster import Cluster, SetupError, run_main
 from _volatile_disk import VolatileDisk
 
 import tiermem
+from harness import SetupError, run_main
+from harness.network import start_cluster_on_hosts
+from harness.servers import stop_servers
 
 WRITER_COUNT = 16
 # The percentage of the cached blocks that is lost, and the number of wiped disks.
@@ -62,25 +65,25 @@ def cut_power(cluster, disks, loss_percent, wiped_count):
         disk.cut_power()
     time.sleep(0.1)  # An acknowledgement that waits for no flush reaches its client.
     for node in cluster.nodes:
-        cluster.send_signal(node, signal.SIGKILL)
+        node.send_signal(signal.SIGKILL)
     for disk in disks:
         disk.restore_power(loss_percent)
-    cluster.kill_nodes(cluster.nodes)
+    stop_servers(cluster.nodes)
     for node in random.sample(cluster.nodes, wiped_count):
-        cluster.wipe_disk(node)
+        node.erase_directory()
     for node in cluster.nodes:
-        cluster.start_node(node)
+        node.start()
 
 
-def run_case(directory, is_control):
+def run_case(is_control):
+    directory = tempfile.mkdtemp()
     disks = [VolatileDisk(Path(directory, f"disk-{index}")) for index in range(5)]
 
-    class VolatileCluster(Cluster):
-        def start_node(self, node):
-            node.data_directory = disks[node.number - 1].mount_path / "node"
-            super().start_node(node)
-
-    with VolatileCluster(directory) as cluster, ThreadPoolExecutor(WRITER_COUNT) as pool:
+    paths = [disk.mount_path / "node" for disk in disks]
+    with (
+        start_cluster_on_hosts(data_directories=paths) as cluster,
+        ThreadPoolExecutor(WRITER_COUNT) as pool,
+    ):
         client, stop_event = tiermem.Client(cluster.endpoints), threading.Event()
         indexes = range(WRITER_COUNT)
         results = pool.map(lambda index: append_records(client, index, stop_event), indexes)
@@ -89,7 +92,7 @@ def run_case(directory, is_control):
                 time.sleep(3)
                 if not is_control:
                     cut_power(cluster, disks, loss_percent, wiped_count)
-                if not (is_healthy := cluster.wait_until_healthy(120)):
+                if not (is_healthy := cluster.poll_until_healthy(120)):
                     break
         finally:
             stop_event.set()

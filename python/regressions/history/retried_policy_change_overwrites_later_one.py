@@ -13,7 +13,14 @@ import json
 import subprocess
 import time
 
-from _cluster import BINARY, Cluster, map_source_address, run_main
+from harness import BINARY, run_main
+from harness.network import (
+    drop_connections,
+    map_source_address,
+    partition_hosts,
+    restore_network,
+    start_cluster_on_hosts,
+)
 
 OPERATOR_GROUP_ID, OPERATOR_HOST = 6000, "127.0.1.1"
 TRIAL_COUNT = 3
@@ -25,14 +32,12 @@ def run_trial(cluster, is_control):
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
     node = cluster.nodes[2]
-    cluster.drop_connections(
-        node.host, ",".join(peer.host for peer in cluster.nodes if peer is not node)
-    )
+    drop_connections(node.host, ",".join(peer.host for peer in cluster.nodes if peer is not node))
     endpoint = (cluster.nodes[1] if is_control else node).endpoint
     command = [BINARY, "policy", "set", "backup.enabled=false", "--endpoints", endpoint]
     first_change = subprocess.Popen(command, group=OPERATOR_GROUP_ID, stdout=subprocess.DEVNULL)
     time.sleep(0.15)
-    cluster.partition_hosts([OPERATOR_HOST], [node.host])
+    partition_hosts([OPERATOR_HOST], [node.host])
     if first_change.wait() != 0:
         print("the first policy set failed, so the trial has no result")
         return False
@@ -46,14 +51,14 @@ def run_trial(cluster, is_control):
     return str(actual).lower() != "true"
 
 
-def run_case(directory, is_control):
-    with Cluster(directory) as cluster:
+def run_case(is_control):
+    with start_cluster_on_hosts() as cluster:
         map_source_address(OPERATOR_GROUP_ID, OPERATOR_HOST)
         reversal_count = 0
         for _ in range(TRIAL_COUNT):
             reversal_count += run_trial(cluster, is_control)
-            cluster.restore_network()
-            cluster.wait_until_healthy(60)
+            restore_network()
+            cluster.poll_until_healthy(60)
             time.sleep(3)
         return reversal_count
 

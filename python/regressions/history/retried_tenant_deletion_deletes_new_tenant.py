@@ -14,9 +14,15 @@ the command to node-2, so that it makes only one attempt.
 import subprocess
 import time
 
-from _cluster import BINARY, Cluster, SetupError, map_source_address, run_main
-
 import tiermem
+from harness import BINARY, SetupError, run_main
+from harness.network import (
+    drop_connections,
+    map_source_address,
+    partition_hosts,
+    restore_network,
+    start_cluster_on_hosts,
+)
 
 OPERATOR_GROUP_ID, OPERATOR_HOST = 6000, "127.0.1.1"
 TRIAL_COUNT = 3
@@ -31,15 +37,13 @@ def run_trial(cluster, tenant, is_control):
     run_command("tenant", "create", tenant)
     run_command("put", "bela/trip/state", "--value", "old", "--tenant", tenant)
 
-    cluster.drop_connections(
-        node.host, ",".join(peer.host for peer in cluster.nodes if peer is not node)
-    )
+    drop_connections(node.host, ",".join(peer.host for peer in cluster.nodes if peer is not node))
     start_time = time.monotonic()
     endpoint = (cluster.nodes[1] if is_control else node).endpoint
     command = [BINARY, "tenant", "delete", tenant, "--recursive", "--endpoints", endpoint]
     deletion = subprocess.Popen(command, group=OPERATOR_GROUP_ID)
     time.sleep(0.15)
-    cluster.partition_hosts([OPERATOR_HOST], [node.host])
+    partition_hosts([OPERATOR_HOST], [node.host])
     if deletion.wait() != 0:
         print("tenant delete failed, so the trial has no result")
         return False
@@ -53,7 +57,7 @@ def run_trial(cluster, tenant, is_control):
         subprocess.run(["iptables", "-D", "INPUT", "1"], check=True)
     cut_duration_s = time.monotonic() - start_time
     time.sleep(7)
-    cluster.restore_network()
+    restore_network()
     try:
         actual = group.get("state")
     except tiermem.TiermemError as error:
@@ -67,14 +71,14 @@ def run_trial(cluster, tenant, is_control):
     return actual != b"new" and as_admin.stdout != "new"
 
 
-def run_case(directory, is_control):
-    with Cluster(directory) as cluster:
+def run_case(is_control):
+    with start_cluster_on_hosts() as cluster:
         map_source_address(OPERATOR_GROUP_ID, OPERATOR_HOST)
         loss_count = 0
         for index in range(TRIAL_COUNT):
             loss_count += run_trial(cluster, f"acme-{index}", is_control)
-            cluster.restore_network()
-            if not cluster.wait_until_healthy(60):
+            restore_network()
+            if not cluster.poll_until_healthy(60):
                 raise SetupError("the cluster is not healthy after 60 s")
             time.sleep(3)
         print(f"expected: 0 losses; actual: {loss_count} in {TRIAL_COUNT} trials")

@@ -16,9 +16,16 @@ remain. `--control` restarts node-3 on its current disk.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, SetupError, run_main
-
 import tiermem
+from harness import SetupError, run_main
+from harness.disks import copy_disk, roll_back_disk
+from harness.network import (
+    add_node_on_host,
+    drop_connections,
+    restore_network,
+    start_cluster_on_hosts,
+)
+from harness.servers import stop_servers
 
 # It only shortens the wait for the replacement in step 1.
 CONFIG = 'cluster.failure_timeout = "10s"\n'
@@ -26,9 +33,9 @@ NAMESPACES = [f"user-{index}" for index in range(60)]
 
 
 def require_health(cluster):
-    if not cluster.wait_until_healthy(90):
+    if not cluster.poll_until_healthy(90):
         raise SetupError(
-            f"the cluster is not healthy after 90 s: {cluster.get_status().get('problems')}"
+            f"the cluster is not healthy after 90 s: {cluster.try_get_status().get('problems')}"
         )
 
 
@@ -43,39 +50,39 @@ def call_all_groups(client, call):
         return list(pool.map(call_group, NAMESPACES))
 
 
-def run_case(directory, is_control):
-    with Cluster(directory, 6, CONFIG) as cluster:
+def run_case(is_control):
+    with start_cluster_on_hosts(6, CONFIG) as cluster:
         returning_nodes, retired_nodes = cluster.nodes[:3], cluster.nodes[3:5]
         restored_node = returning_nodes[2]
         client = tiermem.Client(cluster.endpoints)
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"old"})
         time.sleep(2)
-        cluster.copy_disk(restored_node)
+        copy_disk(restored_node)
 
-        cluster.kill_nodes(returning_nodes[:2])
-        new_nodes = [cluster.nodes[5], cluster.add_node()]
+        stop_servers(returning_nodes[:2])
+        new_nodes = [cluster.nodes[5], add_node_on_host(cluster).start(cluster.members)]
         require_health(cluster)
         for node in retired_nodes:
-            new_nodes.append(cluster.add_node())
+            new_nodes.append(add_node_on_host(cluster).start(cluster.members))
             time.sleep(3)
             cluster.run_command("node", "drain", node.name).check_returncode()
-            node.is_member = False
-            cluster.kill_node(node)
+            cluster.excluded_nodes.append(node)
+            node.stop()
             cluster.run_command("node", "declare-lost", node.name).check_returncode()
             require_health(cluster)
         client = tiermem.Client([node.endpoint for node in new_nodes])
         for namespace in NAMESPACES:
             client.group(namespace, "chat").commit(puts={"state": b"new"})
 
-        cluster.kill_node(restored_node)
+        restored_node.stop()
         if not is_control:
-            cluster.roll_back_disk(restored_node)
-        cluster.drop_connections(
+            roll_back_disk(restored_node)
+        drop_connections(
             *(",".join(node.host for node in nodes) for nodes in (new_nodes, returning_nodes))
         )
         for node in returning_nodes:
-            cluster.start_node(node)
+            node.start(cluster.members)
         stale_namespaces, committed_namespaces, deadline = set(), set(), time.monotonic() + 15
 
         def use_group(group):
@@ -87,8 +94,8 @@ def run_case(directory, is_control):
         while time.monotonic() < deadline:
             call_all_groups(tiermem.Client(restored_node.endpoint, timeout=1), use_group)
 
-        cluster.restore_network()
-        is_healthy = cluster.wait_until_healthy(30)
+        restore_network()
+        is_healthy = cluster.poll_until_healthy(30)
         notes = call_all_groups(client, lambda group: group.get("note"))
         stale_count = len(stale_namespaces)
         lost_count = sum(
@@ -104,10 +111,11 @@ def run_case(directory, is_control):
         print(
             f"  {len(wrong_values)} groups lack b'new' after the cut: {[str(value)[-200:] for value in wrong_values[:1]]}"
         )
-        for node, exit_code, log_tail in cluster.collect_exits():
+        for node in cluster.list_exited_nodes():
+            exit_code, log_tail = node.process.returncode, node.read_log()[-700:]
             print(f"{node.name} exited with {exit_code}: {log_tail}")
         if not is_healthy:
-            print(*cluster.get_status().get("problems", [])[:4], sep="\n")
+            print(*cluster.try_get_status().get("problems", [])[:4], sep="\n")
         return stale_count or lost_count or b"old" in values
 
 

@@ -16,9 +16,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, SetupError, run_main, wait_until
-
 import tiermem
+from harness import SetupError, poll_until, run_main
+from harness.network import start_cluster_on_hosts
 
 CONFIG = '[scheduler]\nmode = "fixed"\nrate = "1 MB"\n'
 GROUP_COUNT = 200
@@ -34,8 +34,8 @@ def run_foreground_load(client):
         time.sleep(0.01)
 
 
-def run_case(directory, is_control):
-    with Cluster(directory, config="" if is_control else CONFIG) as cluster:
+def run_case(is_control):
+    with start_cluster_on_hosts(config="" if is_control else CONFIG) as cluster:
         client = tiermem.Client(cluster.endpoints, timeout=60)
 
         def put_payload(index):
@@ -43,9 +43,9 @@ def run_case(directory, is_control):
             group.commit(puts={str(index): os.urandom(200_000)})
 
         def replace_disk(node):
-            cluster.kill_node(node)
-            cluster.wipe_disk(node)
-            cluster.start_node(node)
+            node.stop()
+            node.erase_directory()
+            node.start()
 
         def count_active_replicas():
             replicas = cluster.get_status()["nodes"][1]["replicas"]
@@ -57,12 +57,14 @@ def run_case(directory, is_control):
             threading.Thread(target=run_foreground_load, args=[client], daemon=True).start()
         expected_count = count_active_replicas()
         replace_disk(cluster.nodes[0])
-        if not wait_until(lambda: cluster.get_status()["migrations"]["pending"] >= 100, 120):
+        if not poll_until(
+            lambda: cluster.get_status()["migrations"]["pending"] >= 100, 120, interval_s=0.3
+        ):
             raise SetupError("fewer than 100 repairs are pending after 120 s")
         time.sleep(3)
         replace_disk(cluster.nodes[1])
         start_time = time.monotonic()
-        wait_until(lambda: count_active_replicas() == expected_count, 3 * REJOIN_TIMEOUT_S, 1)
+        poll_until(lambda: count_active_replicas() == expected_count, 3 * REJOIN_TIMEOUT_S, 1)
         duration_s = time.monotonic() - start_time
         print(f"expected: {expected_count} active replicas within {REJOIN_TIMEOUT_S} s")
         print(f"actual:   {count_active_replicas()} after {duration_s:.0f} s")

@@ -9,15 +9,15 @@ Expected: once the commit has returned, `list_groups(unmarked=True)` has the gro
 deletes 100 objects, which the commit removes itself.
 """
 
-from _cluster import Cluster, SetupError, run_main
-
 import tiermem
+from harness import SetupError, run_main
+from harness.network import start_cluster_on_hosts
 
 TRIAL_COUNT = 10
 
 
-def run_case(directory, is_control):
-    with Cluster(directory) as cluster:
+def run_case(is_control):
+    with start_cluster_on_hosts() as cluster:
         client, omission_count = tiermem.Client(cluster.endpoints), 0
         for index in range(TRIAL_COUNT):
             group = client.group(f"user-{index}", "chat")

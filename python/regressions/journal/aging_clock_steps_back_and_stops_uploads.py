@@ -16,10 +16,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
-from _cluster import poll_until, run_reproduction, start_cluster
-from _slow_fsync import inject_fsync_delay
 
 import tiermem
+from harness import poll_until, run_main, start_cluster
+from harness.fsync_faults import inject_fsync_delay
 
 AGENT_COUNT, DAY_COUNT, DAY_DURATION_S, FILE_BYTES = 24, 100, 0.1, 20_000
 CONFIG = (
@@ -41,7 +41,7 @@ def reproduce_bug(is_control: bool) -> bool:
         ThreadPoolExecutor(AGENT_COUNT) as pool,
     ):
         cluster.wait_until_settled()
-        endpoint = cluster.nodes[1].endpoint
+        endpoint = cluster.nodes_by_number[1].endpoint
         client = cluster.create_client(timeout_s=30)
         groups = [client.group(f"agent-{index}", "memory") for index in range(AGENT_COUNT)]
 
@@ -64,7 +64,7 @@ def reproduce_bug(is_control: bool) -> bool:
         is_uploaded = poll_until(
             lambda: not any(group.stat().fresh_bytes for group in groups), 40, 1
         )
-        status = cluster.get_status()
+        status = cluster.try_get_status()
         print("expected: fresh_bytes=0")
         print(
             f"actual:   fresh_bytes={status['fresh_bytes']}, pending={status['migrations']['pending']}, {status['health']}"
@@ -80,4 +80,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return not is_uploaded
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -17,9 +17,8 @@ import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_reproduction, start_cluster, wait_until
-
 import tiermem
+from harness import run_main, start_cluster, wait_until
 
 NODE_MIB, FILE_BYTES, BATCH_LENGTH, DAY_S = 96, 256 << 10, 16, 86_400
 TIER_FILE_COUNT = 5 * (NODE_MIB << 20) // FILE_BYTES
@@ -32,9 +31,9 @@ def reproduce_bug(is_control: bool) -> bool:
     ):
 
         def list_groups(tenant: str, tier_share: float) -> list[tiermem.Group]:
-            cluster.check_command("tenant", "create", tenant)
-            token = cluster.check_command("token", "create", tenant).strip()
-            client = tiermem.Client(cluster.format_endpoints(), token=token, timeout=60)
+            cluster.run_checked_command("tenant", "create", tenant)
+            token = cluster.run_checked_command("token", "create", tenant).strip()
+            client = tiermem.Client(cluster.endpoints, token=token, timeout=60)
             return [
                 client.group(f"user-{index}", "files")
                 for index in range(int(tier_share * TIER_FILE_COUNT))
@@ -94,4 +93,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(cold_groups)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -16,9 +16,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_reproduction, start_cluster
-
 import tiermem
+from harness import run_main, start_cluster
 
 TTL_S, PAUSE_S, DURATION_S, GROUP_NAMES = 20, 2, 110, "abcdefgh"
 
@@ -39,11 +38,11 @@ def reproduce_bug(is_control: bool) -> bool:
         for group in groups:
             group.commit({"state": b"value"})
         for boundary in GROUP_NAMES[1:]:
-            cluster.check_command("shard", "split", "--at", f"app/{boundary}")
+            cluster.run_checked_command("shard", "split", "--at", f"app/{boundary}")
         cluster.wait_until_settled()
 
         deadline = time.monotonic() + DURATION_S
-        for trial_count, node in enumerate(itertools.cycle(cluster.nodes.values()), 1):
+        for trial_count, node in enumerate(itertools.cycle(cluster.nodes), 1):
             clients[0].set_ttl("app", None)
             if time.monotonic() > deadline:
                 break
@@ -66,4 +65,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(lost_names)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -13,14 +13,15 @@ Expected: the erasure completes within 75 s, and no file of the archive has the 
 """
 
 import os
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import poll_until, pop_flag, read_archive_files, run_reproduction, start_cluster
+from harness import find_files, poll_until, run_main, start_cluster
 
 COMMIT_COUNT, MOVER_COUNT, MAX_WAIT_S = 20_000, 6, 75
-USES_DEADLINE = pop_flag("--deadline")
+USES_DEADLINE = "--deadline" in sys.argv
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -50,14 +51,14 @@ def reproduce_bug(is_control: bool) -> bool:
             return move_count
 
         def is_marker_archived() -> bool:
-            return marker in read_archive_files(cluster)
+            return bool(find_files(cluster.archives[0].data_directory, marker))
 
         if is_control:
             send_commits()
-        cluster.check_command("shard", "split", "--at", "app/m")
+        cluster.run_checked_command("shard", "split", "--at", "app/m")
         if not is_control:
             send_commits()
-        cluster.check_command("shard", "split", "--at", "app/t")
+        cluster.run_checked_command("shard", "split", "--at", "app/t")
         client.group("app", "z").commit({"secret": marker, "other": os.urandom(100_000)})
         client.group("app", "z").move("archive")
         assert is_marker_archived(), "the value is not in the archive before the erasure"
@@ -83,4 +84,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return is_archived or exit_code != 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

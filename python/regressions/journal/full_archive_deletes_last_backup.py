@@ -12,7 +12,7 @@ Expected: `tiermem restore` succeeds, and has the groups of the confirmed backup
 
 import os
 
-from _cluster import run_reproduction, start_cluster
+from harness import run_main, start_cluster
 
 GROUP_COUNT = 20
 
@@ -24,7 +24,7 @@ def reproduce_bug(is_control: bool) -> bool:
         for name, value in {**values, "obsolete": os.urandom(1000)}.items():
             client.group("app", name).commit({"state": value})
         client.group("app", "obsolete").move("archive")
-        cluster.check_command("backup", "--max-wait", "60s")
+        cluster.run_checked_command("backup", "--max-wait", "60s")
 
         for index in range(40):
             client.group("app", f"upload-{index}").commit({"file": os.urandom(1_000_000)})
@@ -44,7 +44,7 @@ def reproduce_bug(is_control: bool) -> bool:
         )
 
         cluster.stop_nodes()
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             print(
                 *(line for line in node.read_log().splitlines(True) if "last backup" in line),
                 end="",
@@ -56,7 +56,7 @@ def reproduce_bug(is_control: bool) -> bool:
             f"restore exits with {result.returncode}: {(result.stdout or result.stderr).splitlines()[-1]}"
         )
         if result.returncode != 0:
-            cluster.check_command("restore", "--accept-data-loss")
+            cluster.run_checked_command("restore", "--accept-data-loss")
         client = cluster.create_client(timeout_s=30)
         restored_count = sum(
             client.group("app", name).get("state") == value for name, value in values.items()
@@ -65,4 +65,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return result.returncode != 0 or restored_count < GROUP_COUNT
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

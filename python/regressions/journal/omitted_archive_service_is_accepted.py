@@ -16,19 +16,14 @@ Expected: node-5 refuses to run, or all reads succeed and no erased value remain
 """
 
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import (
-    find_bad_reads,
-    pop_flag,
-    read_archive_files,
-    run_reproduction,
-    start_cluster,
-    write_groups,
-)
+from harness import find_files, run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
-IS_REORDERED = pop_flag("--reorder")
+IS_REORDERED = "--reorder" in sys.argv
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -38,14 +33,14 @@ def reproduce_bug(is_control: bool) -> bool:
             write_groups(client, "kept", 40, 20_000),
             write_groups(client, "erased", 120, 20_000),
         )
-        cluster.set_archive_faults(
+        cluster.archives[0].set_faults(
             late_write_probability=0.4 if IS_REORDERED else 0, late_write_delay="1ms"
         )
         groups = [
             client.with_timeout(60).group(name, "group") for name in [*kept_values, *erased_values]
         ]
         list(pool.map(lambda group: group.move("archive"), groups))
-        cluster.set_archive_faults()
+        cluster.archives[0].set_faults()
 
         def restart_node(listed_archives: list) -> None:
             cluster.stop_nodes([5], signal.SIGTERM)
@@ -55,12 +50,14 @@ def reproduce_bug(is_control: bool) -> bool:
             time.sleep(15)
 
         def count_archived_values() -> int:
-            contents = read_archive_files(cluster)
-            return sum(value in contents for value in erased_values.values())
+            return sum(
+                any(find_files(archive.data_directory, value) for archive in cluster.archives)
+                for value in erased_values.values()
+            )
 
         restart_node(archives if is_control else archives[::-1] if IS_REORDERED else archives[:1])
-        if not cluster.nodes[5].is_running():
-            print("node-5 refuses to run:", cluster.nodes[5].read_log().splitlines()[-1])
+        if not cluster.nodes_by_number[5].is_running():
+            print("node-5 refuses to run:", cluster.nodes_by_number[5].read_log().splitlines()[-1])
             return False
         print("status with the changed list:", cluster.get_status()["health"])
         failures = find_bad_reads(client, kept_values)
@@ -85,4 +82,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(failures or later_failures) or (result.returncode == 0 and remaining_count > 0)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

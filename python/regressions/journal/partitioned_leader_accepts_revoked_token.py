@@ -20,9 +20,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from _cluster import Cluster, run_reproduction
-
 import tiermem
+from harness import Cluster, run_main
+from harness.membership import get_leader_replicas
 
 BASE_GROUP_ID, NAMESPACE_COUNT = 61000, 60
 
@@ -30,7 +30,7 @@ BASE_GROUP_ID, NAMESPACE_COUNT = 61000, 60
 def drop_peer_traffic(cluster: Cluster, sources: set[int], destinations: set[int]) -> None:
     for source in sources:
         for destination in destinations:
-            rule = ["-p", "tcp", "--dport", str(cluster.nodes[destination].port + 1)]
+            rule = ["-p", "tcp", "--dport", str(cluster.nodes_by_number[destination].port + 1)]
             rule += ["-m", "owner", "--gid-owner", str(BASE_GROUP_ID + source)]
             subprocess.run(
                 ["iptables", "-A", "OUTPUT", "-o", "lo", *rule, "-j", "DROP"], check=True
@@ -39,20 +39,23 @@ def drop_peer_traffic(cluster: Cluster, sources: set[int], destinations: set[int
 
 def reproduce_bug(is_control: bool) -> bool:
     with TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        cluster, credentials = Cluster(Path(directory)), Path(directory, "credentials")
+        cluster, credentials = (
+            Cluster(0, directory=Path(directory), omits_stopped_nodes=True),
+            Path(directory, "credentials"),
+        )
         stack.callback(cluster.kill_servers)
-        cluster.check_command("init", "--credentials", str(credentials))
+        cluster.run_checked_command("init", "--credentials", str(credentials))
         os.environ["TIERMEM_CREDENTIALS"] = str(credentials)
         cluster.add_archive()
         for number in range(1, 8):
             cluster.define_node(number).group_id = BASE_GROUP_ID + number
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
-        cluster.check_command("init")
+        cluster.run_checked_command("init")
         cluster.wait_until_settled()
-        cluster.check_command("tenant", "create", "acme")
+        cluster.run_checked_command("tenant", "create", "acme")
         token, valid_token = (
-            cluster.check_command("token", "create", "acme").strip() for _ in range(2)
+            cluster.run_checked_command("token", "create", "acme").strip() for _ in range(2)
         )
 
         def create_client(numbers: set[int], token: str) -> tiermem.Client:
@@ -62,21 +65,25 @@ def reproduce_bug(is_control: bool) -> bool:
                 ca_certificate=credentials / "ca.pem",
             )
 
-        owner = create_client(set(cluster.nodes), valid_token)
+        owner = create_client(set(cluster.nodes_by_number), valid_token)
         for index in range(NAMESPACE_COUNT):
             owner.group(f"user-{index}", "chat").commit({"state": b"secret"})
         control_voters, *data_voters = (
-            set(r["voter_numbers"]) for r in cluster.get_leader_replicas().values()
+            set(r["voter_numbers"]) for r in get_leader_replicas(cluster).values()
         )
         voters = max(data_voters, key=lambda voters: len(voters - control_voters))
         minority = set(sorted(voters, key=lambda number: number in control_voters)[:3])
-        majority = set(cluster.nodes) - minority
+        majority = set(cluster.nodes_by_number) - minority
         if not is_control:
             drop_peer_traffic(cluster, minority, majority)
             drop_peer_traffic(cluster, majority, minority)
         time.sleep(8)
         result = cluster.run_command(
-            "token", "revoke", token.split(".")[-2], "--timeout=60s", numbers=majority
+            "token",
+            "revoke",
+            token.split(".")[-2],
+            "--timeout=60s",
+            endpoints=cluster.format_endpoints(majority),
         )
         output = result.stdout + result.stderr
         print(f"token revoke exits with {result.returncode}: {output!r}")
@@ -106,4 +113,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return is_confirmed and read_count + write_count > 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -14,10 +14,10 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_reproduction, start_cluster
-from _slow_fsync import inject_fsync_delay
-
 import tiermem
+from harness import run_main, start_cluster
+from harness.fsync_faults import inject_fsync_delay
+from harness.membership import get_leader_replicas
 
 DELAY_MS, NAMESPACE_COUNT, TIMEOUT_S = int(os.environ.get("FSYNC_DELAY_MS", "400")), 40, 60
 
@@ -44,7 +44,7 @@ def reproduce_bug(is_control: bool) -> bool:
         cluster.wait_until_settled()
         client = cluster.create_client(timeout_s=TIMEOUT_S)
         leader_id = Counter(
-            r["leader_id"] for r in cluster.get_leader_replicas().values()
+            r["leader_id"] for r in get_leader_replicas(cluster).values()
         ).most_common(1)[0][0]
         name = next(
             node["name"] for node in cluster.get_status()["nodes"] if node["node_id"] == leader_id
@@ -63,4 +63,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return failure_count > 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -20,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from _cluster import Cluster, poll_until, run_reproduction
+from harness import Cluster, poll_until, run_main
 
 PROXY_PORT, DURATION_S = 7600, 150
 CONNECT_DELAY_S, CHUNK_BYTES, CHUNK_DELAY_S = 1.4, 64, 0.02
@@ -67,15 +67,15 @@ def reproduce_bug(is_control: bool) -> bool:
         contextlib.ExitStack() as stack,
         ThreadPoolExecutor(5) as pool,
     ):
-        cluster = Cluster(Path(directory))
+        cluster = Cluster(0, directory=Path(directory), omits_stopped_nodes=True)
         stack.callback(cluster.kill_servers)
         cluster.add_archive()
         node = [cluster.define_node(number) for number in range(1, 6)][-1]
         node.extra_arguments = ["--advertise-peer-address", f"127.0.0.1:{PROXY_PORT}"]
         proxy = Proxy(node.port + 1)
-        list(pool.map(cluster.start_node, cluster.nodes))
-        cluster.check_command("init")
-        cluster.wait_until_healthy()
+        list(pool.map(cluster.start_node, cluster.nodes_by_number))
+        cluster.run_checked_command("init")
+        cluster.wait_until_healthy(90)
 
         print("expected: node-5 never exits by itself")
         deadline, round_count = time.monotonic() + DURATION_S, 0
@@ -83,7 +83,7 @@ def reproduce_bug(is_control: bool) -> bool:
             round_count += 1
             cluster.stop_nodes()
             proxy.is_slow = not is_control
-            list(pool.map(cluster.start_node, cluster.nodes))
+            list(pool.map(cluster.start_node, cluster.nodes_by_number))
             time.sleep(delay_s := random.uniform(0.8, 1.8))
             cluster.stop_nodes([5])
             cluster.start_node(5)
@@ -97,13 +97,13 @@ def reproduce_bug(is_control: bool) -> bool:
                 cluster.start_node(5)
                 print(
                     "healthy after another start of node-5:",
-                    poll_until(lambda: cluster.get_status().get("healthy"), 20),
+                    poll_until(lambda: cluster.is_healthy(), 20),
                 )
                 return True
             proxy.is_slow = False
-            cluster.wait_until_healthy()
+            cluster.wait_until_healthy(90)
         print(f"actual:   no exit in {round_count} rounds")
         return False
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -15,9 +15,8 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_reproduction, start_cluster, wait_until
-
 import tiermem
+from harness import run_main, start_cluster, wait_until
 
 GROUP_COUNT, DELETION_INTERVAL_S = 400, 0.1
 
@@ -42,14 +41,14 @@ def reproduce_bug(is_control: bool) -> bool:
                 line for line in cluster.run_command("status").stdout.splitlines() if text in line
             ]
 
-        cluster.set_archive_faults(
+        cluster.archives[0].set_faults(
             late_write_probability=0 if is_control else 0.4, late_write_delay="1ms"
         )
         list(pool.map(archive_group, groups))
-        cluster.set_archive_faults()
+        cluster.archives[0].set_faults()
         time.sleep(12)
         wait_until(
-            lambda: "_failing" not in json.dumps(cluster.get_status()),
+            lambda: "_failing" not in json.dumps(cluster.try_get_status()),
             70,
             "the status has no archive warning",
         )
@@ -76,4 +75,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(warnings)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

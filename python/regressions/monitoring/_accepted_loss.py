@@ -6,7 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from _observations import list_unreadable_groups
+
 import tiermem
+from harness import read_decoded_bytes
 
 
 def write_backed_up_groups(cluster):
@@ -20,8 +23,8 @@ def write_backed_up_groups(cluster):
 
 def list_holders(cluster, payload):
     def has_payload(node):
-        paths = Path(node["data_dir"], "segments").rglob("*")
-        return any(path.is_file() and payload in path.read_bytes() for path in paths)
+        paths = Path(node.data_directory, "segments").rglob("*")
+        return any(path.is_file() and payload in read_decoded_bytes(path) for path in paths)
 
     return list(filter(has_payload, cluster.nodes))
 
@@ -31,15 +34,15 @@ def replace_three_nodes(cluster, values):
     holder_lists = (list_holders(cluster, groups["chat"]) for groups in values.values())
     nodes = next(holders for holders in holder_lists if len(holders) == 3)
     for node in nodes:
-        cluster.kill_process(node)
-        shutil.rmtree(node["data_dir"])
+        node.stop()
+        shutil.rmtree(node.data_directory)
     cluster.run_checked_command(
-        "node", "declare-lost", *[node["name"] for node in nodes], "--accept-data-loss"
+        "node", "declare-lost", *[node.name for node in nodes], "--accept-data-loss"
     )
     for node in nodes:
-        node["name"] += "-new"
-        node["command"][node["command"].index("--name") + 1] = node["name"]
-        cluster.start_process(node)
+        node.name += "-new"
+        node.command[node.command.index("--name") + 1] = node.name
+        node.start()
     time.sleep(25)
 
 
@@ -47,5 +50,5 @@ def count_unreadable_groups(cluster, values):
     cluster.client = tiermem.Client(cluster.endpoints)
     with ThreadPoolExecutor(len(values)) as executor:
         return sum(
-            executor.map(lambda item: len(cluster.list_unreadable_groups(*item)), values.items())
+            executor.map(lambda item: len(list_unreadable_groups(cluster, *item)), values.items())
         )

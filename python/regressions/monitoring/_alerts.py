@@ -10,7 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import SetupError
+from harness import SetupError
 
 
 def list_firing_alerts(cluster, interval_s=10):
@@ -18,18 +18,18 @@ def list_firing_alerts(cluster, interval_s=10):
 
     Gauges keep their last value, and counters keep their rate.
     """
-    first_scrapes = [cluster.get_metrics(node) for node in cluster.nodes]
+    first_scrapes = [node.get_metrics() for node in cluster.nodes]
     time.sleep(interval_s)
     input_series = []
     for node, first_scrape in zip(cluster.nodes, first_scrapes, strict=False):
-        scrape = cluster.get_metrics(node)
+        scrape = node.get_metrics()
         for series, value in {**scrape, "up": int(bool(scrape))}.items():
             name, _, labels = series.rstrip("}").partition("{")
             is_counter = name.endswith(("_total", "_count", "_sum", "_bucket"))
             step = (
                 max(0, value - first_scrape.get(series, 0)) * 60 / interval_s if is_counter else 0
             )
-            labels = ",".join(filter(None, [f'job="tiermem",instance="{node["name"]}"', labels]))
+            labels = ",".join(filter(None, [f'job="tiermem",instance="{node.name}"', labels]))
             input_series.append(
                 {"series": f"{name}{{{labels}}}", "values": f"{value:f}+{step:f}x61"}
             )

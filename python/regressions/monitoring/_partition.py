@@ -7,11 +7,11 @@ GROUP_ID = "4242"
 
 def use_partition_group(node):
     """Gives the next process of `node` a group ID by which a rule matches its connections."""
-    node["command"] = ["setpriv", "--regid", GROUP_ID, "--clear-groups", *node["command"]]
+    node.command = ["setpriv", "--regid", GROUP_ID, "--clear-groups", *node.command]
 
 
 def get_peer_port(node):
-    return str(int(node["endpoint"].rpartition(":")[2]) + 1)
+    return str(int(node.endpoint.rpartition(":")[2]) + 1)
 
 
 def block_peer_traffic(cluster, node):

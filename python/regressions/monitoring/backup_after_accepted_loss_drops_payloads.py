@@ -20,18 +20,22 @@ import time
 from pathlib import Path
 
 from _accepted_loss import count_unreadable_groups, replace_three_nodes, write_backed_up_groups
-from _cluster import run_scenario, start_cluster
+
+from harness import launch_cluster, read_decoded_bytes, run_main
 
 
 def count_absent_payloads(cluster, values):
-    contents = [path.read_bytes() for path in Path(cluster.archive["data_dir"]).glob("buckets/*/*")]
+    contents = [
+        read_decoded_bytes(path)
+        for path in Path(cluster.archives[0].data_directory).glob("buckets/*/*")
+    ]
     return sum(
         not any(groups["chat"] in content for content in contents) for groups in values.values()
     )
 
 
 def run(is_control):
-    with start_cluster('[backup]\nretention = "2s"\n') as cluster:
+    with launch_cluster('[backup]\nretention = "2s"\n') as cluster:
         values = write_backed_up_groups(cluster)
         if not is_control:
             replace_three_nodes(cluster, values)
@@ -50,10 +54,10 @@ def run(is_control):
         print("payloads that the archive lacks after it:", count_absent_payloads(cluster, values))
 
         for node in cluster.nodes:
-            cluster.kill_process(node)
+            node.stop()
         for node in cluster.nodes:
-            shutil.rmtree(node["data_dir"])
-            cluster.start_process(node)
+            shutil.rmtree(node.data_directory)
+            node.start()
         time.sleep(2)
         restore = cluster.run_command("restore", timeout_s=60)
         print("restore:", restore.returncode, restore.stderr.strip().splitlines()[-1:])
@@ -64,4 +68,4 @@ def run(is_control):
         return unreadable_count > 0
 
 
-run_scenario(run)
+run_main(run)

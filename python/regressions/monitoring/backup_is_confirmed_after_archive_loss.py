@@ -20,16 +20,17 @@ import subprocess
 import sys
 import time
 
-from _cluster import run_scenario, start_cluster
+from _observations import list_unreadable_groups
 
 import tiermem
+from harness import launch_cluster, run_main
 
 RESTORE_TIMEOUT_S = 60
 
 
 def run(is_control):
-    with start_cluster() as cluster:
-        values, directory = {}, cluster.archive["data_dir"]
+    with launch_cluster() as cluster:
+        values, directory = {}, cluster.archives[0].data_directory
 
         def write_groups(name, namespace_count):
             for namespace in (f"user-{index}" for index in range(namespace_count)):
@@ -39,10 +40,10 @@ def run(is_control):
                 )
 
         def restart_archive(*renames):
-            cluster.kill_process(cluster.archive)
+            cluster.archives[0].stop()
             for source, target in [] if is_control else renames:
                 os.rename(source, target)
-            cluster.start_process(cluster.archive)
+            cluster.archives[0].start()
             time.sleep(15)
 
         write_groups("first", 30)
@@ -65,10 +66,10 @@ def run(is_control):
             return False
 
         for node in cluster.nodes:
-            cluster.kill_process(node)
+            node.stop()
         for node in cluster.nodes:
-            shutil.rmtree(node["data_dir"])
-            cluster.start_process(node)
+            shutil.rmtree(node.data_directory)
+            node.start()
         time.sleep(2)
         try:
             restore = cluster.run_command("restore", timeout_s=RESTORE_TIMEOUT_S)
@@ -82,9 +83,9 @@ def run(is_control):
             print("actual:", restore.stderr.strip()[-500:])
             return True
         cluster.client = tiermem.Client(cluster.endpoints)
-        error_count = sum(len(cluster.list_unreadable_groups(*item)) for item in values.items())
+        error_count = sum(len(list_unreadable_groups(cluster, *item)) for item in values.items())
         print(f"actual: {error_count} groups are unreadable")
         return error_count > 0
 
 
-run_scenario(run)
+run_main(run)

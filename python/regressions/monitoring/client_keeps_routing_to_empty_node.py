@@ -18,33 +18,33 @@ import shutil
 import sys
 import time
 
-from _cluster import run_scenario, start_cluster
 from _partition import block_peer_traffic, use_partition_group
 
 import tiermem
+from harness import launch_cluster, run_main
 
 DURATION_S = 70
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = cluster.client.group("bela", "trip")
         group.commit(puts={"state": b"Lisbon"})
         time.sleep(5)
         group.read(["state"])
         shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
         leader_name = next(shard["leader"] for shard in shards if shard["group_count"])
-        node = next(node for node in cluster.nodes if node["name"] == leader_name)
-        cluster.kill_process(node)
-        shutil.rmtree(node["data_dir"])
+        node = next(node for node in cluster.nodes if node.name == leader_name)
+        node.stop()
+        shutil.rmtree(node.data_directory)
         if not is_control and "--partition" in sys.argv:
             use_partition_group(node)
             block_peer_traffic(cluster, node)
         elif not is_control:
-            index = node["command"].index("--join")
-            del node["command"][index : index + 2]
+            index = node.command.index("--join")
+            del node.command[index : index + 2]
         time.sleep(5)
-        cluster.start_process(node)
+        node.start()
         time.sleep(3)
 
         print(
@@ -72,4 +72,4 @@ def run(is_control):
         return True
 
 
-run_scenario(run)
+run_main(run)

@@ -13,20 +13,20 @@ With --control, no shard splits.
 import json
 import time
 
-from _cluster import run_scenario, start_cluster
+from harness import launch_cluster, run_main
 
 ROUND_COUNT = 5
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         mismatch_count = 0
         for index in range(ROUND_COUNT):
             time.sleep(6)
             if not is_control:
                 cluster.run_checked_command("shard", "split", "--at", f"user-{index}")
             cluster.wait_until_healthy()
-            overview = json.loads(cluster.request_node(cluster.nodes[0], "/api/overview")[1])
+            overview = json.loads(cluster.nodes[0].fetch_http("/api/overview")[1])
             if overview["health"] == "unavailable" and cluster.is_healthy():
                 mismatch_count += 1
                 print("dashboard:", overview["problems"][:2])
@@ -34,4 +34,4 @@ def run(is_control):
         return mismatch_count > 0
 
 
-run_scenario(run)
+run_main(run)

@@ -13,20 +13,22 @@ With --control, two nodes are down. The script needs promtool.
 import time
 
 from _alerts import list_firing_alerts
-from _cluster import run_scenario, start_cluster
 from _load import run_commit_load
+from _observations import sum_metric
+
+from harness import launch_cluster, run_main
 
 
 def run(is_control):
-    with start_cluster() as cluster, run_commit_load(cluster) as outcomes:
+    with launch_cluster() as cluster, run_commit_load(cluster) as outcomes:
         time.sleep(2)
         for node in cluster.nodes[3 if is_control else 2 :]:
-            cluster.kill_process(node)
+            node.stop()
         time.sleep(15)
         outcomes.clear()
-        initial_count = cluster.sum_metric("tiermem_request_failures_total")
+        initial_count = sum_metric(cluster, "tiermem_request_failures_total")
         alerts = list_firing_alerts(cluster, interval_s=21)
-        increase = cluster.sum_metric("tiermem_request_failures_total") - initial_count
+        increase = sum_metric(cluster, "tiermem_request_failures_total") - initial_count
         print("expected: TiermemRequestsFailing if over 1% of the commits fail")
         print(
             f"actual: commits={dict(outcomes)}, request_failures_total rose by {increase}, alerts={alerts}"
@@ -34,4 +36,4 @@ def run(is_control):
         return outcomes["ok"] < 0.99 * outcomes.total() and "TiermemRequestsFailing" not in alerts
 
 
-run_scenario(run)
+run_main(run)

@@ -21,14 +21,15 @@ import time
 from pathlib import Path
 
 import grpc
-from _cluster import SetupError, poll_until, run_scenario, start_cluster
+
+from harness import SetupError, launch_cluster, poll_until, run_main
 
 TIMEOUT_S = 60
 
 
 def run(is_control):
-    with start_cluster() as cluster:
-        output_directory = str(cluster.data_directory.parent)
+    with launch_cluster() as cluster:
+        output_directory = str(cluster.directory)
         proto_directory = Path(os.environ["TIERMEM_CHECKOUT"], "crates", "tiermem-proto", "proto")
         options = [
             f"-I{proto_directory}",
@@ -51,12 +52,12 @@ def run(is_control):
             )
             for node in nodes:
                 with grpc.insecure_channel(
-                    node["endpoint"], [("grpc.enable_http_proxy", 0)]
+                    node.endpoint, [("grpc.enable_http_proxy", 0)]
                 ) as channel:
                     try:
                         MemoryStub(channel).Read(request, timeout=3)
                     except grpc.RpcError as error:
-                        errors[node["name"]] = error.details()[-90:]
+                        errors[node.name] = error.details()[-90:]
             return errors
 
         cluster.client.group("bela", "trip").commit(puts={"state": b"Lisbon"})
@@ -65,17 +66,17 @@ def run(is_control):
             raise SetupError("a read failed before the fault")
         shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
         leader_name = next(shard["leader"] for shard in shards if shard["group_count"])
-        leader = next(node for node in cluster.nodes if node["name"] == leader_name)
-        cluster.kill_process(leader)
-        shutil.rmtree(leader["data_dir"])
+        leader = next(node for node in cluster.nodes if node.name == leader_name)
+        leader.stop()
+        shutil.rmtree(leader.data_directory)
         if not is_control:
-            index = leader["command"].index("--join")
-            del leader["command"][index : index + 2]
+            index = leader.command.index("--join")
+            del leader.command[index : index + 2]
         time.sleep(5)
-        cluster.start_process(leader)
+        leader.start()
         time.sleep(3)
         other_nodes = [node for node in cluster.nodes if node is not leader]
-        poll_until(lambda: not list_errors(other_nodes), TIMEOUT_S)
+        poll_until(lambda: not list_errors(other_nodes), TIMEOUT_S, interval_s=0.25)
         errors = list_errors(other_nodes)
         print(
             f"expected: no error within {TIMEOUT_S} s\nactual: {len(errors)} of 4 nodes fail: {errors}"
@@ -83,4 +84,4 @@ def run(is_control):
         return bool(errors)
 
 
-run_scenario(run)
+run_main(run)

@@ -18,15 +18,17 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import is_running, run_scenario, start_cluster, wait_until
-from _log_reserve import deallocate_log_reserves
+from _observations import list_unreadable_groups
+
+from harness import launch_cluster, run_main, wait_until
+from harness.disks import deallocate_log_reserves
 
 
 def restart_third_node(cluster, is_control):
     for node in [] if is_control else cluster.nodes[3:]:
-        deallocate_log_reserves(node["data_dir"])
+        deallocate_log_reserves(node.data_directory)
         subprocess.run(
-            ["cp", "/dev/zero", f"{node['data_dir']}/other-file", "--sparse=never"],
+            ["cp", "/dev/zero", f"{node.data_directory}/other-file", "--sparse=never"],
             capture_output=True,
         )
     time.sleep(3)
@@ -46,13 +48,13 @@ def restart_third_node(cluster, is_control):
     if not status["healthy"]:
         return False
     node = cluster.nodes[0]
-    os.kill(node["pid"], signal.SIGTERM)
-    wait_until(lambda: not is_running(node["pid"]), 90, "the node has exited")
-    cluster.start_process(node)
+    os.kill(node.process.pid, signal.SIGTERM)
+    wait_until(lambda: not node.is_running(), 90, "the node has exited", interval_s=0.25)
+    node.start()
     time.sleep(20)
     with ThreadPoolExecutor(len(values)) as executor:
         error_count = sum(
-            executor.map(lambda item: len(cluster.list_unreadable_groups(*item)), values.items())
+            executor.map(lambda item: len(list_unreadable_groups(cluster, *item)), values.items())
         )
     print(
         f"actual: {error_count} of {len(values)} reads fail; health={cluster.get_status()['health']}"
@@ -61,21 +63,29 @@ def restart_third_node(cluster, is_control):
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         try:
             for node in cluster.nodes[3:]:
-                cluster.kill_process(node)
+                node.stop()
                 subprocess.run(
-                    ["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs", node["data_dir"]],
+                    [
+                        "mount",
+                        "-t",
+                        "tmpfs",
+                        "-o",
+                        "size=200m,mode=700",
+                        "tmpfs",
+                        node.data_directory,
+                    ],
                     check=True,
                 )
-                cluster.start_process(node)
+                node.start()
             cluster.wait_until_healthy()
             time.sleep(5)
             return restart_third_node(cluster, is_control)
         finally:
             for node in cluster.nodes[3:]:
-                subprocess.run(["umount", "--lazy", node["data_dir"]])
+                subprocess.run(["umount", "--lazy", node.data_directory])
 
 
-run_scenario(run)
+run_main(run)

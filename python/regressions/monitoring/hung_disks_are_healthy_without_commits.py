@@ -16,12 +16,14 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _blocked_fsync import install_fsync_faults
-from _cluster import is_running, run_scenario, start_cluster, wait_until
+from _observations import list_unreadable_groups
+
+from harness import launch_cluster, run_main, wait_until
+from harness.fsync_faults import install_fsync_faults
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         flag_paths = install_fsync_faults(cluster)
         namespaces = [f"user-{index}" for index in range(40)]
         for namespace in namespaces:
@@ -36,13 +38,13 @@ def run(is_control):
         if not status["healthy"]:
             return False
         node = cluster.nodes[0]
-        os.kill(node["pid"], signal.SIGTERM)
-        wait_until(lambda: not is_running(node["pid"]), 90, "the node has exited")
-        cluster.start_process(node)
+        os.kill(node.process.pid, signal.SIGTERM)
+        wait_until(lambda: not node.is_running(), 90, "the node has exited", interval_s=0.25)
+        node.start()
         time.sleep(5)
 
         def count_errors(namespace):
-            return len(cluster.list_unreadable_groups(namespace, {"chat": bytes(100_000)}))
+            return len(list_unreadable_groups(cluster, namespace, {"chat": bytes(100_000)}))
 
         with ThreadPoolExecutor(len(namespaces)) as executor:
             error_count = sum(executor.map(count_errors, namespaces))
@@ -51,4 +53,4 @@ def run(is_control):
         return error_count > 0
 
 
-run_scenario(run)
+run_main(run)

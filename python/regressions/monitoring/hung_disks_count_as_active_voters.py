@@ -18,14 +18,15 @@ import signal
 import sys
 import time
 
-from _blocked_fsync import install_fsync_faults
-from _cluster import is_running, run_scenario, start_cluster, wait_until
 from _load import run_commit_load
+
+from harness import launch_cluster, run_main, wait_until
+from harness.fsync_faults import install_fsync_faults
 
 
 def run(is_control):
     hung_count = 5 if "--all" in sys.argv else 2
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         flag_paths = install_fsync_faults(cluster)
         with run_commit_load(cluster) as outcomes:
             time.sleep(5)
@@ -43,9 +44,11 @@ def run(is_control):
                 return False
             if hung_count == 2:
                 node = cluster.nodes[0]
-                os.kill(node["pid"], signal.SIGTERM)
-                wait_until(lambda: not is_running(node["pid"]), 90, "the node has exited")
-                cluster.start_process(node)
+                os.kill(node.process.pid, signal.SIGTERM)
+                wait_until(
+                    lambda: not node.is_running(), 90, "the node has exited", interval_s=0.25
+                )
+                node.start()
                 time.sleep(15)
             outcomes.clear()
             time.sleep(20)
@@ -58,4 +61,4 @@ def run(is_control):
             return outcomes["ok"] < outcomes.total()
 
 
-run_scenario(run)
+run_main(run)

@@ -13,11 +13,12 @@ With --control, no node is lost.
 """
 
 from _accepted_loss import count_unreadable_groups, replace_three_nodes, write_backed_up_groups
-from _cluster import poll_until, run_scenario, start_cluster
+
+from harness import launch_cluster, poll_until, run_main
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         values = write_backed_up_groups(cluster)
         if not is_control:
             replace_three_nodes(cluster, values)
@@ -34,4 +35,4 @@ def run(is_control):
         return unreadable_count > 0 and not is_explained
 
 
-run_scenario(run)
+run_main(run)

@@ -15,11 +15,13 @@ import math
 import os
 import time
 
-from _cluster import run_scenario, start_cluster
+from _observations import sum_metric
+
+from harness import launch_cluster, run_main
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         for index in range(20):
             group = cluster.client.group(f"user-{index}", "files")
             group.commit(puts={"state": os.urandom(1 << 20)})
@@ -30,14 +32,14 @@ def run(is_control):
         expected = cluster.get_status()["monthly_cost"]
         tiers = ["dram", "nvme", "archive", "backups"]
         actual = sum(
-            cluster.sum_metric(f'tiermem_tier_monthly_cost_dollars{{tier="{tier}"}}')
+            sum_metric(cluster, f'tiermem_tier_monthly_cost_dollars{{tier="{tier}"}}')
             for tier in tiers
         )
-        overview = json.loads(cluster.request_node(cluster.nodes[0], "/api/overview")[1])
+        overview = json.loads(cluster.nodes[0].fetch_http("/api/overview")[1])
         print(
             f"expected: {expected:.6f}\nactual: {actual:.6f}; dashboard: {sum(overview['totals']['monthly_costs']):.6f}"
         )
         return not math.isclose(expected, actual, rel_tol=0.01)
 
 
-run_scenario(run)
+run_main(run)

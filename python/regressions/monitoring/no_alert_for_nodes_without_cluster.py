@@ -17,17 +17,18 @@ import threading
 import time
 
 from _alerts import list_firing_alerts
-from _cluster import run_scenario, start_cluster
+
+from harness import launch_cluster, run_main
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         cluster.run_checked_command("put", "bela/trip/state", "--value", "Lisbon")
         for node in cluster.nodes:
-            cluster.kill_process(node)
+            node.stop()
         for node in [] if is_control else cluster.nodes:
-            shutil.rmtree(node["data_dir"])
-            cluster.start_process(node)
+            shutil.rmtree(node.data_directory)
+            node.start()
         time.sleep(10)
         reader = threading.Thread(
             target=lambda: print("get:", cluster.run_command("get", "bela/trip/state").returncode)
@@ -39,4 +40,4 @@ def run(is_control):
         return not alerts
 
 
-run_scenario(run)
+run_main(run)

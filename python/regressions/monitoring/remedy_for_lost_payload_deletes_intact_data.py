@@ -15,23 +15,25 @@ import os
 import tempfile
 from pathlib import Path
 
-from _cluster import run_scenario, start_cluster, wait_until
+from harness import launch_cluster, read_decoded_bytes, run_main, wait_until
 
 
 def run(is_control):
-    with start_cluster() as cluster, tempfile.TemporaryDirectory() as export_directory:
+    with launch_cluster() as cluster, tempfile.TemporaryDirectory() as export_directory:
         group, lost_value = cluster.client.group("bela", "chat"), os.urandom(2000)
         group.commit(puts={"lost": lost_value})
         group.move("archive")
-        paths = (cluster.data_directory / "archive" / "buckets").rglob("*")
+        paths = (cluster.archives[0].data_directory / "buckets").rglob("*")
         for path in [] if is_control else list(filter(Path.is_file, paths)):
-            if lost_value in path.read_bytes():
+            if lost_value in read_decoded_bytes(path):
                 path.unlink()
         group.commit(puts={"intact": b"value"})
         if not is_control:
             print(cluster.run_command("backup").stderr)
             print(cluster.run_command("export", export_directory).stderr)
-            wait_until(lambda: not cluster.is_healthy(), 60, "status reports the pack")
+            wait_until(
+                lambda: not cluster.is_healthy(), 60, "status reports the pack", interval_s=0.25
+            )
             problems = " ".join(cluster.get_status()["problems"])
             print(problems)
             names_objects = "only the unreadable objects" in problems
@@ -45,4 +47,4 @@ def run(is_control):
         return actual != b"value"
 
 
-run_scenario(run)
+run_main(run)

@@ -18,7 +18,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from _cluster import BINARY, run_scenario, start_cluster
+from harness import BINARY, launch_cluster, run_main
 
 
 def run(is_control):
@@ -33,7 +33,7 @@ def run(is_control):
             capture_output=True,
         )
         os.environ["TIERMEM_CREDENTIALS"] = str(credentials_directory)
-        with start_cluster() as cluster:
+        with launch_cluster() as cluster:
             cluster.run_checked_command("put", "bela/trip/state", "--value", "Lisbon")
             if not is_control:
                 cluster.run_checked_command("token", "create", "--admin", "--output", token_path)
@@ -41,10 +41,10 @@ def run(is_control):
                 (credentials_directory / "admin.token").unlink()
             cluster.run_checked_command("backup")
             for node in cluster.nodes:
-                cluster.kill_process(node)
+                node.stop()
             for node in cluster.nodes:
-                shutil.rmtree(node["data_dir"])
-                cluster.start_process(node)
+                shutil.rmtree(node.data_directory)
+                node.start()
             time.sleep(2)
             restore = cluster.run_command("restore", timeout_s=60)
             print("expected: exit code 0, or an error that names admin.token")
@@ -52,4 +52,4 @@ def run(is_control):
             return restore.returncode != 0 and "admin.token" not in restore.stderr
 
 
-run_scenario(run)
+run_main(run)

@@ -12,13 +12,14 @@ With --control, the disk does not stall. The script needs a C compiler.
 
 import time
 
-from _blocked_fsync import install_fsync_faults
-from _cluster import run_scenario, start_cluster
 from _load import run_commit_load
+
+from harness import launch_cluster, run_main
+from harness.fsync_faults import install_fsync_faults
 
 
 def run(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         node, flag_path = cluster.nodes[2], install_fsync_faults(cluster)[2]
         with run_commit_load(cluster):
             time.sleep(10)
@@ -28,7 +29,7 @@ def run(is_control):
                 flag_path.unlink()
             end_time, eviction_duration_s, led_count = time.monotonic(), 0, None
             while (elapsed_s := time.monotonic() - end_time) < 20:
-                metrics = cluster.get_metrics(node)
+                metrics = node.get_metrics()
                 if 'tiermem_condition{code="node_slow",kind="warning"}' in metrics:
                     eviction_duration_s, led_count = elapsed_s, metrics["tiermem_raft_led_shards"]
                 time.sleep(0.5)
@@ -39,4 +40,4 @@ def run(is_control):
         return eviction_duration_s > 3
 
 
-run_scenario(run)
+run_main(run)

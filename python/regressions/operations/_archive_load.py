@@ -9,9 +9,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from _cluster import Cluster, Server, generate_value, send_http_request
-
 import tiermem
+from harness import ArchiveService, Cluster
+from harness.http_client import send_http_request
+from harness.values import generate_value
 
 MAX_LOAD_DURATION_S = 120
 
@@ -58,5 +59,5 @@ def set_archive_faults(cluster: Cluster, faults: dict[str, Any]) -> None:
             raise RuntimeError(f"{archive.name} refused faults={faults}: {status_code} {body}")
 
 
-def list_object_files(archive: Server) -> list[Path]:
+def list_object_files(archive: ArchiveService) -> list[Path]:
     return [path for path in (archive.data_directory / "buckets").rglob("*") if path.is_file()]

@@ -4,7 +4,8 @@ import contextlib
 import socket
 import threading
 
-from _cluster import Server
+from harness import ArchiveService
+from harness.membership import get_leader_replicas
 
 PROXY_PORT_OFFSET = 1000
 
@@ -38,24 +39,24 @@ class ArchiveProxy:
 def restart_behind_proxy(cluster, number: int) -> None:
     [archive] = cluster.archives
     cluster.stop_nodes([number])
-    port = cluster.nodes[number].port + PROXY_PORT_OFFSET
-    cluster.archives = [Server("proxy", port, archive.data_directory, archive.log_path)]
+    port = cluster.nodes_by_number[number].port + PROXY_PORT_OFFSET
+    cluster.archives = [ArchiveService(cluster.directory, "proxy", port)]
     try:
         cluster.start_node(number)
     finally:
         cluster.archives = [archive]
-    cluster.wait_until_healthy()
+    cluster.wait_until_healthy(90)
 
 
 def restart_archive(cluster, directory) -> None:
     archive = cluster.archives[0]
-    archive.stop_process()
+    archive.stop()
     archive.data_directory = directory
-    cluster.start_archive(archive)
+    archive.start()
 
 
 def list_leader_numbers(cluster) -> list[int]:
     """Returns the node numbers of the control leader and of the leader of the data shard."""
     nodes = cluster.get_status()["nodes"]
     numbers = {node["node_id"]: int(node["name"].split("-")[1]) for node in nodes}
-    return [numbers[replica["leader_id"]] for replica in cluster.get_leader_replicas().values()]
+    return [numbers[replica["leader_id"]] for replica in get_leader_replicas(cluster).values()]

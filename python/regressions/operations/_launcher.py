@@ -1,11 +1,8 @@
-"""Runs `tiermem up` on its default ports."""
+"""Runs commands without TIERMEM_ENDPOINTS, so they use the default endpoint."""
 
-import contextlib
 import subprocess
-from collections.abc import Iterator
-from pathlib import Path
 
-from _cluster import BINARY, poll_until
+from harness import BINARY
 
 
 def run_command(*arguments: str) -> subprocess.CompletedProcess[str]:
@@ -18,24 +15,3 @@ def check_command(*arguments: str) -> None:
         raise RuntimeError(
             f"tiermem {' '.join(arguments)} exited with {result.returncode}: {result.stderr}"
         )
-
-
-@contextlib.contextmanager
-def run_launcher(data_directory: Path, *options: str) -> Iterator[str | None]:
-    """Yields None if the cluster has become healthy, and otherwise the last line of the output of `up`."""
-    manifest_path, log_path = data_directory / "cluster.json", data_directory.with_suffix(".log")
-    manifest_path.unlink(missing_ok=True)
-    with open(log_path, "wb") as log:
-        launcher = subprocess.Popen(
-            [BINARY, "up", "--data-dir", str(data_directory), *options], stdout=log, stderr=log
-        )
-    try:
-        poll_until(lambda: manifest_path.exists() or launcher.poll() is not None, 45)
-        yield (
-            None
-            if manifest_path.exists()
-            else (log_path.read_text().splitlines() or ["no output"])[-1]
-        )
-    finally:
-        launcher.terminate()
-        launcher.wait(60)

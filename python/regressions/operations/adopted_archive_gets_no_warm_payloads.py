@@ -12,7 +12,10 @@ With `--control`, the archive keeps its contents.
 import time
 
 from _archive_load import list_object_files
-from _cluster import find_bad_reads, run_reproduction, start_cluster, wait_until, write_groups
+
+from harness import run_main, start_cluster, wait_until
+from harness.membership import get_leader_replicas
+from harness.values import find_bad_reads, write_groups
 
 CONFIG = '[policy]\nupload_delay = "2s"\n[backup]\nenabled = false\n'
 
@@ -29,25 +32,25 @@ def reproduce_bug(is_control: bool) -> bool:
             60,
             "all payloads are warm",
         )
-        archive.stop_process()
+        archive.stop()
         if not is_control:
             archive.erase_directory()
-        cluster.start_archive(archive)
-        cluster.check_command("archive", "take-ownership")
+        archive.start()
+        cluster.run_checked_command("archive", "take-ownership")
         time.sleep(30)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
         stored_bytes = sum(path.stat().st_size for path in list_object_files(archive))
         print(
             f"healthy with stored_bytes={stored_bytes}, warnings={cluster.get_status()['warnings']}"
         )
 
-        leader_id = cluster.get_leader_replicas()[1]["leader_id"]
+        leader_id = get_leader_replicas(cluster)[1]["leader_id"]
         [name] = [
             node["name"] for node in cluster.get_status()["nodes"] if node["node_id"] == leader_id
         ]
         number = int(name.split("-")[1])
         cluster.stop_nodes([number])
-        cluster.nodes[number].erase_directory()
+        cluster.nodes_by_number[number].erase_directory()
         cluster.start_node(number)
         time.sleep(5)
         failures = find_bad_reads(cluster.create_client(), values)
@@ -56,4 +59,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

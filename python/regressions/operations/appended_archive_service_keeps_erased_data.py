@@ -16,7 +16,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _archive_load import list_object_files, run_archive_load
-from _cluster import run_reproduction, start_cluster
+
+from harness import read_decoded_bytes, run_main, start_cluster
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -26,17 +27,19 @@ def reproduce_bug(is_control: bool) -> bool:
             time.sleep(2)
             if not is_control:
                 cluster.add_archive()
-            for number in cluster.nodes:
+            for number in cluster.nodes_by_number:
                 cluster.stop_nodes([number], signal.SIGTERM)
                 cluster.start_node(number)
-                cluster.wait_until_healthy()
+                cluster.wait_until_healthy(90)
                 time.sleep(3)
 
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(client.delete_namespace, values))
         result = cluster.run_command("erase", "--max-wait", "90s")
         contents = b"".join(
-            path.read_bytes() for archive in cluster.archives for path in list_object_files(archive)
+            read_decoded_bytes(path)
+            for archive in cluster.archives
+            for path in list_object_files(archive)
         )
         remaining_count = sum(value in contents for value in values.values())
         print(f"erase: exit code {result.returncode}, output {result.stdout.strip()!r}")
@@ -55,4 +58,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return result.returncode == 0 and remaining_count > 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -18,16 +18,18 @@ import subprocess
 import time
 
 from _archive_load import run_archive_load
-from _cluster import Cluster, find_bad_reads, run_reproduction, start_cluster, write_groups
+
+from harness import Cluster, run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 DRILL_DURATION_S = 30
 
 
 def restart_archive(cluster, directory) -> None:
     archive = cluster.archives[0]
-    archive.stop_process(signal.SIGTERM)
+    archive.stop(signal.SIGTERM)
     archive.data_directory = directory
-    cluster.start_archive(archive)
+    archive.start()
 
 
 def run_drill(clone: Cluster) -> None:
@@ -35,9 +37,9 @@ def run_drill(clone: Cluster) -> None:
         clone.add_archive()
         for number in range(1, 6):
             clone.define_node(number)
-        for number in clone.nodes:
+        for number in clone.nodes_by_number:
             clone.start_node(number)
-        clone.check_command("restore", "--clone")
+        clone.run_checked_command("restore", "--clone")
         with run_archive_load(clone.create_client(), 1, "drill"):
             time.sleep(DRILL_DURATION_S)
     finally:
@@ -47,14 +49,16 @@ def run_drill(clone: Cluster) -> None:
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1) as source:
         client, archive = source.create_client(), source.archives[0]
-        source.check_command("backup")
-        clone = Cluster(source.directory / "drill", base_port=7500)
+        source.run_checked_command("backup")
+        clone = Cluster(
+            0, base_port=7500, directory=source.directory / "drill", omits_stopped_nodes=True
+        )
         real_directory, copy_directory = archive.data_directory, clone.directory / "archive-1"
-        archive.stop_process(signal.SIGTERM)
+        archive.stop(signal.SIGTERM)
         shutil.copytree(real_directory, copy_directory)
-        source.start_archive(archive)
+        archive.start()
         values = write_groups(client, "user", 2, 5_000)
-        source.check_command("move", "user-0/group", "archive")
+        source.run_checked_command("move", "user-0/group", "archive")
         if is_control:
             time.sleep(DRILL_DURATION_S)
         else:
@@ -74,4 +78,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return is_moved or bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

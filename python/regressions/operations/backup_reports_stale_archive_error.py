@@ -14,7 +14,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _archive_load import set_archive_faults
-from _cluster import run_reproduction, start_cluster, write_groups
+
+from harness import run_main, start_cluster
+from harness.values import write_groups
 
 LATENCY_MS = int(os.environ.get("LATENCY_MS", "2000"))
 OUTAGE_S = 7
@@ -27,7 +29,7 @@ def reproduce_bug(is_control: bool) -> bool:
             latency = {"min": f"{latency_ms}ms", "p99": f"{latency_ms + 100}ms"}
             set_archive_faults(cluster, {"latency": latency})
 
-        cluster.check_command("backup")
+        cluster.run_checked_command("backup")
         write_groups(cluster.create_client(), "user", 1, 5_000)
         set_latency(2000)
         time.sleep(3)
@@ -45,4 +47,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return result.returncode != 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

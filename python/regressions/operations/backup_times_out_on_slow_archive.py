@@ -13,7 +13,9 @@ import os
 import time
 
 from _archive_load import set_archive_faults
-from _cluster import run_reproduction, start_cluster, write_groups
+
+from harness import run_main, start_cluster
+from harness.values import write_groups
 
 LATENCY_MS = int(os.environ.get("LATENCY_MS", "2000"))
 ARCHIVE_COUNT = int(os.environ.get("ARCHIVE_COUNT", "2"))
@@ -21,7 +23,7 @@ ARCHIVE_COUNT = int(os.environ.get("ARCHIVE_COUNT", "2"))
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1, archive_count=ARCHIVE_COUNT) as cluster:
-        cluster.check_command("backup")
+        cluster.run_checked_command("backup")
         write_groups(cluster.create_client(), "user", 1, 5_000)
         if not is_control:
             latency = {"min": f"{LATENCY_MS}ms", "p99": f"{LATENCY_MS + 100}ms"}
@@ -36,4 +38,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return result.returncode != 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

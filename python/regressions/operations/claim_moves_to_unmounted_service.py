@@ -15,7 +15,9 @@ import signal
 import subprocess
 import time
 
-from _cluster import poll_until, run_reproduction, send_http_request, start_cluster, write_groups
+from harness import poll_until, run_main, start_cluster
+from harness.http_client import send_http_request
+from harness.values import write_groups
 
 
 def count_claims(archive) -> int:
@@ -32,21 +34,21 @@ def run_with_timeout(cluster, *arguments: str) -> int | None:
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1, archive_count=2) as cluster:
         write_groups(cluster.create_client(), "user", 10, 5_000)
-        cluster.check_command("backup")
+        cluster.run_checked_command("backup")
         intact, restarted = sorted(cluster.archives, key=count_claims, reverse=True)
         volume = restarted.data_directory
-        restarted.stop_process(signal.SIGTERM)
+        restarted.stop(signal.SIGTERM)
         if not is_control:
             restarted.data_directory = cluster.directory / "mount-point"
-            cluster.start_archive(restarted)
+            restarted.start()
         for index in range(1, 3 if is_control else 10):
-            cluster.check_command("shard", "split", "--at", f"user-{index}")
+            cluster.run_checked_command("shard", "split", "--at", f"user-{index}")
             if poll_until(lambda: count_claims(intact) == 0, 8, 0.5):
                 break
 
-        restarted.stop_process(signal.SIGTERM)
+        restarted.stop(signal.SIGTERM)
         restarted.data_directory = volume
-        cluster.start_archive(restarted)
+        restarted.start()
         time.sleep(10)
         exit_codes = [
             run_with_timeout(cluster, "move", "user-0/group", "archive"),
@@ -59,4 +61,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return exit_codes != [0, 0]
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

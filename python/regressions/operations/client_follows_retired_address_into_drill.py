@@ -16,18 +16,18 @@ import shutil
 import signal
 import time
 
-from _cluster import Cluster, find_bad_reads, run_reproduction, start_cluster, write_groups
-
 import tiermem
+from harness import Cluster, run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(6) as original:
-        original.check_command("node", "drain", "node-6")
-        retired_node = original.nodes.pop(6)
-        retired_node.stop_process(signal.SIGTERM)
+        original.run_checked_command("node", "drain", "node-6")
+        retired_node = original.nodes.pop()
+        retired_node.stop(signal.SIGTERM)
         retired_node.erase_directory()
-        original.check_command("node", "declare-lost", "node-6")
+        original.run_checked_command("node", "declare-lost", "node-6")
         original.wait_until_settled()
 
         client = original.create_client([1, 2, 3], timeout_s=3)
@@ -39,21 +39,21 @@ def reproduce_bug(is_control: bool) -> bool:
                     values.update(write_groups(client, f"{prefix}-{index}", 1, 100))
 
         original.stop_nodes(signal_number=signal.SIGTERM)
-        drill = Cluster(original.directory.parent / "drill", base_port=8400)
+        drill = Cluster(0, base_port=8400, omits_stopped_nodes=True)
         drill.archives = original.archives
         try:
-            for number, node in original.nodes.items():
+            for number, node in original.nodes_by_number.items():
                 shutil.copytree(node.data_directory, drill.define_node(number).data_directory)
             if not is_control:
-                drill.nodes[5].port = retired_node.port
-            for number in drill.nodes:
+                drill.nodes_by_number[5].port = retired_node.port
+            for number in drill.nodes_by_number:
                 drill.start_node(number)
-            drill.wait_until_healthy()
+            drill.wait_until_healthy(90)
             write_if_available("while-stopped", 2)
 
-            for number in original.nodes:
+            for number in original.nodes_by_number:
                 original.start_node(number)
-            original.wait_until_healthy()
+            original.wait_until_healthy(90)
             time.sleep(5)
             write_if_available("after-restart", 50)
             drill_count = len(values) - 10 - len(find_bad_reads(drill.create_client(), values))
@@ -67,4 +67,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(lost)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

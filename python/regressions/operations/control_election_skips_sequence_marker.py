@@ -19,7 +19,9 @@ from _archive_proxy import (
     list_leader_numbers,
     restart_archive,
 )
-from _cluster import find_bad_reads, run_reproduction, start_cluster, write_groups
+
+from harness import run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -59,4 +61,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return is_moved or bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -20,7 +20,9 @@ from _archive_proxy import (
     list_leader_numbers,
     restart_behind_proxy,
 )
-from _cluster import run_reproduction, start_cluster, write_groups
+
+from harness import run_main, start_cluster
+from harness.values import write_groups
 
 MOVE_TIMEOUT_S = int(os.environ.get("MOVE_TIMEOUT_S", "30"))
 
@@ -28,7 +30,7 @@ MOVE_TIMEOUT_S = int(os.environ.get("MOVE_TIMEOUT_S", "30"))
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1) as cluster:
         proxies = {}
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             proxies[number] = ArchiveProxy(node.port + PROXY_PORT_OFFSET, cluster.archives[0].port)
             restart_behind_proxy(cluster, number)
         for _ in range(8):
@@ -40,9 +42,11 @@ def reproduce_bug(is_control: bool) -> bool:
         else:
             raise RuntimeError(f"one node leads both shards: {leaders=}")
         write_groups(cluster.create_client(), "user", 2, 5_000)
-        cluster.check_command("move", "user-0/group", "archive")
+        cluster.run_checked_command("move", "user-0/group", "archive")
 
-        blocked_number = min(set(cluster.nodes) - set(leaders)) if is_control else control_leader
+        blocked_number = (
+            min(set(cluster.nodes_by_number) - set(leaders)) if is_control else control_leader
+        )
         proxies[blocked_number].is_blocked = True
         is_moved, start_time = False, time.monotonic()
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -50,7 +54,7 @@ def reproduce_bug(is_control: bool) -> bool:
             is_moved = cluster.run_command(*arguments, timeout_s=MOVE_TIMEOUT_S).returncode == 0
         print(f"{blocked_number=}, duration_s={time.monotonic() - start_time:.1f}")
         print(f"leaders before: {leaders}, after: {list_leader_numbers(cluster)}")
-        status = cluster.get_status()
+        status = cluster.try_get_status()
         print(f"healthy={status['healthy']}, warnings={str(status['warnings'])[:1200]}")
         print("expected: is_moved=True")
         print(f"actual:   {is_moved=}")
@@ -58,4 +62,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_reproduction(reproduce_bug, __doc__)
+    run_main(reproduce_bug)

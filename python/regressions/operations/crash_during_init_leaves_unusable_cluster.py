@@ -16,7 +16,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from _cluster import Cluster, poll_until, run_reproduction
+from harness import Cluster, poll_until, run_main
 
 ATTEMPT_COUNT = 10
 
@@ -25,15 +25,19 @@ def can_initialize_cluster(cluster: Cluster, is_control: bool) -> bool:
     cluster.add_archive()
     for number in range(1, 6):
         cluster.define_node(number)
-    for number in cluster.nodes:
+    for number in cluster.nodes_by_number:
         cluster.start_node(number)
     with ThreadPoolExecutor(1) as pool:
-        first_init = pool.submit(cluster.run_command, "init", numbers=list(cluster.nodes))
+        first_init = pool.submit(
+            cluster.run_command,
+            "init",
+            endpoints=cluster.format_endpoints(list(cluster.nodes_by_number)),
+        )
         member_numbers: list[int] = []
         while not member_numbers and not first_init.done():
             member_numbers = [
                 number
-                for number, node in cluster.nodes.items()
+                for number, node in cluster.nodes_by_number.items()
                 if "starting node=" in node.read_log()
             ]
         if is_control:
@@ -42,7 +46,7 @@ def can_initialize_cluster(cluster: Cluster, is_control: bool) -> bool:
         for number in member_numbers[:1]:
             cluster.start_node(number)
     second_init = cluster.run_command("init")
-    if poll_until(lambda: cluster.get_status().get("healthy"), 30):
+    if poll_until(lambda: cluster.is_healthy(), 30):
         return True
     print(f"first init:  {first_init.result().stderr.strip()}")
     print(f"second init: {second_init.stderr.strip()}")
@@ -54,7 +58,7 @@ def reproduce_bug(is_control: bool) -> bool:
     print("expected: the cluster is healthy within 30 s after the second init")
     for _ in range(ATTEMPT_COUNT):
         with tempfile.TemporaryDirectory() as directory:
-            cluster = Cluster(Path(directory, "cluster"))
+            cluster = Cluster(0, directory=Path(directory, "cluster"), omits_stopped_nodes=True)
             try:
                 if not can_initialize_cluster(cluster, is_control):
                     return True
@@ -64,4 +68,4 @@ def reproduce_bug(is_control: bool) -> bool:
     return False
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

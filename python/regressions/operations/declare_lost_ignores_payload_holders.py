@@ -10,7 +10,9 @@ Control: only two nodes are declared lost.
 
 import time
 
-from _cluster import find_bad_reads, run_reproduction, start_cluster, wait_until, write_groups
+from harness import run_main, start_cluster, wait_until
+from harness.membership import get_leader_replicas
+from harness.values import find_bad_reads, write_groups
 
 CONFIG = '[cluster]\nfailure_timeout = "3s"\nmax_moves_per_node = 0\n[archive]\ndurable = false\n'
 HOLDER_NUMBERS = [1, 2, 3]
@@ -20,15 +22,15 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, CONFIG, shard_count=1) as cluster:
         cluster.config_path.write_text(CONFIG + '[nvme]\ncapacity = "4 MiB"\n')
         for number in range(4, 9):
-            cluster.define_node(number).stop_process()
+            cluster.define_node(number).stop()
             cluster.start_node(number)
-            cluster.wait_until_healthy()
+            cluster.wait_until_healthy(90)
         cluster.wait_until_settled()
         values = write_groups(cluster.create_client(), "user", 32, 1 << 20)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
 
         def is_replaced(number: int) -> bool:
-            leaders = cluster.get_leader_replicas().values()
+            leaders = get_leader_replicas(cluster).values()
             return len(leaders) == 2 and all(
                 number not in leader["voter_numbers"] and leader["active_voter_count"] == 5
                 for leader in leaders
@@ -37,7 +39,7 @@ def reproduce_bug(is_control: bool) -> bool:
         for number in HOLDER_NUMBERS:
             cluster.stop_nodes([number])
             wait_until(lambda: is_replaced(number), 60, f"node-{number} is no voter")
-        status = cluster.get_status()
+        status = cluster.try_get_status()
         print(f"healthy: {status['healthy']}", *status["problems"], *status["warnings"], sep="\n")
         for number in HOLDER_NUMBERS[: 2 if is_control else 3]:
             result = cluster.run_command("node", "declare-lost", f"node-{number}")
@@ -52,9 +54,9 @@ def reproduce_bug(is_control: bool) -> bool:
             f"unreadable values: expected 0, actual {len(failures)} of {len(values)}",
             *list(failures.values())[:1],
         )
-        print("node-3:", cluster.nodes[3].read_log().splitlines()[-1])
+        print("node-3:", cluster.nodes_by_number[3].read_log().splitlines()[-1])
         return bool(failures)
 
 
 if __name__ == "__main__":
-    run_reproduction(reproduce_bug, __doc__)
+    run_main(reproduce_bug)

@@ -20,14 +20,9 @@ before `cluster.failure_timeout`; for `empty`, one disk is empty.
 import sys
 import time
 
-from _cluster import (
-    find_bad_reads,
-    poll_until,
-    run_reproduction,
-    start_cluster,
-    wait_until,
-    write_groups,
-)
+from harness import poll_until, run_main, start_cluster, wait_until
+from harness.membership import get_leader_replicas
+from harness.values import find_bad_reads, write_groups
 
 VARIANT = "sequential"
 if "--variant" in sys.argv:
@@ -45,8 +40,10 @@ def reproduce_bug(is_control: bool) -> bool:
             time.sleep(0.2)
 
         if VARIANT != "empty":
-            control_voters = cluster.get_leader_replicas()[0]["voter_numbers"]
-            down_numbers = [number for number in cluster.nodes if number not in control_voters]
+            control_voters = get_leader_replicas(cluster)[0]["voter_numbers"]
+            down_numbers = [
+                number for number in cluster.nodes_by_number if number not in control_voters
+            ]
             cluster.stop_nodes(down_numbers)
             if VARIANT == "timeout" and not is_control:
                 wait_until(
@@ -60,7 +57,7 @@ def reproduce_bug(is_control: bool) -> bool:
             down_numbers = [3]
             cluster.stop_nodes()
             for number in [1] if is_control else [1, 2]:
-                cluster.nodes[number].erase_directory()
+                cluster.nodes_by_number[number].erase_directory()
             for number in [4, 5, 1, 2]:
                 cluster.start_node(number)
             time.sleep(5)
@@ -80,8 +77,10 @@ def reproduce_bug(is_control: bool) -> bool:
             time.sleep(2)
         if refused_count == 0:
             cluster.start_node(down_numbers[-1])
-        poll_until(lambda: cluster.get_status().get("health", "unavailable") != "unavailable", 20)
-        last_node = cluster.nodes[down_numbers[-1]]
+        poll_until(
+            lambda: cluster.try_get_status().get("health", "unavailable") != "unavailable", 20
+        )
+        last_node = cluster.nodes_by_number[down_numbers[-1]]
         if not last_node.is_running():
             print(f"{last_node.name} with its intact disk: {last_node.read_log().splitlines()[-1]}")
 
@@ -102,4 +101,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -23,13 +23,15 @@ from _archive_proxy import (
     restart_archive,
     restart_behind_proxy,
 )
-from _cluster import find_bad_reads, run_reproduction, start_cluster, write_groups
+
+from harness import run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, '[nvme]\ncapacity = "128 MiB"\n', shard_count=1) as cluster:
         proxies = {}
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             proxies[number] = ArchiveProxy(node.port + PROXY_PORT_OFFSET, cluster.archives[0].port)
             restart_behind_proxy(cluster, number)
         for _ in range(8):
@@ -42,11 +44,11 @@ def reproduce_bug(is_control: bool) -> bool:
             raise RuntimeError(f"one node leads both shards: {leaders=}")
         client = cluster.create_client()
         write_groups(client, "first", 1, 5_000)
-        cluster.check_command("move", "first-0/group", "archive")
+        cluster.run_checked_command("move", "first-0/group", "archive")
 
         proxies[control_leader].is_blocked = not is_control
         real_directory = cluster.archives[0].data_directory
-        cluster.archives[0].stop_process()
+        cluster.archives[0].stop()
         copy_directory = shutil.copytree(real_directory, cluster.directory / "copy")
         restart_archive(cluster, real_directory)
         for index in range(200):
@@ -67,4 +69,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return is_moved or bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -12,7 +12,9 @@ before the next one starts.
 
 import time
 
-from _cluster import poll_until, run_reproduction, start_cluster, write_groups
+from harness import poll_until, run_main, start_cluster
+from harness.membership import get_leader_replicas
+from harness.values import write_groups
 
 DRAIN_TIMEOUT_S = 75
 
@@ -44,7 +46,7 @@ def reproduce_bug(is_control: bool) -> bool:
         is_drained = poll_until(lambda: not list_undrained_nodes(), DRAIN_TIMEOUT_S, 1)
         print(f"expected: {names} are drained within {DRAIN_TIMEOUT_S} s")
         print(f"actual:   not drained: {list_undrained_nodes()}")
-        for shard_id, leader in cluster.get_leader_replicas().items():
+        for shard_id, leader in get_leader_replicas(cluster).items():
             if min(leader["voter_numbers"]) <= 5:
                 print(
                     f"shard {shard_id}: voters {leader['voter_numbers']}, "
@@ -53,4 +55,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return not is_drained
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -12,7 +12,8 @@ Expected: the command ends, with or without an error, or `status` warns of the n
 
 import subprocess
 
-from _cluster import run_reproduction, start_cluster, write_groups
+from harness import run_main, start_cluster
+from harness.values import write_groups
 
 DRAIN_TIMEOUT_S = 45
 
@@ -20,7 +21,7 @@ DRAIN_TIMEOUT_S = 45
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(6, '[cluster]\nfailure_timeout = "5s"\n') as cluster:
         write_groups(cluster.create_client(), "user", 50, 300_000)
-        cluster.check_command("node", "drain", "node-6", "--no-wait")
+        cluster.run_checked_command("node", "drain", "node-6", "--no-wait")
         if not is_control:
             cluster.stop_nodes([6])
         print(f"expected: node drain ends within {DRAIN_TIMEOUT_S} s, or status has a condition")
@@ -36,4 +37,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return False
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

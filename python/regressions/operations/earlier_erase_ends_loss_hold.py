@@ -11,14 +11,9 @@ With `--control`, there is no `tiermem erase`.
 
 from xml.etree import ElementTree
 
-from _cluster import (
-    poll_until,
-    run_reproduction,
-    send_http_request,
-    start_cluster,
-    wait_until,
-    write_groups,
-)
+from harness import poll_until, run_main, start_cluster, wait_until
+from harness.http_client import send_http_request
+from harness.values import write_groups
 
 OBSERVATION_S = 40
 # No backup pins the packs of deleted groups, so only the hold keeps them.
@@ -37,19 +32,19 @@ def reproduce_bug(is_control: bool) -> bool:
         for namespace in write_groups(client, "agent", 2, 200_000):
             client.group(namespace, "group").move("archive")
         if not is_control:
-            cluster.check_command("erase")
+            cluster.run_checked_command("erase")
         cluster.stop_nodes([1, 2, 3])
         expected_names = list_pack_names(cluster)
         command = ["node", "declare-lost", "node-1", "node-2", "node-3", "--accept-data-loss"]
         wait_until(lambda: cluster.run_command(*command).returncode == 0, 60, "declare-lost")
         for number in (6, 7, 8):
             cluster.start_node(number, [4, 5])
-        cluster.wait_until_healthy()
-        cluster.check_command("rm", "agent-0/group")
+        cluster.wait_until_healthy(90)
+        cluster.run_checked_command("rm", "agent-0/group")
         poll_until(lambda: expected_names - list_pack_names(cluster), OBSERVATION_S, 1)
         deleted_names = sorted(expected_names - list_pack_names(cluster))
         print(f"expected: no deleted pack\nactual:   {deleted_names}")
         return bool(deleted_names)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

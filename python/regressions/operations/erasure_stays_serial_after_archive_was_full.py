@@ -15,7 +15,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _archive_load import list_object_files, set_archive_faults
-from _cluster import run_reproduction, start_cluster
+
+from harness import BINARY, read_decoded_bytes, run_main, start_cluster
 
 DEADLINE_S, FULL_DURATION_S, SECRET = 120, 10, b"passport-number-73519024"
 
@@ -31,12 +32,12 @@ def reproduce_bug(is_control: bool) -> bool:
             )
         )
         list(pool.map(lambda group: group.move("archive"), groups))
-        cluster.check_command("backup")
+        cluster.run_checked_command("backup")
         list(pool.map(lambda group: group.commit(deletes=["deleted"]), groups))
 
         start_time = time.monotonic()
-        command = [cluster.binary, "erase", "--max-wait", f"{DEADLINE_S}s"]
-        environment = {**os.environ, "TIERMEM_ENDPOINTS": cluster.format_endpoints()}
+        command = [BINARY, "erase", "--max-wait", f"{DEADLINE_S}s"]
+        environment = {**os.environ, "TIERMEM_ENDPOINTS": cluster.endpoints}
         erasure = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
         assert any("reads their directories" in line for line in erasure.stderr), (
             "erase did not report that step"
@@ -50,11 +51,11 @@ def reproduce_bug(is_control: bool) -> bool:
         )
         cluster.kill_servers()
         remaining_count = sum(
-            SECRET in path.read_bytes() for path in list_object_files(cluster.archives[0])
+            SECRET in read_decoded_bytes(path) for path in list_object_files(cluster.archives[0])
         )
         print("expected: 0 objects with a deleted value")
         print(f"actual:   {remaining_count}")
         return remaining_count > 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

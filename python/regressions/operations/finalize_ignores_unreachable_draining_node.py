@@ -9,7 +9,8 @@ Expected: `finalize` is refused while `node list` shows node-6 as draining and u
 `--control`, no drain is started.
 """
 
-from _cluster import run_reproduction, start_cluster, write_groups
+from harness import run_main, start_cluster
+from harness.values import write_groups
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -27,4 +28,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return result.returncode == 0 and state not in ("drained", "lost")
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

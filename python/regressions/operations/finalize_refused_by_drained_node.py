@@ -10,26 +10,28 @@ import json
 import os
 import signal
 
-from _cluster import Cluster, run_reproduction, start_cluster
+from harness import Cluster, run_main, start_cluster
 
 
 def get_active_version(cluster: Cluster) -> int:
-    result = cluster.run_command("upgrade", "status", "--json", numbers=[1])
+    result = cluster.run_command(
+        "upgrade", "status", "--json", endpoints=cluster.format_endpoints([1])
+    )
     return json.loads(result.stdout)["active_version"]
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(6) as cluster:
-        cluster.check_command("node", "drain", "node-6")
+        cluster.run_checked_command("node", "drain", "node-6")
         expected_version = get_active_version(cluster) + 1
         os.environ["TIERMEM_DEBUG_NEXT_VERSION"] = "1"
         for number in range(1, 6):
             cluster.stop_nodes([number], signal.SIGTERM)
             cluster.start_node(number)
-            cluster.wait_until_healthy()
+            cluster.wait_until_healthy(90)
         if is_control:
             cluster.stop_nodes([6])
-        result = cluster.run_command("upgrade", "finalize", numbers=[1])
+        result = cluster.run_command("upgrade", "finalize", endpoints=cluster.format_endpoints([1]))
         print(
             f"finalize: expected exit code 0, actual {result.returncode}: {(result.stdout + result.stderr).strip()}"
         )
@@ -37,4 +39,4 @@ def reproduce_bug(is_control: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_reproduction(reproduce_bug, __doc__)
+    run_main(reproduce_bug)

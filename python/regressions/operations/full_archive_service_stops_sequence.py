@@ -17,22 +17,17 @@ import signal
 import subprocess
 import time
 
-from _cluster import (
-    find_bad_reads,
-    poll_until,
-    run_reproduction,
-    send_http_request,
-    start_cluster,
-    write_groups,
-)
+from harness import poll_until, run_main, start_cluster
+from harness.http_client import send_http_request
+from harness.values import find_bad_reads, write_groups
 
 COPY_AGE_S = int(os.environ.get("COPY_AGE_S", "25"))
 
 
 def restart_archive(cluster, archive, directory) -> None:
-    archive.stop_process(signal.SIGTERM)
+    archive.stop(signal.SIGTERM)
     archive.data_directory = directory
-    cluster.start_archive(archive)
+    archive.start()
 
 
 def try_move(cluster, group: str) -> bool:
@@ -46,13 +41,13 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1, archive_count=2) as cluster:
         client, (full_archive, archive) = cluster.create_client(), cluster.archives
         values = write_groups(client, "first", 1, 5_000)
-        cluster.check_command("move", "first-0/group", "archive")
+        cluster.run_checked_command("move", "first-0/group", "archive")
         if not is_control:
             send_http_request(full_archive.port, "/_tiermem/faults", "PUT", b'{"full": true}')
         real_directory, copy_directory = archive.data_directory, cluster.directory / "copy"
-        archive.stop_process(signal.SIGTERM)
+        archive.stop(signal.SIGTERM)
         shutil.copytree(real_directory, copy_directory)
-        cluster.start_archive(archive)
+        archive.start()
         values |= write_groups(client, "second", 1, 5_000)
         if poll_until(lambda: try_move(cluster, "second-0/group"), 10) != is_control:
             print("expected: the second move succeeds only if both services take markers")
@@ -71,4 +66,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return is_moved or bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -13,9 +13,8 @@ Expected: `set_ttl` and `set_target` succeed for a group in any shard of the nam
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_reproduction, start_cluster, wait_until
-
 import tiermem
+from harness import run_main, start_cluster, wait_until
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -55,4 +54,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return failure_count > 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

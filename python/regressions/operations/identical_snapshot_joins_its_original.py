@@ -11,14 +11,14 @@ Expected: the original refuses the node, whose log names the option. With `--con
 import shutil
 import signal
 
-from _cluster import poll_until, run_reproduction, start_cluster
+from harness import poll_until, run_main, start_cluster
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(shard_count=1) as cluster:
         cluster.wait_until_settled(stable_s=2)
         cluster.stop_nodes([5], signal.SIGTERM)
-        node = cluster.nodes[5]
+        node = cluster.nodes_by_number[5]
         if is_control:
             node.data_directory = shutil.copytree(node.data_directory, cluster.directory / "copy")
         expected_option = f"--moved-from {node.endpoint}"
@@ -26,7 +26,7 @@ def reproduce_bug(is_control: bool) -> bool:
         cluster.start_node(5)
 
         def has_new_endpoint() -> bool:
-            members = cluster.get_status([1])["nodes"]
+            members = cluster.get_status(cluster.format_endpoints([1]))["nodes"]
             return any(member["endpoint"] == node.endpoint for member in members)
 
         is_admitted = poll_until(has_new_endpoint, 10)
@@ -36,4 +36,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return is_admitted or not names_option
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -9,27 +9,26 @@ Expected: the client reads its value. With `--control`, nodes 1 and 2 also resta
 import shutil
 import signal
 
-from _cluster import run_reproduction, start_cluster, wait_until
-
 import tiermem
+from harness import run_main, start_cluster, wait_until
 
 
 def restart_first_nodes(cluster) -> None:
     for number in (1, 2):
         cluster.stop_nodes([number], signal.SIGTERM)
         cluster.start_node(number)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(shard_count=1) as cluster:
         cluster.wait_until_settled(stable_s=2)
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             new_directory = cluster.directory / f"moved-{number}"
             node.data_directory = shutil.copytree(node.data_directory, new_directory)
             cluster.start_node(number)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
         arguments = ("archive", "take-ownership")
         wait_until(lambda: cluster.run_command(*arguments).returncode == 0, 30, "take-ownership")
         if is_control:
@@ -40,7 +39,7 @@ def reproduce_bug(is_control: bool) -> bool:
 
         cluster.stop_nodes([3, 4, 5], signal.SIGTERM)
         for number in (3, 4, 5):
-            cluster.nodes[number].move_to_port(cluster.nodes[number].port + 100)
+            cluster.nodes_by_number[number].move_to_port(cluster.nodes_by_number[number].port + 100)
         for number in (3, 4, 5):
             cluster.start_node(number)
         cluster.wait_until_settled(stable_s=2)
@@ -54,4 +53,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return True
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

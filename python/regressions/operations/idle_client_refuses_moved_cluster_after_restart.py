@@ -7,9 +7,8 @@ Expected: the client reads its value. With `--control`, the nodes do not restart
 
 import signal
 
-from _cluster import run_reproduction, start_cluster
-
 import tiermem
+from harness import run_main, start_cluster
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -18,16 +17,16 @@ def reproduce_bug(is_control: bool) -> bool:
         group.commit({"value": b"original"})
         cluster.wait_until_settled(stable_s=2)
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        ports = [node.port for node in cluster.nodes.values()]
-        for node, port in zip(cluster.nodes.values(), ports[1:] + ports[:1], strict=True):
+        ports = [node.port for node in cluster.nodes]
+        for node, port in zip(cluster.nodes, ports[1:] + ports[:1], strict=True):
             node.port = port
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
-        cluster.wait_until_healthy()
-        for number in [] if is_control else cluster.nodes:
+        cluster.wait_until_healthy(90)
+        for number in [] if is_control else cluster.nodes_by_number:
             cluster.stop_nodes([number], signal.SIGTERM)
             cluster.start_node(number)
-            cluster.wait_until_healthy()
+            cluster.wait_until_healthy(90)
         cluster.create_client().group("app", "chat").commit({"value": b"moved"})
         for _ in range(2):
             try:
@@ -37,4 +36,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return True
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -15,23 +15,24 @@ Expected: after one more tenant change, `tiermem backup` succeeds within its def
 import signal
 import time
 
-from _cluster import poll_until, run_reproduction, start_cluster, write_groups
+from harness import poll_until, run_main, start_cluster
+from harness.values import write_groups
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5) as cluster:
         write_groups(cluster.create_client(), "user", 10, 100)
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
         for index in range(2 if is_control else 60):
-            cluster.check_command("tenant", "create", f"tenant-{index}")
-            cluster.check_command("backup")
+            cluster.run_checked_command("tenant", "create", f"tenant-{index}")
+            cluster.run_checked_command("backup")
         cluster.run_command("erase", "user-0", "--recursive", "--max-wait", "5s")
         time.sleep(20)
 
-        cluster.check_command("tenant", "create", "last-tenant")
+        cluster.run_checked_command("tenant", "create", "last-tenant")
         start_time, result = time.monotonic(), cluster.run_command("backup")
         print("expected: tiermem backup exits with 0")
         print(f"actual:   exit code {result.returncode} {result.stderr.strip()}")
@@ -41,4 +42,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return result.returncode != 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -13,31 +13,22 @@ import re
 import signal
 import subprocess
 import time
-import urllib.request
 
-from _cluster import (
-    HTTP_OPENER,
-    find_bad_reads,
-    run_reproduction,
-    send_http_request,
-    start_cluster,
-    write_groups,
-)
+from harness import run_main, start_cluster
+from harness.http_client import send_http_request
+from harness.values import find_bad_reads, write_groups
 
 
 def copy_objects(source, target) -> None:
     for key in re.findall(
         "<Key>(.*?)</Key>", send_http_request(source.port, "/tiermem?list-type=2")[1]
     ):
-        body = HTTP_OPENER.open(f"http://{source.endpoint}/tiermem/{key}").read()
-        HTTP_OPENER.open(
-            urllib.request.Request(f"http://{target.endpoint}/tiermem/{key}", body, method="PUT")
-        )
+        target.fetch_path(f"/tiermem/{key}", "PUT", source.fetch_path(f"/tiermem/{key}"))
 
 
 def check_cluster(cluster, values, description: str) -> bool:
-    stopped_nodes = [node for node in cluster.nodes.values() if not node.is_running()]
-    failure_count = len(find_bad_reads(cluster.create_client(cluster.nodes, 3), values))
+    stopped_nodes = [node for node in cluster.nodes if not node.is_running()]
+    failure_count = len(find_bad_reads(cluster.create_client(cluster.nodes_by_number, 3), values))
     print(
         f"{description}: expected 0 stopped nodes and 0 failed reads, actual {len(stopped_nodes)} and {failure_count}"
     )
@@ -49,23 +40,23 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1, archive_count=2) as cluster:
         values = write_groups(cluster.create_client(), "user", 6, 5_000)
         for namespace in values:
-            cluster.check_command("move", f"{namespace}/group", "archive")
-        cluster.check_command("backup")
+            cluster.run_checked_command("move", f"{namespace}/group", "archive")
+        cluster.run_checked_command("backup")
         cluster.stop_nodes(signal_number=signal.SIGTERM)
         sources = list(cluster.archives)
         for source in sources:
             if is_control or source is sources[0]:
                 cluster.add_archive()
             copy_objects(source, cluster.archives[-1])
-            source.stop_process()
+            source.stop()
         del cluster.archives[:2]
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
         time.sleep(8)
         has_bug = check_cluster(cluster, values, "restart")
 
         cluster.stop_nodes()
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             node.erase_directory()
             cluster.start_node(number)
         try:
@@ -76,4 +67,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return check_cluster(cluster, values, "restore") or has_bug
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -13,7 +13,8 @@ With `--control`, the nodes restart on their original directories, with an equal
 import shutil
 import signal
 
-from _cluster import find_bad_reads, poll_until, run_reproduction, start_cluster, write_groups
+from harness import poll_until, run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 
 def try_command(cluster, *arguments: str) -> bool:
@@ -26,19 +27,19 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1) as cluster:
         client, archive = cluster.create_client(timeout_s=3), cluster.archives[0]
         write_groups(client, "large", 1, 3_000_000)
-        cluster.check_command("move", "large-0/group", "archive")
+        cluster.run_checked_command("move", "large-0/group", "archive")
         values = write_groups(client, "user", 1, 5_000)
-        archive.stop_process(signal.SIGTERM)
+        archive.stop(signal.SIGTERM)
         cluster.config_path.write_text('[archive.emulator]\ncapacity = "2 MB"\n')
-        cluster.start_archive(archive)
+        archive.start()
 
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             if not is_control:
                 new_directory = cluster.directory / f"moved-{number}"
                 node.data_directory = shutil.copytree(node.data_directory, new_directory)
             cluster.start_node(number)
-        cluster.check_command("rm", "large-0", "--recursive")
+        cluster.run_checked_command("rm", "large-0", "--recursive")
 
         has_ownership = poll_until(lambda: try_command(cluster, "archive", "take-ownership"), 15, 5)
         failed_reads = list(find_bad_reads(client, values))
@@ -49,4 +50,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return not (has_ownership and is_erased) or bool(failed_reads)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

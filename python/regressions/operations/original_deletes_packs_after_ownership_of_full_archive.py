@@ -14,14 +14,9 @@ import shutil
 import signal
 
 from _archive_proxy import restart_archive
-from _cluster import (
-    Cluster,
-    find_bad_reads,
-    poll_until,
-    run_reproduction,
-    start_cluster,
-    write_groups,
-)
+
+from harness import Cluster, poll_until, run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 # Without backups, no retention delays the deletion of a pack.
 CONFIG = "[backup]\nenabled = false\n"
@@ -38,18 +33,24 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, CONFIG, shard_count=1) as original:
         client = original.create_client()
         values = write_groups(client, "user", 1, 5_000)
-        original.check_command("move", "user-0/group", "archive")
+        original.run_checked_command("move", "user-0/group", "archive")
         client.group("user-0", "group").set_ttl(25)
         original.stop_nodes(signal_number=signal.SIGTERM)
         if not is_control:
             exhaust_archive_capacity(original)
 
-        moved = Cluster(original.directory / "moved", CONFIG, base_port=7500)
+        moved = Cluster(
+            0,
+            CONFIG,
+            base_port=7500,
+            directory=original.directory / "moved",
+            omits_stopped_nodes=True,
+        )
         moved.archives = original.archives
         try:
-            for number, node in original.nodes.items():
+            for number, node in original.nodes_by_number.items():
                 shutil.copytree(node.data_directory, moved.define_node(number).data_directory)
-            for number in moved.nodes:
+            for number in moved.nodes_by_number:
                 moved.start_node(number)
             arguments = ("archive", "take-ownership")
             if not poll_until(lambda: moved.run_command(*arguments).returncode == 0, 15, 1):
@@ -61,7 +62,7 @@ def reproduce_bug(is_control: bool) -> bool:
             if failures := find_bad_reads(client, values):
                 raise RuntimeError(f"before the start of the original: {failures=}")
 
-            for number in original.nodes:
+            for number in original.nodes_by_number:
                 original.start_node(number)
             poll_until(lambda: find_bad_reads(client, values), 70, 2)
             for name, cluster in [("original", original), ("moved", moved)]:
@@ -75,4 +76,4 @@ def reproduce_bug(is_control: bool) -> bool:
             moved.stop_nodes()
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

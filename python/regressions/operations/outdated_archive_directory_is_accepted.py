@@ -18,7 +18,9 @@ import subprocess
 import time
 
 from _archive_load import list_object_files
-from _cluster import find_bad_reads, run_reproduction, start_cluster, write_groups
+
+from harness import read_decoded_bytes, run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 
 def run_with_timeout(cluster, *arguments: str, timeout_s: float = 70) -> int | None:
@@ -32,17 +34,17 @@ def run_with_timeout(cluster, *arguments: str, timeout_s: float = 70) -> int | N
 
 def restart_archive(cluster, directory) -> None:
     archive = cluster.archives[0]
-    archive.stop_process(signal.SIGTERM)
+    archive.stop(signal.SIGTERM)
     archive.data_directory = directory
-    cluster.start_archive(archive)
+    archive.start()
 
 
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1) as cluster:
         client, archive = cluster.create_client(), cluster.archives[0]
-        cluster.check_command("backup")
+        cluster.run_checked_command("backup")
         mount_point, volume = archive.data_directory, cluster.directory / "volume"
-        archive.stop_process(signal.SIGTERM)
+        archive.stop(signal.SIGTERM)
         shutil.copytree(mount_point, volume)
         if is_control:
             shutil.rmtree(mount_point)
@@ -55,16 +57,16 @@ def reproduce_bug(is_control: bool) -> bool:
         if keeps_claim:
             # Without the splits, the copy would be younger than the 10 s that detection needs.
             time.sleep(12)
-        cluster.check_command("move", "erased-0/group", "archive")
+        cluster.run_checked_command("move", "erased-0/group", "archive")
         for boundary in [] if keeps_claim else ["x", "y", "z"]:
-            cluster.check_command("shard", "split", "--at", boundary)
+            cluster.run_checked_command("shard", "split", "--at", boundary)
             time.sleep(7)
 
         restart_archive(cluster, mount_point)
         time.sleep(8)
         run_with_timeout(cluster, "move", "kept-0/group", "archive", timeout_s=10)
         run_with_timeout(cluster, "erase", "erased-0/group", "--max-wait", "25s")
-        status = cluster.get_status()
+        status = cluster.try_get_status()
         print(
             f"without the volume: healthy={status['healthy']}, warnings={str(status['warnings'])[:600]}"
         )
@@ -73,7 +75,7 @@ def reproduce_bug(is_control: bool) -> bool:
         time.sleep(8)
         is_erased = run_with_timeout(cluster, "erase", "--max-wait", "45s") == 0
         files = list_object_files(archive) if is_erased else []
-        leak_count = sum(erased_values["erased-0"] in path.read_bytes() for path in files)
+        leak_count = sum(erased_values["erased-0"] in read_decoded_bytes(path) for path in files)
         failures = find_bad_reads(client, kept_values)
         print(f"with the volume: warnings={str(cluster.get_status()['warnings'])[:600]}")
         print("expected: failed reads {}, 0 files with the erased value")
@@ -81,4 +83,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(failures) or leak_count > 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -19,21 +19,15 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import (
-    Cluster,
-    find_bad_reads,
-    poll_until,
-    run_reproduction,
-    start_cluster,
-    write_groups,
-)
+from harness import Cluster, poll_until, run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 MAX_DURATION_S = 110
 RECOVERY_TIMEOUT_S = 40
 
 
 def are_replicas_active(cluster: Cluster) -> bool:
-    status = cluster.get_status()
+    status = cluster.try_get_status()
     replicas = [replica for node in status.get("nodes", []) for replica in node["replicas"]]
     return status.get("health", "unavailable") != "unavailable" and all(
         replica["active"] for replica in replicas
@@ -51,7 +45,9 @@ def reproduce_bug(is_control: bool) -> bool:
             moved_numbers = [1, *random.sample([2, 3, 4, 5], random.choice([2, 3]))]
             cluster.stop_nodes(moved_numbers, signal.SIGTERM)
             for number in [] if is_control else moved_numbers:
-                cluster.nodes[number].move_to_port(cluster.nodes[number].port + 100)
+                cluster.nodes_by_number[number].move_to_port(
+                    cluster.nodes_by_number[number].port + 100
+                )
             with ThreadPoolExecutor(5) as pool:
                 list(pool.map(cluster.start_node, moved_numbers))
             if not poll_until(lambda: are_replicas_active(cluster), RECOVERY_TIMEOUT_S):
@@ -63,7 +59,7 @@ def reproduce_bug(is_control: bool) -> bool:
 
         failure_count = len(find_bad_reads(cluster.create_client(timeout_s=2), values))
         refusal_count = sum(
-            "refusing a node of another copy" in node.read_log() for node in cluster.nodes.values()
+            "refusing a node of another copy" in node.read_log() for node in cluster.nodes
         )
         print(
             f"actual:   attempt {attempt_count} moved the nodes {moved_numbers}; {failure_count} of 20 reads fail"
@@ -76,7 +72,7 @@ def reproduce_bug(is_control: bool) -> bool:
             f"take-ownership: exit code {cluster.run_command('archive', 'take-ownership', '--timeout', '3s').returncode}"
         )
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
         print(
             f"recovered after a restart of all nodes: {poll_until(lambda: are_replicas_active(cluster), 15)}"
@@ -84,4 +80,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return True
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -9,7 +9,8 @@ Expected: all groups are readable. With `--control`, the second service gets SIG
 
 import signal
 
-from _cluster import find_bad_reads, run_reproduction, start_cluster, write_groups
+from harness import run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -20,9 +21,9 @@ def reproduce_bug(is_control: bool) -> bool:
             client.group(namespace, "group").move("archive")
         added_archive = cluster.add_archive()
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
         added_archive.process.send_signal(signal.SIGKILL if is_control else signal.SIGSTOP)
         failures = find_bad_reads(client, values)
         print("expected: 0 failed reads")
@@ -30,4 +31,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

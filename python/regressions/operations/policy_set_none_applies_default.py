@@ -13,7 +13,7 @@ operator runs `policy reset` for the keys.
 
 import json
 
-from _cluster import run_reproduction, start_cluster
+from harness import run_main, start_cluster
 
 CONFIG = '[archive]\ndurable = false\n[policy]\nrecall_window = "365d"\n'
 KEYS = ["archive.durable", "policy.recall_window"]
@@ -23,7 +23,7 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, CONFIG) as cluster:
         arguments = ["reset", *KEYS] if is_control else ["set", *(f"{key}=none" for key in KEYS)]
         exit_code = cluster.run_command("policy", *arguments).returncode
-        policy = json.loads(cluster.check_command("policy", "show", "--json"))
+        policy = json.loads(cluster.run_checked_command("policy", "show", "--json"))
         expected, actual = (
             {key: policy[source][key] for key in KEYS} for source in ["file_values", "values"]
         )
@@ -32,4 +32,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return actual != expected
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

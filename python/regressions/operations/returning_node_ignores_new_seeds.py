@@ -14,7 +14,8 @@ node-5 is not replaced.
 import signal
 import time
 
-from _cluster import poll_until, run_reproduction, start_cluster, write_groups
+from harness import poll_until, run_main, start_cluster
+from harness.values import write_groups
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -26,16 +27,22 @@ def reproduce_bug(is_control: bool) -> bool:
         time.sleep(8)
         cluster.wait_until_settled()
         for number in range(1, 5 if is_control else 6):
-            cluster.check_command("node", "drain", f"node-{number}")
+            cluster.run_checked_command("node", "drain", f"node-{number}")
             cluster.stop_nodes([number], signal.SIGTERM)
-            cluster.check_command("node", "declare-lost", f"node-{number}")
+            cluster.run_checked_command("node", "declare-lost", f"node-{number}")
 
         cluster.start_node(6, [7, 8, 9])
-        has_rejoined = poll_until(lambda: cluster.get_status([7])["nodes"][5]["state"] == "up", 30)
-        is_running, health = cluster.nodes[6].is_running(), cluster.get_status([7])["health"]
+        has_rejoined = poll_until(
+            lambda: cluster.get_status(cluster.format_endpoints([7]))["nodes"][5]["state"] == "up",
+            30,
+        )
+        is_running, health = (
+            cluster.nodes_by_number[6].is_running(),
+            cluster.get_status(cluster.format_endpoints([7]))["health"],
+        )
         print("expected: node-6 rejoins within 30 s, or it exits, or status has a condition")
         print(f"actual:   has_rejoined={has_rejoined}, is_running={is_running}, health={health}")
         return not has_rejoined and is_running and health == "healthy"
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -21,7 +21,10 @@ from contextlib import closing
 from http.client import HTTPConnection
 
 from _archive_load import set_archive_faults
-from _cluster import poll_until, run_reproduction, send_http_request, start_cluster, write_groups
+
+from harness import poll_until, run_main, start_cluster
+from harness.http_client import send_http_request
+from harness.values import write_groups
 
 ADVANCE_COUNT = int(os.environ.get("ADVANCE_COUNT", "45000"))
 THREAD_COUNT = 8
@@ -64,15 +67,15 @@ def try_command(cluster, *arguments: str) -> bool:
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1, archive_count=2) as cluster:
         write_groups(cluster.create_client(), "user", 3, 5_000)
-        cluster.check_command("move", "user-0/group", "archive")
+        cluster.run_checked_command("move", "user-0/group", "archive")
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             new_directory = cluster.directory / f"moved-{number}"
             node.data_directory = shutil.copytree(node.data_directory, new_directory)
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
-        cluster.wait_until_healthy()
-        cluster.check_command("move", "user-2/group", "archive")
+        cluster.wait_until_healthy(90)
+        cluster.run_checked_command("move", "user-2/group", "archive")
         append_markers(cluster, 10 if is_control else ADVANCE_COUNT)
 
         has_ownership = poll_until(lambda: try_command(cluster, "archive", "take-ownership"), 15)
@@ -83,4 +86,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return not (has_ownership and is_moved)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

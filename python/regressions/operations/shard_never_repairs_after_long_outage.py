@@ -11,7 +11,9 @@ Expected: the replica moves end after the outage, and the cluster becomes health
 failure. With `--control`, four of the five members lose power.
 """
 
-from _cluster import poll_until, run_reproduction, start_cluster, wait_until, write_groups
+from harness import poll_until, run_main, start_cluster, wait_until
+from harness.membership import get_leader_replicas
+from harness.values import write_groups
 
 REPAIR_TIMEOUT_S = 50
 
@@ -19,7 +21,7 @@ REPAIR_TIMEOUT_S = 50
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(10, '[cluster]\nfailure_timeout = "5s"\n') as cluster:
         write_groups(cluster.create_client(), "user", 200, 3_000)
-        leaders = cluster.get_leader_replicas()
+        leaders = get_leader_replicas(cluster)
         control_voters = set(leaders[0]["voter_numbers"])
         shard_id = min(
             leaders, key=lambda id: len(control_voters.intersection(leaders[id]["voter_numbers"]))
@@ -37,15 +39,18 @@ def reproduce_bug(is_control: bool) -> bool:
         )
         for number in outage_numbers:
             cluster.start_node(number)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
 
         def describe_shard() -> str:
             wait_until(
-                lambda: shard_id in cluster.get_leader_replicas(),
+                lambda: shard_id in get_leader_replicas(cluster),
                 10,
                 f"shard {shard_id} has a leader",
             )
-            status, leader = cluster.get_status(), cluster.get_leader_replicas().get(shard_id, {})
+            status, leader = (
+                cluster.try_get_status(),
+                get_leader_replicas(cluster).get(shard_id, {}),
+            )
             return (
                 f"{status['health']}, {status['migrations']['replica_moves']} moving; shard {shard_id} has the voters "
                 f"{leader.get('voter_ids')}, the learners {leader.get('learner_ids')} and term {leader.get('term')}"
@@ -57,9 +62,9 @@ def reproduce_bug(is_control: bool) -> bool:
         has_settled = poll_until(cluster.is_settled, REPAIR_TIMEOUT_S, 1)
         print(f"actual:   after the outage of {outage_numbers}: {describe_shard()}")
         cluster.stop_nodes(outage_numbers[:1])
-        is_repaired = poll_until(lambda: cluster.get_status().get("healthy"), REPAIR_TIMEOUT_S, 1)
+        is_repaired = poll_until(lambda: cluster.is_healthy(), REPAIR_TIMEOUT_S, 1)
         print(f"actual:   after the failure of node-{outage_numbers[0]}: {describe_shard()}")
         return not (has_settled and is_repaired)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -21,9 +21,10 @@ from _archive_proxy import (
     list_leader_numbers,
     restart_behind_proxy,
 )
-from _cluster import Server, run_reproduction, start_cluster, write_groups
 
 import tiermem
+from harness import ArchiveService, run_main, start_cluster
+from harness.values import write_groups
 
 ADDED_LATENCY_S = float(os.environ.get("ADDED_LATENCY_S", "0.5"))
 MOVE_TIMEOUT_S = 20
@@ -49,7 +50,7 @@ class DelayingProxy(ArchiveProxy):
 def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=3) as cluster, contextlib.ExitStack() as stack:
         proxies = {}
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             proxies[number] = DelayingProxy(node.port + PROXY_PORT_OFFSET, cluster.archives[0].port)
             restart_behind_proxy(cluster, number)
         for _ in range(8):
@@ -60,9 +61,9 @@ def reproduce_bug(is_control: bool) -> bool:
             restart_behind_proxy(cluster, control_leader)
         else:
             raise RuntimeError(f"the leaders are not separate: {leaders=}")
-        empty = Server("empty", 7300, cluster.directory / "empty", cluster.directory / "empty.log")
-        cluster.start_archive(empty)
-        stack.callback(empty.stop_process)
+        empty = ArchiveService(cluster.directory, "empty", 7300)
+        empty.start()
+        stack.callback(empty.stop)
         client = cluster.create_client(timeout_s=MOVE_TIMEOUT_S)
 
         def measure_move(namespace: str) -> float | None:
@@ -91,4 +92,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return None in durations_s
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -17,7 +17,9 @@ import signal
 import time
 
 from _archive_load import set_archive_faults
-from _cluster import find_bad_reads, run_reproduction, start_cluster, write_groups
+
+from harness import run_main, start_cluster
+from harness.values import find_bad_reads, write_groups
 
 LATENCY_MS = int(os.environ.get("LATENCY_MS", "1000"))
 ARCHIVE_COUNT = int(os.environ.get("ARCHIVE_COUNT", "1"))
@@ -35,14 +37,14 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(5, shard_count=1, archive_count=ARCHIVE_COUNT) as cluster:
         client = cluster.create_client(timeout_s=3)
         values = write_groups(client, "user", 1, 5_000)
-        cluster.check_command("backup")
+        cluster.run_checked_command("backup")
         cluster.stop_nodes(signal_number=signal.SIGTERM)
-        for number, node in cluster.nodes.items():
+        for number, node in cluster.nodes_by_number.items():
             new_directory = cluster.directory / f"moved-{number}"
             node.data_directory = shutil.copytree(node.data_directory, new_directory)
-        for number in cluster.nodes:
+        for number in cluster.nodes_by_number:
             cluster.start_node(number)
-        cluster.wait_until_healthy()
+        cluster.wait_until_healthy(90)
         if not is_control:
             latency = {"min": f"{LATENCY_MS}ms", "p99": f"{LATENCY_MS + 100}ms"}
             set_archive_faults(cluster, {"latency": latency})
@@ -54,4 +56,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return not has_ownership or bool(failures)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

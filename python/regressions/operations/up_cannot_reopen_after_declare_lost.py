@@ -16,8 +16,10 @@ import signal
 import tempfile
 from pathlib import Path
 
-from _cluster import run_reproduction, wait_until
-from _launcher import check_command, run_command, run_launcher
+from _launcher import check_command, run_command
+
+from harness import run_main, wait_until
+from harness.launcher import run_launcher
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -46,4 +48,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return True
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -12,8 +12,10 @@ Expected: the reopened cluster refuses a client without a token, or `up` refuses
 import tempfile
 from pathlib import Path
 
-from _cluster import run_reproduction
-from _launcher import check_command, run_command, run_launcher
+from _launcher import check_command, run_command
+
+from harness import run_main
+from harness.launcher import run_launcher
 
 
 def reproduce_bug(is_control: bool) -> bool:
@@ -46,4 +48,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return read.returncode == 0 or creation.returncode == 0
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

@@ -19,14 +19,8 @@ import shutil
 import signal
 import time
 
-from _cluster import (
-    Cluster,
-    find_bad_reads,
-    run_reproduction,
-    start_cluster,
-    wait_until,
-    write_groups,
-)
+from harness import Cluster, run_main, start_cluster, wait_until
+from harness.values import find_bad_reads, write_groups
 
 CLIENT_COUNT = 60
 
@@ -35,7 +29,7 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(6) as original:
         write_groups(original.create_client(), "user", 20, 3_000)
         original.stop_nodes([6])
-        original.nodes[6].erase_directory()
+        original.nodes_by_number[6].erase_directory()
         wait_until(
             lambda: original.get_status()["nodes"][5]["state"] == "down",
             100,
@@ -44,16 +38,17 @@ def reproduce_bug(is_control: bool) -> bool:
         original.wait_until_settled()
 
         original.stop_nodes(signal_number=signal.SIGTERM)
-        drill = Cluster(original.directory.parent / "drill", base_port=8400)
+        drill = Cluster(0, base_port=8400, omits_stopped_nodes=True)
         drill.archives = original.archives
         try:
             for number in range(1, 6):
                 shutil.copytree(
-                    original.nodes[number].data_directory, drill.define_node(number).data_directory
+                    original.nodes_by_number[number].data_directory,
+                    drill.define_node(number).data_directory,
                 )
             for number in range(1, 6):
                 drill.start_node(number)
-            drill.wait_until_healthy()
+            drill.wait_until_healthy(90)
 
             if not is_control:
                 original.start_node(6)
@@ -61,7 +56,9 @@ def reproduce_bug(is_control: bool) -> bool:
             for number in range(1, 6):
                 original.start_node(number)
             wait_until(
-                lambda: original.get_status([1]).get("healthy"), 60, "the original is healthy"
+                lambda: original.try_get_status(original.format_endpoints([1])).get("healthy"),
+                60,
+                "the original is healthy",
             )
             if is_control:
                 original.start_node(6)
@@ -95,4 +92,4 @@ def reproduce_bug(is_control: bool) -> bool:
         return bool(lost or stale_count)
 
 
-run_reproduction(reproduce_bug, __doc__)
+run_main(reproduce_bug)

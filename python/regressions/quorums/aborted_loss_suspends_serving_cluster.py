@@ -19,7 +19,10 @@ import os
 import subprocess
 import time
 
-from _cluster import BINARY, Cluster, count_values, run_checked, run_main, write_value
+from harness import BINARY, Cluster, run_checked, run_main
+from harness.disks import create_ext4
+from harness.network import partition_nodes, remove_partitions
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
@@ -32,7 +35,7 @@ def fail_acceptance(cluster, coordinator, participant, named_nodes):
     try:
         declaration = subprocess.Popen(command)
         time.sleep(7)
-        cluster.partition([coordinator], [participant])
+        partition_nodes([coordinator], [participant])
         reply_rule = ["-p", "tcp", "--sport", participant.port + 1, "-j", "DROP"]
         run_checked("iptables", "-A", "OUTPUT", *reply_rule)
     finally:
@@ -40,13 +43,13 @@ def fail_acceptance(cluster, coordinator, participant, named_nodes):
     time.sleep(1)
     participant.stop()
     assert declaration.wait() != 0, "the command has succeeded"
-    cluster.remove_partitions()
+    remove_partitions()
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         coordinator, participant, *named_nodes = cluster.nodes
-        participant.create_ext4(512)
+        create_ext4(participant, 512)
         cluster.start(shard_count=1)
         time.sleep(2)
         for node in named_nodes:

@@ -12,16 +12,18 @@ With --control, no clone is restored.
 
 import time
 
-from _cluster import Cluster, join_endpoints, run_main, write_value
+from harness import Cluster, join_endpoints, run_main
+from harness.membership import get_voters
+from harness.values import write_value
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "chat", b"value")
         cluster.run_checked_command("move", "bela/chat", "archive")
         # The next control leader replaces the claim.
-        voters = cluster.get_voters()[0]
+        voters = get_voters(cluster)[0]
         survivors, lost_nodes = voters[:2], voters[2:]
         for node in survivors:
             node.stop()
@@ -43,7 +45,7 @@ def main(is_control):
         for _ in lost_nodes:
             cluster.add_node().start(survivors)
         time.sleep(15)
-        print(f"healthy={cluster.wait_until_healthy(20)}")
+        print(f"healthy={cluster.poll_until_healthy(20)}")
         print(cluster.run_command("archive", "claims").stdout)
         result = cluster.run_command("backup", "--max-wait", "8s")
         print(f"expected: exit code 0\nactual:   {result.returncode} {result.stderr.strip()}")

@@ -21,7 +21,8 @@ import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, count_values, run_checked, run_main, write_value
+from harness import Cluster, run_checked, run_main
+from harness.values import count_values, write_value
 
 DELAY_S = 1.3
 GROUPS = [f"group-{index}" for index in range(10)]
@@ -52,7 +53,7 @@ def start_packet_delay(port):
 
 
 def main(is_control):
-    with Cluster(5, "cluster.max_moves_per_node = 0") as cluster:
+    with Cluster(5, "cluster.max_moves_per_node = 0", omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         old_nodes = list(cluster.nodes)
         assert all(write_value(cluster.endpoints, "bela", group, b"saved") for group in GROUPS)
@@ -61,7 +62,7 @@ def main(is_control):
             cluster.run_checked_command("node", "drain", node.name)
         new_nodes = [cluster.join_node() for _ in old_nodes]
         time.sleep(3)
-        assert cluster.wait_until_healthy(60), "the cluster is not healthy after the joins"
+        assert cluster.poll_until_healthy(60), "the cluster is not healthy after the joins"
         lost_node.destroy()
         cluster.excluded_nodes.append(slow_node)
         start_packet_delay(slow_node.port + 1)
@@ -82,14 +83,14 @@ def main(is_control):
         print(f"declare-lost: exit code {result.returncode} by {duration_s:.1f} s {result.stderr}")
         run_checked("iptables", "-F", "INPUT")
         time.sleep(3)
-        cluster.wait_until_healthy(20)
+        cluster.poll_until_healthy(20)
         values = count_values(new_nodes[0].endpoint, "bela", GROUPS)
         expected = {b"saved": len(GROUPS)}
         print(f"expected: exit code 0, {expected}")
         print(f"actual:   exit code {result.returncode}, {values}")
         replica_counts = {
             node["name"]: sum(replica["applied_index"] > 0 for replica in node["replicas"])
-            for node in cluster.get_status()["nodes"]
+            for node in cluster.list_node_statuses()
         }
         print(f"replicas with state: {replica_counts}")
         cluster.print_problems()

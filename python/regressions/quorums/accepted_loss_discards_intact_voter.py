@@ -16,17 +16,19 @@ With --control, the new voter of the child is not drained. The command then refu
 
 import time
 
-from _cluster import Cluster, count_values, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 GROUPS = [f"z-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(7) as cluster:
+    with Cluster(7, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"old")
-        first_voters = sorted(cluster.get_voters()[1], key=lambda node: node.index)
+        first_voters = sorted(get_voters(cluster)[1], key=lambda node: node.index)
         lagging_nodes = first_voters[:2]
         time.sleep(1)
         for node in lagging_nodes:
@@ -35,7 +37,7 @@ def main(is_control):
         time.sleep(1)
         cluster.run_checked_command("node", "drain", first_voters[-1].name, "--no-wait")
         time.sleep(4)
-        voters = cluster.get_voters()
+        voters = get_voters(cluster)
         lost_nodes = [node for node in voters[1] if node not in lagging_nodes]
         (child_voter,) = set(voters[2]) - set(voters[1])
         for group in GROUPS:
@@ -63,9 +65,9 @@ def main(is_control):
             cluster.run_checked_command(*arguments)
         for _ in lost_nodes:
             cluster.add_node().start(lagging_nodes)
-        is_healthy = cluster.wait_until_healthy(20)
+        is_healthy = cluster.poll_until_healthy(20)
         expected = {b"new": len(GROUPS)}
-        wait_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 5)
+        poll_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 5)
         actual = count_values(cluster.endpoints, "bela", GROUPS)
         print(f"expected: {expected}\nactual:   {actual}, healthy={is_healthy}")
         return actual != expected

@@ -16,22 +16,25 @@ With --control, step 4 is left out.
 
 import time
 
-from _cluster import Cluster, count_values, join_endpoints, run_main, wait_until, write_value
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.membership import get_voters
+from harness.network import partition_nodes, remove_partitions
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(8, '[cluster]\nfailure_timeout = "3s"\n') as cluster:
+    with Cluster(8, '[cluster]\nfailure_timeout = "3s"\n', omits_stopped_nodes=True) as cluster:
 
         def wait_until_removed(nodes):
             def are_removed():
-                voters = cluster.get_voters().values()
+                voters = get_voters(cluster).values()
                 return [
                     len(members) == 5 and set(members).isdisjoint(nodes) for members in voters
                 ] == [True] * 2
 
-            assert wait_until(are_removed, 30), f"{[node.name for node in nodes]} were not replaced"
+            assert poll_until(are_removed, 30), f"{[node.name for node in nodes]} were not replaced"
             time.sleep(1)
 
         cluster.start(shard_count=1)
@@ -42,14 +45,14 @@ def main(is_control):
         )
         for node in majority_nodes:
             node.stop()
-        assert wait_until(
-            lambda: [node["state"] for node in cluster.get_status()["nodes"]].count("down") == 3, 30
+        assert poll_until(
+            lambda: [node["state"] for node in cluster.list_node_statuses()].count("down") == 3, 30
         )
         wait_until_removed(majority_nodes)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"old")
         time.sleep(1)
-        cluster.partition(stale_nodes, lost_nodes + majority_nodes)
+        partition_nodes(stale_nodes, lost_nodes + majority_nodes)
         cluster.excluded_nodes = stale_nodes
         for node in majority_nodes:
             node.start()
@@ -65,7 +68,7 @@ def main(is_control):
         def read_values():
             return count_values(join_endpoints(majority_nodes), "bela", GROUPS)
 
-        assert wait_until(lambda: read_values() == expected, 10), "the majority does not serve"
+        assert poll_until(lambda: read_values() == expected, 10), "the majority does not serve"
         if not is_control:
             arguments = [
                 "node",
@@ -76,9 +79,9 @@ def main(is_control):
             result = cluster.run_command(*arguments, endpoints=join_endpoints(stale_nodes))
             print(f"declare-lost: exit code {result.returncode} {result.stderr.strip()}")
         time.sleep(2)
-        cluster.remove_partitions()
+        remove_partitions()
         time.sleep(5)
-        is_healthy = cluster.wait_until_healthy(15)
+        is_healthy = cluster.poll_until_healthy(15)
         actual = read_values()
         print(f"expected: {expected}\nactual:   {actual}, healthy={is_healthy}")
         cluster.print_problems()

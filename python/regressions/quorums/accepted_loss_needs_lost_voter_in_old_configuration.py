@@ -14,13 +14,15 @@ With --control, the two voters stop after the drains.
 
 import time
 
-from _cluster import Cluster, count_values, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(5, '[cluster]\nfailure_timeout = "10m"\n') as cluster:
+    with Cluster(5, '[cluster]\nfailure_timeout = "10m"\n', omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"value")
@@ -28,8 +30,8 @@ def main(is_control):
         for _ in range(3):
             cluster.join_node()
         time.sleep(5)
-        assert cluster.wait_until_healthy(30)
-        voters = cluster.get_voters()[1]
+        assert cluster.poll_until_healthy(30)
+        voters = get_voters(cluster)[1]
         drained_nodes, survivors = voters[:3], voters[3:]
         successors = [node for node in cluster.nodes if node not in voters]
         for node in [] if is_control else survivors:
@@ -38,9 +40,9 @@ def main(is_control):
             cluster.run_checked_command("node", "drain", node.name, "--no-wait")
 
         def is_replaced():
-            return set(cluster.get_voters().get(1, [])) == {*survivors, *successors}
+            return set(get_voters(cluster).get(1, [])) == {*survivors, *successors}
 
-        assert wait_until(is_replaced, 40), "the drained voters were not replaced"
+        assert poll_until(is_replaced, 40), "the drained voters were not replaced"
         time.sleep(5)
         for node in survivors:
             node.stop()
@@ -55,7 +57,7 @@ def main(is_control):
         for _ in successors:
             cluster.add_node().start(survivors)
         expected = {b"value": len(GROUPS)}
-        wait_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 30)
+        poll_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 30)
         actual = count_values(cluster.endpoints, "bela", GROUPS)
         print(f"expected: {expected}\nactual:   {actual}")
         cluster.print_problems()

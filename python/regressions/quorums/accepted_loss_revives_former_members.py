@@ -19,49 +19,46 @@ With --control, the three fail one at a time, and are declared lost without --ac
 
 import time
 
-from _cluster import (
-    Cluster,
-    count_values,
-    join_endpoints,
-    read_value,
-    run_main,
-    wait_until,
-    write_value,
-)
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.membership import get_voters, wait_until_replaced
+from harness.network import partition_nodes
+from harness.values import count_values, read_value, write_value
 
 
 def main(is_control):
-    with Cluster(11, '[cluster]\nfailure_timeout = "3s"\nmax_moves_per_node = 0\n') as cluster:
+    with Cluster(
+        11, '[cluster]\nfailure_timeout = "3s"\nmax_moves_per_node = 0\n', omits_stopped_nodes=True
+    ) as cluster:
         cluster.start(shard_count=1)
         time.sleep(6)
-        voters = cluster.get_voters()[1]
+        voters = get_voters(cluster)[1]
         former_members, lost_nodes = voters[:2], voters[2:]
-        cluster.partition(
+        partition_nodes(
             former_members, [node for node in cluster.nodes if node not in former_members]
         )
         cluster.excluded_nodes = former_members
-        cluster.wait_until_replaced(former_members)
+        wait_until_replaced(cluster, former_members)
         for node in lost_nodes:
             node.destroy()
             if is_control:
-                cluster.wait_until_replaced([node])
+                wait_until_replaced(cluster, [node])
         options = [] if is_control else ["--accept-data-loss"]
         cluster.run_checked_command(
             "node", "declare-lost", *[node.name for node in lost_nodes], *options
         )
-        cluster.wait_until_replaced(lost_nodes)
+        wait_until_replaced(cluster, lost_nodes)
         assert write_value(cluster.endpoints, "bela", "trip", b"new")
 
-        current_voters = cluster.get_voters()[1]
+        current_voters = get_voters(cluster)[1]
         assert (
             sum(node.is_running() for node in cluster.nodes)
             == len(current_voters + former_members) + 1
         )
         for node in cluster.nodes:
             if node not in current_voters + former_members:
-                cluster.partition(former_members, [node], action="-D")
+                partition_nodes(former_members, [node], action="-D")
         endpoints = join_endpoints(former_members)
-        wait_until(lambda: read_value(endpoints, "bela", "trip") is None, 20)
+        poll_until(lambda: read_value(endpoints, "bela", "trip") is None, 20)
         answers = count_values(endpoints, "bela", ["trip"] * 20)
         print(f"expected: each read returns b'new' or fails\nactual:   {answers}")
         return None in answers

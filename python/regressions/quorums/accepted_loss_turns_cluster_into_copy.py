@@ -12,13 +12,12 @@ With --control, the two nodes keep running.
 
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         group = tiermem.Client(cluster.endpoints, timeout=5).group("bela", "chat")
         group.commit(puts={"state": b"value"})
@@ -40,7 +39,7 @@ def main(is_control):
         )
         for _ in lost_nodes:
             cluster.add_node().start(survivors)
-        print(f"healthy={cluster.wait_until_healthy(20)}")
+        print(f"healthy={cluster.poll_until_healthy(20)}")
         time.sleep(5)
         warnings = [
             warning for warning in cluster.get_status()["warnings"] if "copied" in str(warning)

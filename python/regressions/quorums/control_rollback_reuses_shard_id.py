@@ -17,16 +17,18 @@ With --control, the two voters stop after the first split.
 
 import time
 
-from _cluster import Cluster, count_values, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 GROUPS = [f"h-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(10) as cluster:
+    with Cluster(10, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         time.sleep(3)
-        voters = cluster.get_voters()
+        voters = get_voters(cluster)
         control_voters = sorted(voters[0], key=lambda node: node in voters[1])
         lost_nodes, survivors = control_voters[:3], control_voters[3:]
         lost_data_voter_count = len(set(lost_nodes) & set(voters[1]))
@@ -45,7 +47,7 @@ def main(is_control):
         cluster.run_checked_command(
             "node", "declare-lost", *[node.name for node in lost_nodes], "--accept-data-loss"
         )
-        is_healthy = cluster.wait_until_healthy(20)
+        is_healthy = cluster.poll_until_healthy(20)
         print(f"the data shard lost {lost_data_voter_count} voters; healthy={is_healthy}")
 
         for group in GROUPS:
@@ -56,11 +58,9 @@ def main(is_control):
         )
         time.sleep(3)
         expected = {b"value": len(GROUPS)}
-        wait_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 20)
+        poll_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 20)
         actual = count_values(cluster.endpoints, "bela", GROUPS)
-        print(
-            f"expected: {expected}\nactual:   {actual}, healthy={cluster.get_status()['healthy']}"
-        )
+        print(f"expected: {expected}\nactual:   {actual}, healthy={cluster.is_healthy()}")
         print(cluster.run_command("shard", "list").stdout)
         return actual != expected
 

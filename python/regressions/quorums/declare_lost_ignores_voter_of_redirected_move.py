@@ -15,22 +15,24 @@ With --control, the new voter is not drained.
 
 import time
 
-from _cluster import Cluster, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import write_value
 
 
 def main(is_control):
-    with Cluster(7) as cluster:
+    with Cluster(7, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
-        first_voters = sorted(cluster.get_voters()[1], key=lambda node: node.index)
+        first_voters = sorted(get_voters(cluster)[1], key=lambda node: node.index)
         lagging_nodes, drained_node = first_voters[:2], first_voters[-1]
         for node in lagging_nodes:
             node.stop()
         cluster.run_checked_command("shard", "split", "--at", "bela/m")
         time.sleep(1)
         cluster.run_checked_command("node", "drain", drained_node.name, "--no-wait")
-        assert wait_until(lambda: drained_node not in cluster.get_voters().get(2, first_voters), 30)
+        assert poll_until(lambda: drained_node not in get_voters(cluster).get(2, first_voters), 30)
         time.sleep(2)
-        current_voters = [node for node in cluster.get_voters()[2] if node not in lagging_nodes]
+        current_voters = [node for node in get_voters(cluster)[2] if node not in lagging_nodes]
         (new_voter,) = set(current_voters) - set(first_voters)
         drained_node.stop()
         assert write_value(cluster.endpoints, "bela", "z", b"value")

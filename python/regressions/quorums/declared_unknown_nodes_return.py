@@ -17,13 +17,15 @@ With --control, step 4 is left out.
 
 import time
 
-from _cluster import Cluster, count_values, join_endpoints, run_main, wait_until, write_value
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"old")
@@ -37,10 +39,10 @@ def main(is_control):
             cluster.run_checked_command("node", "drain", node.name, "--no-wait")
 
             def is_removed():
-                voters = cluster.get_voters().values()
+                voters = get_voters(cluster).values()
                 return [len(nodes) == 5 and node not in nodes for nodes in voters] == [True] * 2
 
-            assert wait_until(is_removed, 20), f"{node.name} was not replaced"
+            assert poll_until(is_removed, 20), f"{node.name} was not replaced"
         for node in retired_nodes:
             node.destroy()
         for node in unknown_nodes:
@@ -60,7 +62,7 @@ def main(is_control):
         replacements = [cluster.add_node() for _ in range(3)]
         for node in replacements:
             node.start(survivors)
-        assert cluster.wait_until_healthy(60), cluster.get_status()["problems"]
+        assert cluster.poll_until_healthy(60), cluster.list_problems()
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"new")
         endpoints = join_endpoints(survivors + replacements)

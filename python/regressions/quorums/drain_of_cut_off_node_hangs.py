@@ -13,23 +13,26 @@ With --control, the node is killed instead.
 
 import subprocess
 
-from _cluster import Cluster, run_main, wait_until
+from harness import Cluster, poll_until, run_main
+from harness.network import partition_nodes
 
 
 def main(is_control):
-    with Cluster(6, 'cluster.failure_timeout = "6s"') as cluster:
+    with Cluster(6, 'cluster.failure_timeout = "6s"', omits_stopped_nodes=True) as cluster:
         cluster.start()
         node = cluster.nodes[-1]
         cluster.excluded_nodes.append(node)
         if is_control:
             node.stop()
         else:
-            cluster.partition([node], cluster.nodes[:-1])
+            partition_nodes([node], cluster.nodes[:-1])
 
         def list_codes():
-            return [condition["code"] for condition in cluster.get_status().get("conditions", [])]
+            return [
+                condition["code"] for condition in cluster.try_get_status().get("conditions", [])
+            ]
 
-        assert wait_until(lambda: list_codes() == ["node_down"], 60), "the node was not replaced"
+        assert poll_until(lambda: list_codes() == ["node_down"], 60), "the node was not replaced"
         try:
             exit_code = cluster.run_command("node", "drain", node.name, timeout_s=40).returncode
         except subprocess.TimeoutExpired:

@@ -12,17 +12,16 @@ With --control, no fsync hangs.
 import os
 import subprocess
 
-from _blocked_fsync import SOURCE
-from _cluster import BINARY, Cluster, run_main, wait_until, write_value
+from harness import BINARY, Cluster, poll_until, run_main
+from harness.fsync_faults import prepare_fsync_fault
+from harness.membership import get_voters
+from harness.values import write_value
 
 
 def main(is_control):
-    with Cluster(6) as cluster:
+    with Cluster(6, omits_stopped_nodes=True) as cluster:
         node = cluster.nodes[-1]
-        library_path, flag_path = cluster.directory / "fsync.so", cluster.directory / "flag"
-        command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
-        subprocess.run(command, input=SOURCE, text=True, check=True)
-        node.environment = {"LD_PRELOAD": str(library_path), "FSYNC_BLOCK_PATH": str(flag_path)}
+        flag_path = prepare_fsync_fault(node)
         cluster.start()
         for index in range(40):
             assert write_value(cluster.endpoints, f"user-{index}", "group", os.urandom(100_000))
@@ -32,11 +31,11 @@ def main(is_control):
         drain = subprocess.Popen(command)
 
         def has_left_all_shards():
-            voters = cluster.get_voters().values()
+            voters = get_voters(cluster).values()
             return len(voters) == 13 and all(node not in members for members in voters)
 
-        has_left = wait_until(has_left_all_shards, 60)
-        has_ended = has_left and wait_until(lambda: drain.poll() is not None, 45)
+        has_left = poll_until(has_left_all_shards, 60)
+        has_ended = has_left and poll_until(lambda: drain.poll() is not None, 45)
         drain.kill()
         print("expected: the node leaves all shards, and the drain ends")
         print(f"actual:   has_left={has_left}, has_ended={has_ended}")

@@ -16,20 +16,20 @@ import os
 import sys
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
+from harness.membership import get_voters
 
 
 def main(is_control):
-    with Cluster(8) as cluster:
+    with Cluster(8, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         client = tiermem.Client(cluster.endpoints)
         puts = {str(index): b"" for index in range(10_000)}
         for index in range(400):
             client.group("bela", f"group-{index}").commit(puts=puts)
         time.sleep(3)
-        _, *followers = cluster.get_voters()[1]
+        _, *followers = get_voters(cluster)[1]
         drain_count, kill_count = (
             (0, 2) if is_control else (3, 0) if "--three-drains" in sys.argv else (1, 2)
         )

@@ -16,13 +16,15 @@ With --control, the node without replicas stops before the joins of step 1.
 
 import time
 
-from _cluster import Cluster, count_values, run_main, write_value
+from harness import Cluster, run_main
+from harness.membership import wait_until_replaced
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(6) as cluster:
+    with Cluster(6, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         survivors, lost_nodes, non_voter = cluster.nodes[:2], cluster.nodes[2:5], cluster.nodes[5]
         cluster.run_checked_command("node", "drain", non_voter.name)
@@ -43,7 +45,7 @@ def main(is_control):
         names = [node.name for node in lost_nodes]
         cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
         replacements = [cluster.join_node() for _ in range(3)]
-        cluster.wait_until_replaced(lost_nodes)
+        wait_until_replaced(cluster, lost_nodes)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"saved")
         non_voter.start(survivors)

@@ -11,29 +11,31 @@ With --control, node-6 stops before the split.
 
 import time
 
-from _cluster import Cluster, count_values, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(6, '[cluster]\nfailure_timeout = "3s"\n') as cluster:
+    with Cluster(6, '[cluster]\nfailure_timeout = "3s"\n', omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         survivors, lost_nodes, late_node = cluster.nodes[:2], cluster.nodes[2:5], cluster.nodes[5]
 
         def wait_for_membership(is_voter):
             def has_expected_voters():
-                groups = cluster.get_voters().values()
+                groups = get_voters(cluster).values()
                 return [late_node in voters for voters in groups] == [is_voter] * 2
 
-            assert wait_until(has_expected_voters, 40), f"expected is_voter={is_voter}"
+            assert poll_until(has_expected_voters, 40), f"expected is_voter={is_voter}"
 
         def write_groups(value):
             assert all(write_value(cluster.endpoints, "bela", group, value) for group in GROUPS)
 
         late_node.stop()
-        assert wait_until(
-            lambda: any(node["state"] == "down" for node in cluster.get_status()["nodes"]), 30
+        assert poll_until(
+            lambda: any(node["state"] == "down" for node in cluster.list_node_statuses()), 30
         )
         wait_for_membership(is_voter=False)
         time.sleep(6)  # Covers a flush of the index.
@@ -59,10 +61,10 @@ def main(is_control):
         time.sleep(3)
         for _ in range(3):
             cluster.join_node()
-        is_healthy = cluster.wait_until_healthy(25)
+        is_healthy = cluster.poll_until_healthy(25)
         cluster.print_problems()
         print(cluster.run_command("shard", "list").stdout)
-        for node in cluster.get_status()["nodes"]:
+        for node in cluster.list_node_statuses():
             fields = "shard_id", "applied_index", "leader_id", "voter_ids"
             print(node["name"], [[replica[f] for f in fields] for replica in node["replicas"]])
         for group in GROUPS:

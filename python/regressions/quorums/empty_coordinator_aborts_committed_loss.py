@@ -20,7 +20,10 @@ import subprocess
 import sys
 import time
 
-from _cluster import BINARY, Cluster, count_values, run_checked, run_main, wait_until, write_value
+from harness import BINARY, Cluster, poll_until, run_checked, run_main
+from harness.disks import create_ext4, mount_image
+from harness.network import partition_nodes, remove_partitions
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
@@ -44,7 +47,7 @@ def interrupt_acceptance(cluster, coordinator, slow_node, named_nodes, is_commit
         time.sleep(2.5)
         assert declaration.poll() is None, "the command has not waited for slow_node"
         peers = [node for node in cluster.nodes if node.is_running() and node is not coordinator]
-        cluster.partition([coordinator], peers)
+        partition_nodes([coordinator], peers)
         if not is_committed:
             coordinator.pause()
     finally:
@@ -54,21 +57,21 @@ def interrupt_acceptance(cluster, coordinator, slow_node, named_nodes, is_commit
     coordinator.pause()
     block_connections(coordinator)
     coordinator.stop()
-    cluster.remove_partitions()
+    remove_partitions()
 
 
 def is_loss_undecided(cluster):
-    conditions = cluster.get_status().get("conditions", [])
+    conditions = cluster.try_get_status().get("conditions", [])
     return any(condition["code"] == "loss_undecided" for condition in conditions)
 
 
 def main(is_control):
-    with Cluster(7) as cluster:
+    with Cluster(7, omits_stopped_nodes=True) as cluster:
         # The first heartbeat of node-3 goes to node-2.
         coordinator, slow_node = cluster.nodes[1], cluster.nodes[6]
         old_nodes = [node for node in cluster.nodes if node not in (coordinator, slow_node)]
         for node in (coordinator, slow_node):
-            node.create_ext4(512)
+            create_ext4(node, 512)
         cluster.start(shard_count=1)
         for node in (coordinator, slow_node):
             cluster.run_checked_command("node", "drain", node.name)
@@ -82,11 +85,11 @@ def main(is_control):
 
         for node in named_nodes:
             node.start()
-        assert wait_until(lambda: is_loss_undecided(cluster), 15), "no loss is undecided"
+        assert poll_until(lambda: is_loss_undecided(cluster), 15), "no loss is undecided"
         cluster.print_problems()
         run_checked("umount", coordinator.mount_point)
         coordinator.start()
-        if not cluster.wait_until_healthy(30):
+        if not cluster.poll_until_healthy(30):
             print("the loss was not aborted")
             cluster.print_problems()
             return False
@@ -96,11 +99,11 @@ def main(is_control):
             for node in old_nodes:
                 cluster.run_checked_command("node", "drain", node.name)
         assert all(write_value(cluster.endpoints, "bela", group, b"new") for group in GROUPS)
-        assert cluster.wait_until_healthy(30), "the cluster is not healthy before the restart"
+        assert cluster.poll_until_healthy(30), "the cluster is not healthy before the restart"
 
         for node in cluster.nodes:
             node.stop()
-        coordinator.mount_image()
+        mount_image(coordinator)
         coordinator.start()
         time.sleep(1)
         for node in cluster.nodes[:-1]:
@@ -109,12 +112,12 @@ def main(is_control):
         time.sleep(6)
         cluster.nodes[-1].start()
         time.sleep(3)
-        cluster.wait_until_healthy(15)
+        cluster.poll_until_healthy(15)
         expected, actual = {b"new": len(GROUPS)}, count_values(cluster.endpoints, "bela", GROUPS)
         print(f"expected: {expected}\nactual:   {actual}")
         replica_counts = {
             node["name"]: sum(replica["applied_index"] > 0 for replica in node["replicas"])
-            for node in cluster.get_status()["nodes"]
+            for node in cluster.list_node_statuses()
         }
         print(f"replicas with state: {replica_counts}")
         print(f"exited nodes: {[node.name for node in cluster.nodes if not node.is_running()]}")

@@ -11,13 +11,12 @@ Expected: the commit returns version 0, and no group is listed.
 With --control, the range can hold names.
 """
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         ranges = [tiermem.NameRange(start="k", end="l" if is_control else "k")]
         client = tiermem.Client(cluster.endpoints)

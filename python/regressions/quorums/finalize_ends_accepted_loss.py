@@ -14,31 +14,31 @@ With --control, the upgrade is not finalized.
 import os
 import time
 
-import _cluster
-from _cluster import Cluster, count_values, run_main, wait_until, write_value
+from harness import BINARY, Cluster, poll_until, run_main, select_binary
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
-        _cluster.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
+        select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
         cluster.start(shard_count=1)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"value")
             cluster.run_checked_command("move", f"bela/{group}", "archive")
-        _cluster.BINARY = os.environ["TIERMEM_BINARY"]
+        select_binary(BINARY)
         for node in cluster.nodes:
             node.stop()
             node.start()
             time.sleep(1)
-            assert cluster.wait_until_healthy(30)
+            assert cluster.poll_until_healthy(30)
         for node in cluster.nodes[2:]:
             node.destroy()
         names = [node.name for node in cluster.nodes[2:]]
         cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
         expected = {b"value": len(GROUPS)}
-        assert wait_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 30)
+        assert poll_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 30)
         if not is_control:
             result = cluster.run_command("upgrade", "finalize")
             print(
@@ -46,7 +46,7 @@ def main(is_control):
             )
         for _ in names:
             cluster.add_node().start(cluster.nodes[:2])
-        is_healthy = cluster.wait_until_healthy(30)
+        is_healthy = cluster.poll_until_healthy(30)
         actual = count_values(cluster.endpoints, "bela", GROUPS)
         print(f"expected: {expected}\nactual:   {actual}, healthy={is_healthy}")
         cluster.print_problems()

@@ -11,33 +11,30 @@ With --control, the archive becomes full only after the replacements have joined
 """
 
 import os
-import subprocess
 import time
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
+from harness.membership import get_voters
 
 
 def reduce_archive_capacity(cluster):
-    cluster.archive.kill()
-    cluster.archive.wait()
+    cluster.archives[0].process.kill()
+    cluster.archives[0].process.wait()
     config_path = cluster.directory / "archive.toml"
     config_path.write_text('[archive.emulator]\ncapacity = "2 MiB"\n')
-    command = [*cluster.archive.args[:-1], str(config_path)]
-    cluster.archive = subprocess.Popen(
-        command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
-    )
+    cluster.archives[0].config_path = config_path
+    cluster.archives[0].start()
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         group = tiermem.Client(cluster.endpoints).group("bela", "files")
         group.commit(puts={"file": os.urandom(3 << 20)})
         cluster.run_checked_command("move", "bela/files", "archive")
         # The next control leader replaces the claim.
-        voters = cluster.get_voters()[0]
+        voters = get_voters(cluster)[0]
         survivors, lost_nodes = voters[:2], voters[2:]
         for node in survivors:
             node.stop()
@@ -53,7 +50,7 @@ def main(is_control):
         cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
         for _ in lost_nodes:
             cluster.add_node().start(survivors)
-        assert cluster.wait_until_healthy(40), "the cluster is not healthy"
+        assert cluster.poll_until_healthy(40), "the cluster is not healthy"
         if is_control:
             reduce_archive_capacity(cluster)
         group.commit(delete_group=True)

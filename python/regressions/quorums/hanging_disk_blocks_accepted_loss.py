@@ -16,15 +16,17 @@ import subprocess
 import sys
 import time
 
-from _cluster import Cluster, count_values, run_checked, run_main, write_value
+from harness import Cluster, run_checked, run_main
+from harness.disks import create_ext4
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(6) as cluster:
+    with Cluster(6, omits_stopped_nodes=True) as cluster:
         coordinator, lost_nodes, non_voter = cluster.nodes[0], cluster.nodes[2:5], cluster.nodes[5]
-        non_voter.create_ext4(512)
+        create_ext4(non_voter, 512)
         assert os.path.ismount(non_voter.mount_point)
         cluster.start(shard_count=1)
         cluster.run_checked_command("node", "drain", non_voter.name)

@@ -24,7 +24,9 @@ import threading
 import time
 from collections import deque
 
-from _cluster import BINARY, Cluster, count_values, run_checked, run_main, write_value
+from harness import BINARY, Cluster, run_checked, run_main
+from harness.network import partition_nodes, remove_partitions
+from harness.values import count_values, write_value
 
 DELAY_S = 1.3
 GROUPS = [f"group-{index}" for index in range(10)]
@@ -68,7 +70,7 @@ def start_packet_delay(port):
 
 
 def main(is_control):
-    with Cluster(5, "cluster.max_moves_per_node = 0") as cluster:
+    with Cluster(5, "cluster.max_moves_per_node = 0", omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         old_nodes = list(cluster.nodes)
         assert all(write_value(cluster.endpoints, "bela", group, b"old") for group in GROUPS)
@@ -93,7 +95,7 @@ def main(is_control):
         environment = {**os.environ, "TIERMEM_ENDPOINTS": coordinator.endpoint}
         declaration = subprocess.Popen([BINARY, *arguments, "--accept-data-loss"], env=environment)
         time.sleep(decision_delay_s - DELAY_S / 2)
-        cluster.partition([coordinator], [*old_nodes[:2], slow_node])
+        partition_nodes([coordinator], [*old_nodes[:2], slow_node])
         time.sleep(0 if is_control else 1.2 * DELAY_S)
         assert declaration.poll() is None, "the command has ended before the kill"
         declaration.kill()
@@ -101,16 +103,16 @@ def main(is_control):
         block_connections(coordinator)
         coordinator.stop()
         run_checked("iptables", "-D", "INPUT", *create_delay_rule(slow_node.port + 1))
-        cluster.remove_partitions()
+        remove_partitions()
 
         for node in stopped_nodes:
             node.start()
-        assert cluster.wait_until_healthy(30), "the cluster is not healthy after the restarts"
+        assert cluster.poll_until_healthy(30), "the cluster is not healthy after the restarts"
         new_nodes = [cluster.join_node() for _ in old_nodes]
         for node in old_nodes:
             cluster.run_checked_command("node", "drain", node.name)
         assert all(write_value(cluster.endpoints, "bela", group, b"new") for group in GROUPS)
-        assert cluster.wait_until_healthy(30), "the cluster is not healthy after the drains"
+        assert cluster.poll_until_healthy(30), "the cluster is not healthy after the drains"
 
         for node in cluster.nodes:
             node.stop()
@@ -119,13 +121,13 @@ def main(is_control):
         time.sleep(6)
         cluster.nodes[-1].start()
         time.sleep(3)
-        cluster.wait_until_healthy(15)
+        cluster.poll_until_healthy(15)
         values = count_values(new_nodes[0].endpoint, "bela", GROUPS)
         expected = {b"new": len(GROUPS)}
         print(f"expected: {expected}\nactual:   {values}")
         replica_counts = {
             node["name"]: sum(replica["applied_index"] > 0 for replica in node["replicas"])
-            for node in cluster.get_status()["nodes"]
+            for node in cluster.list_node_statuses()
         }
         print(f"replicas with state: {replica_counts}")
         print(f"exited nodes: {[node.name for node in cluster.nodes if not node.is_running()]}")

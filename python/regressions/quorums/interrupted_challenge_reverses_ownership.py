@@ -16,7 +16,9 @@ With --control, the snapshot runs for 20 s longer in step 2.
 import signal
 import time
 
-from _cluster import Cluster, read_value, run_checked, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_checked, run_main
+from harness.disks import create_ext4, mount_image
+from harness.values import read_value, write_value
 
 
 def swap_images(nodes):
@@ -26,7 +28,7 @@ def swap_images(nodes):
         node.image_path.rename(temporary_path)
         other_path.rename(node.image_path)
         temporary_path.rename(other_path)
-        node.mount_image()
+        mount_image(node)
 
 
 def start_nodes(nodes):
@@ -43,19 +45,19 @@ def stop_nodes(nodes):
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         original_nodes, survivors = cluster.nodes[:], cluster.nodes[:2]
         for node in survivors:
-            node.create_ext4(4096)
+            create_ext4(node, 4096)
         cluster.start(shard_count=1)
         time.sleep(3)
         stop_nodes(original_nodes)
         for node in survivors:
             run_checked("umount", node.mount_point)
             run_checked("cp", node.image_path, node.image_path.with_suffix(".other"))
-            node.mount_image()
+            mount_image(node)
         start_nodes(original_nodes)
-        assert cluster.wait_until_healthy(30)
+        assert cluster.poll_until_healthy(30)
         cluster.run_checked_command("archive", "claims")
         stop_nodes(original_nodes)
 
@@ -71,7 +73,7 @@ def main(is_control):
 
         swap_images(survivors)
         start_nodes(original_nodes)
-        assert cluster.wait_until_healthy(30), cluster.get_status()["problems"]
+        assert cluster.poll_until_healthy(30), cluster.list_problems()
         cluster.run_checked_command("archive", "take-ownership")
         assert write_value(cluster.endpoints, "bela", "trip", b"saved")
         cluster.run_checked_command("move", "bela/trip", "archive")
@@ -80,7 +82,7 @@ def main(is_control):
 
         swap_images(survivors)
         start_nodes(snapshot_nodes)
-        assert wait_until(lambda: cluster.run_command("archive", "claims").returncode == 0, 30)
+        assert poll_until(lambda: cluster.run_command("archive", "claims").returncode == 0, 30)
         print(cluster.run_command("archive", "claims").stdout)
         result = cluster.run_command("erase", "bela/other", "--max-wait", "20s")
         print(f"erase: exit code {result.returncode} {result.stderr.splitlines()[-1:]}")

@@ -17,13 +17,15 @@ With --control, the drained node stops before the split.
 import re
 import time
 
-from _cluster import Cluster, count_values, run_main, write_value
+from harness import Cluster, run_main
+from harness.membership import wait_until_replaced
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(7) as cluster:
+    with Cluster(7, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         survivors, lost_nodes = cluster.nodes[:2], cluster.nodes[2:5]
         non_voter, retired_node = cluster.nodes[5:]
@@ -46,7 +48,7 @@ def main(is_control):
         cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
         for _ in range(3):
             cluster.join_node()
-        cluster.wait_until_replaced(lost_nodes)
+        wait_until_replaced(cluster, lost_nodes)
         assert all(write_value(cluster.endpoints, "bela", group, b"saved") for group in GROUPS)
         non_voter.start(survivors)
         time.sleep(20)

@@ -15,15 +15,18 @@ With --control, node-1 does not start in step 1, so its map lacks the joins too.
 
 import time
 
-from _cluster import Cluster, run_main, wait_until
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
 
 
 def main(is_control):
-    with Cluster(6, '[cluster]\nfailure_timeout = "4s"\nmax_moves_per_node = 0\n') as cluster:
+    with Cluster(
+        6, '[cluster]\nfailure_timeout = "4s"\nmax_moves_per_node = 0\n', omits_stopped_nodes=True
+    ) as cluster:
         cluster.start(shard_count=1)
         late_survivor, first_survivor, *retired_nodes = cluster.nodes
         # A member of a data shard would have to answer the command.
-        assert late_survivor not in cluster.get_voters()[1], "node-1 has a data shard"
+        assert late_survivor not in get_voters(cluster)[1], "node-1 has a data shard"
         late_survivor.stop()
         retired_nodes[-1].stop()
         time.sleep(12)
@@ -34,9 +37,9 @@ def main(is_control):
         cluster.run_checked_command("node", "drain", retired_nodes[0].name, "--no-wait")
 
         def has_unknown_voter():
-            return not set(unknown_nodes).isdisjoint(cluster.get_voters().get(0, []))
+            return not set(unknown_nodes).isdisjoint(get_voters(cluster).get(0, []))
 
-        assert wait_until(has_unknown_voter, 20), "no new node became a voter"
+        assert poll_until(has_unknown_voter, 20), "no new node became a voter"
         time.sleep(2)
         for node in cluster.nodes:
             node.stop()
@@ -47,7 +50,7 @@ def main(is_control):
         late_survivor.start([first_survivor])
         for _ in range(3):
             cluster.add_node().start([first_survivor, late_survivor])
-        is_healthy = cluster.wait_until_healthy(35)
+        is_healthy = cluster.poll_until_healthy(35)
         print(f"expected: healthy=True\nactual:   healthy={is_healthy}")
         cluster.print_problems()
         return not is_healthy

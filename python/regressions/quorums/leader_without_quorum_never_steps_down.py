@@ -16,16 +16,19 @@ With --control, the leader loses its links to all four followers, which is the l
 import signal
 import time
 
-from _cluster import Cluster, read_value, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.network import partition_nodes
+from harness.values import read_value, write_value
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "trip", b"first")
         time.sleep(3)
-        leader, *followers = cluster.get_voters()[1]
-        cluster.partition([leader], followers if is_control else followers[:2])
+        leader, *followers = get_voters(cluster)[1]
+        partition_nodes([leader], followers if is_control else followers[:2])
         time.sleep(3)
         assert write_value(cluster.endpoints, "bela", "trip", b"second"), (
             "the partition alone stops the shard"
@@ -34,7 +37,7 @@ def main(is_control):
         followers[3].start()
         time.sleep(2)
         start_time = time.monotonic()
-        is_committed = wait_until(
+        is_committed = poll_until(
             lambda: write_value(cluster.endpoints, "bela", "trip", b"third", 5), 40
         )
         duration_s, value = (

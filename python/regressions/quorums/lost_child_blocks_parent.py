@@ -15,19 +15,21 @@ With --control, the two voters stop after the split.
 import sys
 import time
 
-from _cluster import Cluster, count_values, run_main, write_value
+from harness import Cluster, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 LOWER_GROUPS = [f"a-{index}" for index in range(5)]
 UPPER_GROUPS = [f"z-{index}" for index in range(5)]
 
 
 def main(is_control):
-    with Cluster(8) as cluster:
+    with Cluster(8, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         for group in LOWER_GROUPS + UPPER_GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"value")
             cluster.run_checked_command("move", f"bela/{group}", "archive")
-        voters = cluster.get_voters()
+        voters = get_voters(cluster)
         lagging_nodes = sorted(voters[1], key=lambda node: node.index)[3:]
         time.sleep(1)
         for node in [] if is_control else lagging_nodes:
@@ -39,7 +41,7 @@ def main(is_control):
         cluster.run_checked_command("node", "drain", "node-2", "--no-wait")
         for _ in range(3):
             time.sleep(3)
-            voters = cluster.get_voters()
+            voters = get_voters(cluster)
             print({shard_id: [node.name for node in nodes] for shard_id, nodes in voters.items()})
         lost_id, other_id = (1, 2) if "--lose-parent" in sys.argv else (2, 1)
         lost_nodes = [node for node in voters[lost_id] if node not in lagging_nodes]
@@ -55,7 +57,7 @@ def main(is_control):
         for _ in lost_nodes:
             cluster.add_node().start(lagging_nodes)
         expected = {b"value": len(LOWER_GROUPS)}
-        cluster.wait_until_healthy(30)
+        cluster.poll_until_healthy(30)
         actual = count_values(cluster.endpoints, "bela", LOWER_GROUPS)
         print(f"expected: {expected}\nactual:   {actual}")
         print(f"child:    {count_values(cluster.endpoints, 'bela', UPPER_GROUPS)}")

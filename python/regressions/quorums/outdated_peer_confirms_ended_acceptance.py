@@ -16,7 +16,10 @@ With --control, the sixth node stays paused.
 import shutil
 import time
 
-from _cluster import Cluster, join_endpoints, read_value, run_main, wait_until, write_value
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.membership import wait_until_replaced
+from harness.network import partition_nodes
+from harness.values import read_value, write_value
 
 
 def copy_disks(nodes):
@@ -29,7 +32,7 @@ def copy_disks(nodes):
 
 
 def main(is_control):
-    with Cluster(6) as cluster:
+    with Cluster(6, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         survivors, lost_nodes, non_voter = cluster.nodes[:2], cluster.nodes[2:5], cluster.nodes[5]
         cluster.run_checked_command("node", "drain", non_voter.name)
@@ -43,12 +46,12 @@ def main(is_control):
         non_voter.pause()
         cluster.excluded_nodes = [non_voter]
         new_nodes = [cluster.add_node() for _ in lost_nodes]
-        cluster.partition([non_voter], new_nodes)
+        partition_nodes([non_voter], new_nodes)
         for node in new_nodes:
             node.start(survivors)
-        cluster.wait_until_replaced(lost_nodes)
+        wait_until_replaced(cluster, lost_nodes)
         assert write_value(cluster.endpoints, "bela", "trip", b"new")
-        cluster.partition(survivors, new_nodes)
+        partition_nodes(survivors, new_nodes)
         for node in survivors:
             node.destroy()
             (node.mount_point / "copy").rename(node.data_directory)
@@ -62,7 +65,7 @@ def main(is_control):
             values.add(read_value(join_endpoints(survivors), "bela", "trip"))
             return b"old" in values
 
-        is_stale = wait_until(is_read_stale, 15)
+        is_stale = poll_until(is_read_stale, 15)
         value = read_value(join_endpoints(new_nodes), "bela", "trip", timeout_s=10)
         print(f"expected: UnavailableError, or {value} as through the other three nodes")
         print(f"actual:   {values}")

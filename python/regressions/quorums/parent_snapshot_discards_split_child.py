@@ -27,9 +27,11 @@ import re
 import threading
 import time
 
-from _cluster import Cluster, count_values, run_checked, run_main, wait_until, write_value
-
 import tiermem
+from harness import Cluster, poll_until, run_checked, run_main
+from harness.disks import create_ext4
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 PARENT_ID = 1
 LOWER_GROUPS = [f"a-{index}" for index in range(10)]
@@ -41,15 +43,15 @@ def has_parent_snapshot(node):
 
 
 def main(is_control):
-    with Cluster(8) as cluster:
+    with Cluster(8, omits_stopped_nodes=True) as cluster:
         for node in cluster.nodes:
-            node.create_ext4(2048)
+            create_ext4(node, 2048)
         cluster.start(shard_count=1)
         for group in LOWER_GROUPS + UPPER_GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"value")
         time.sleep(4)
-        assert cluster.wait_until_healthy(30)
-        voters = cluster.get_voters()
+        assert cluster.poll_until_healthy(30)
+        voters = get_voters(cluster)
         node_a, *followers = voters[PARENT_ID]
         # The control group must keep its quorum without B, D and E.
         node_e, node_d, node_b, node_c = sorted(followers, key=lambda node: node in voters[0])
@@ -80,13 +82,13 @@ def main(is_control):
             node_c.stop()
         finally:
             run_checked("fsfreeze", "--unfreeze", node_b.mount_point)
-        assert wait_until(lambda: "splitting" in node_a.read_log(), 5, 0.005), (
+        assert poll_until(lambda: "splitting" in node_a.read_log(), 5, 0.005), (
             "the split was not committed"
         )
 
         for node in [node_d, node_e]:
             node.resume()
-            wait_until(lambda: has_parent_snapshot(node), 5, 0.005)
+            poll_until(lambda: has_parent_snapshot(node), 5, 0.005)
             filler_group.commit(puts=filler_puts)
         time.sleep(5 if is_control else 0)
         node_d.stop()
@@ -101,7 +103,7 @@ def main(is_control):
         expected = {b"value": len(UPPER_GROUPS)}
         for options in [[], ["--accept-data-loss"]]:
             cluster.run_command("node", "declare-lost", node_a.name, node_b.name, *options)
-            if wait_until(
+            if poll_until(
                 lambda: count_values(cluster.endpoints, "bela", UPPER_GROUPS) == expected, 20
             ):
                 break

@@ -15,7 +15,9 @@ With --control, the disks are copied before the first command. The second one is
 import shutil
 import time
 
-from _cluster import Cluster, join_endpoints, read_value, run_main, wait_until, write_value
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.network import partition_nodes
+from harness.values import read_value, write_value
 
 
 def copy_disks(nodes):
@@ -28,7 +30,7 @@ def copy_disks(nodes):
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "trip", b"old")
         time.sleep(3)
@@ -43,10 +45,10 @@ def main(is_control):
         if not is_control:
             copy_disks(survivors)
         new_nodes = [cluster.join_node() for _ in lost_nodes]
-        assert cluster.wait_until_healthy(60), "the cluster is not healthy after the joins"
+        assert cluster.poll_until_healthy(60), "the cluster is not healthy after the joins"
         assert write_value(cluster.endpoints, "bela", "trip", b"new")
         time.sleep(5)  # Covers the publication of the claim that lists `new_nodes`.
-        cluster.partition(survivors, new_nodes)
+        partition_nodes(survivors, new_nodes)
         for node in survivors:
             node.destroy()
             (node.mount_point / "copy").rename(node.data_directory)
@@ -61,7 +63,7 @@ def main(is_control):
             values.add(read_value(join_endpoints(survivors), "bela", "trip"))
             return b"old" in values
 
-        is_stale = wait_until(is_read_stale, 8)
+        is_stale = poll_until(is_read_stale, 8)
         value = read_value(join_endpoints(new_nodes), "bela", "trip", timeout_s=8)
         print(f"expected: UnavailableError, or {value} as through the other three nodes")
         print(f"actual:   {values}")

@@ -14,18 +14,20 @@ With --control, the two voters stop after the splits.
 
 import time
 
-from _cluster import Cluster, count_values, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 GROUPS = [f"{prefix}-{index}" for prefix in "gz" for index in range(5)]
 
 
 def main(is_control):
-    with Cluster(8) as cluster:
+    with Cluster(8, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         for group in ["a", *GROUPS]:
             assert write_value(cluster.endpoints, "bela", group, b"value")
             cluster.run_checked_command("move", f"bela/{group}", "archive")
-        first_voters = sorted(cluster.get_voters()[1], key=lambda node: node.index)
+        first_voters = sorted(get_voters(cluster)[1], key=lambda node: node.index)
         lagging_nodes = first_voters[:2]
         time.sleep(1)
         for node in [] if is_control else lagging_nodes:
@@ -37,7 +39,7 @@ def main(is_control):
             node.stop()
         cluster.run_checked_command("node", "drain", first_voters[2].name, "--no-wait")
         time.sleep(4)
-        voters = cluster.get_voters()
+        voters = get_voters(cluster)
         lost_nodes = [node for node in voters[1] if node not in lagging_nodes]
         assert is_control or len(set(lost_nodes) & set(voters[2])) == 2, (
             "shards 1 and 2 have the same voters"
@@ -53,18 +55,18 @@ def main(is_control):
             *[node.name for node in lost_nodes],
             "--accept-data-loss",
         ]
-        assert wait_until(lambda: cluster.run_command(*arguments).returncode == 0, 10), (
+        assert poll_until(lambda: cluster.run_command(*arguments).returncode == 0, 10), (
             "declare-lost failed"
         )
         for _ in lost_nodes:
             cluster.add_node().start(lagging_nodes)
-        cluster.wait_until_healthy(20)
+        cluster.poll_until_healthy(20)
         expected, actual = {b"value": len(GROUPS)}, count_values(cluster.endpoints, "bela", GROUPS)
         print(f"expected: {expected}\nactual:   {actual}")
         if actual != expected:
             cluster.print_problems()
             cluster.run_checked_command(*arguments)
-            cluster.wait_until_healthy(8)
+            cluster.poll_until_healthy(8)
             print(f"after a second declare-lost: {count_values(cluster.endpoints, 'bela', GROUPS)}")
         return actual != expected
 

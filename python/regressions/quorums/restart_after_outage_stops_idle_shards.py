@@ -7,13 +7,13 @@ idle, and has the default configuration. With `--control`, only one node is down
 import os
 import time
 
-from _cluster import Cluster, run_main, wait_until
+from harness import Cluster, poll_until, run_main
 
 OUTAGE_S = float(os.environ.get("OUTAGE_S", "8"))
 
 
 def main(is_control):
-    cluster = Cluster()
+    cluster = Cluster(omits_stopped_nodes=True)
     cluster.start()
     time.sleep(10)  # The shards become idle.
     for node in cluster.nodes[: 1 if is_control else 2]:
@@ -29,7 +29,7 @@ def main(is_control):
         assert lines, "status printed nothing"
         return [line for line in lines if "no leader" in line or "catching up" in line]
 
-    has_resumed = wait_until(lambda: not list_problems(), 25)
+    has_resumed = poll_until(lambda: not list_problems(), 25)
     print(f"OUTAGE_S={OUTAGE_S}: {list_problems()}")
     return not has_resumed
 

@@ -14,11 +14,14 @@ With --control, the other survivor restarts.
 import signal
 import time
 
-from _cluster import Cluster, read_value, run_checked, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_checked, run_main
+from harness.membership import get_voters
+from harness.network import partition_nodes, remove_partitions
+from harness.values import read_value, write_value
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "trip", b"saved")
         time.sleep(1)
@@ -28,11 +31,11 @@ def main(is_control):
         names = [node.name for node in lost_nodes]
         arguments = ["node", "declare-lost", *names, "--accept-data-loss"]
         cluster.run_checked_command(*arguments)
-        assert wait_until(lambda: len(cluster.get_voters()) == 2, 20), "the groups did not resume"
+        assert poll_until(lambda: len(get_voters(cluster)) == 2, 20), "the groups did not resume"
         time.sleep(2)
-        leader = cluster.get_voters()[0][0]
+        leader = get_voters(cluster)[0][0]
         follower = next(node for node in survivors if node is not leader)
-        cluster.partition([leader], [follower])
+        partition_nodes([leader], [follower])
         for _ in lost_nodes:
             cluster.add_node().start([leader, follower])
         time.sleep(0.5)
@@ -42,15 +45,15 @@ def main(is_control):
             rule = ["-p", "tcp", "--dport", node.port + 1, "-j", "REJECT"]
             run_checked("iptables", "-I", "OUTPUT", *rule, "--reject-with", "tcp-reset")
         time.sleep(3)
-        cluster.remove_partitions()
+        remove_partitions()
         restarted_node.start()
-        is_healthy = cluster.wait_until_healthy(30)
+        is_healthy = cluster.poll_until_healthy(30)
         value = read_value(cluster.endpoints, "bela", "trip")
         print(f"expected: healthy=True, b'saved'\nactual:   healthy={is_healthy}, {value}")
         if not is_healthy:
             cluster.print_problems()
             cluster.run_checked_command(*arguments, endpoints=leader.endpoint)
-            print(f"after a second declare-lost: healthy={cluster.wait_until_healthy(20)}")
+            print(f"after a second declare-lost: healthy={cluster.poll_until_healthy(20)}")
         return not is_healthy
 
 

@@ -15,10 +15,8 @@ import subprocess
 import sys
 import time
 
-import _cluster
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import BINARY, Cluster, run_main, select_binary
 
 COMMIT_SCRIPT = """
 import sys, tiermem
@@ -28,15 +26,15 @@ print(group.commit(appends={"log": [b"record"]}, deletes=set("abcdef"), request_
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
-        _cluster.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
+        select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
         cluster.start(shard_count=1)
-        _cluster.BINARY = os.environ["TIERMEM_BINARY"]
+        select_binary(BINARY)
         for node in cluster.nodes:
             node.stop()
             node.start()
             time.sleep(1)
-            assert cluster.wait_until_healthy(30)
+            assert cluster.poll_until_healthy(30)
         if is_control:
             cluster.run_checked_command("upgrade", "finalize")
         request_id = tiermem.Client(cluster.endpoints).create_request_id()

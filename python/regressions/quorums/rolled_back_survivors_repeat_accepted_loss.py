@@ -14,7 +14,9 @@ With --control, the disks are copied after the cluster has become healthy.
 import shutil
 import time
 
-from _cluster import Cluster, join_endpoints, read_value, run_main, wait_until, write_value
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.network import partition_nodes
+from harness.values import read_value, write_value
 
 
 def copy_disks(nodes):
@@ -27,7 +29,7 @@ def copy_disks(nodes):
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         survivors, lost_nodes = cluster.nodes[:2], cluster.nodes[2:]
         for node in lost_nodes:
@@ -37,12 +39,12 @@ def main(is_control):
         if not is_control:
             copy_disks(survivors)
         new_nodes = [cluster.join_node() for _ in lost_nodes]
-        assert cluster.wait_until_healthy(60), "the cluster is not healthy after the joins"
+        assert cluster.poll_until_healthy(60), "the cluster is not healthy after the joins"
         if is_control:
             copy_disks(survivors)
         assert write_value(cluster.endpoints, "bela", "trip", b"saved")
-        assert cluster.wait_until_healthy(30), "the cluster is not healthy before the rollback"
-        cluster.partition(survivors, new_nodes)
+        assert cluster.poll_until_healthy(30), "the cluster is not healthy before the rollback"
+        partition_nodes(survivors, new_nodes)
         for node in survivors:
             node.destroy()
             (node.mount_point / "copy").rename(node.data_directory)
@@ -54,7 +56,7 @@ def main(is_control):
             values.add(read_value(join_endpoints(survivors), "bela", "trip"))
             return not values <= {b"saved", "UnavailableError"}
 
-        is_stale = wait_until(is_read_stale, 12)
+        is_stale = poll_until(is_read_stale, 12)
         value = read_value(join_endpoints(new_nodes), "bela", "trip")
         print(f"expected: UnavailableError, or {value} as through the other three nodes")
         print(f"actual:   {values}")

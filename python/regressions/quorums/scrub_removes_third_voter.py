@@ -14,15 +14,17 @@ With --control, the byte is flipped 15 s after the kills.
 
 import time
 
-from _cluster import Cluster, read_value, run_main, write_value
+from harness import Cluster, run_main
+from harness.membership import get_voters
+from harness.values import read_value, write_value
 
 
 def main(is_control):
-    with Cluster(5, '[scrub]\nmetadata_interval = "1s"\n') as cluster:
+    with Cluster(5, '[scrub]\nmetadata_interval = "1s"\n', omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "trip", b"value")
         time.sleep(3)
-        leaders = [members[0] for members in cluster.get_voters().values()]
+        leaders = [members[0] for members in get_voters(cluster).values()]
         damaged_node, *killed_nodes = [node for node in cluster.nodes if node not in leaders][:3]
         time.sleep(20)
         for node in killed_nodes:

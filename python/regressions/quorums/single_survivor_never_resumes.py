@@ -14,19 +14,21 @@ With --control, three voters are destroyed.
 
 import time
 
-from _cluster import Cluster, count_values, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
-    with Cluster(10) as cluster:
+    with Cluster(10, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"value")
             cluster.run_checked_command("move", f"bela/{group}", "archive")
         time.sleep(2)
-        voters = cluster.get_voters()
+        voters = get_voters(cluster)
         # The control group loses as few voters as possible.
         lost_nodes = sorted(voters[1], key=lambda node: node in voters[0])[: 3 if is_control else 4]
         print(f"the control group loses {len(set(lost_nodes) & set(voters[0]))} voters")
@@ -34,11 +36,11 @@ def main(is_control):
             node.destroy()
         time.sleep(10)
         names = [node.name for node in lost_nodes]
-        cluster.get_status()
+        cluster.try_get_status()
         time.sleep(2)
         cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
         expected = {b"value": len(GROUPS)}
-        wait_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 40)
+        poll_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 40)
         actual = count_values(cluster.endpoints, "bela", GROUPS)
         print(f"expected: {expected}\nactual:   {actual}")
         cluster.print_problems()

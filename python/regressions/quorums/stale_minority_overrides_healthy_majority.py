@@ -17,14 +17,17 @@ and the three new nodes during step 2.
 import sys
 import time
 
-from _cluster import Cluster, count_values, join_endpoints, run_main, wait_until, write_value
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.membership import get_voters
+from harness.network import partition_nodes, remove_partitions
+from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
 
 
 def main(is_control):
     is_outage = "--outage" in sys.argv
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         for group in GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"old")
@@ -36,26 +39,26 @@ def main(is_control):
             for node in stale_nodes:
                 node.stop()
         else:
-            cluster.partition(stale_nodes, retired_nodes + new_nodes)
+            partition_nodes(stale_nodes, retired_nodes + new_nodes)
         for node in new_nodes:
             node.start(retired_nodes)
-        assert wait_until(lambda: len(cluster.get_status()["nodes"]) == 8, 40), (
+        assert poll_until(lambda: len(cluster.list_node_statuses()) == 8, 40), (
             "the new nodes did not join"
         )
         for node in retired_nodes:
             cluster.run_checked_command("node", "drain", node.name, "--no-wait")
 
             def is_removed():
-                return [len(v) == 5 and node not in v for v in cluster.get_voters().values()] == [
+                return [len(v) == 5 and node not in v for v in get_voters(cluster).values()] == [
                     True
                 ] * 2
 
-            assert wait_until(is_removed, 15), f"{node.name} was not replaced"
+            assert poll_until(is_removed, 15), f"{node.name} was not replaced"
 
         def is_moved():
-            return set().union(*cluster.get_voters().values()) == set(stale_nodes + new_nodes)
+            return set().union(*get_voters(cluster).values()) == set(stale_nodes + new_nodes)
 
-        assert wait_until(is_moved, 10), "the voters were not replaced"
+        assert poll_until(is_moved, 10), "the voters were not replaced"
         time.sleep(2)
         for node in retired_nodes:
             node.destroy()
@@ -77,7 +80,7 @@ def main(is_control):
             result = cluster.run_command(*arguments, endpoints=join_endpoints(stale_nodes))
             print(f"declare-lost: exit code {result.returncode} {result.stderr.strip()}")
         time.sleep(3)
-        cluster.remove_partitions()
+        remove_partitions()
         for node in new_nodes if is_outage else []:
             node.start()
         expected = {b"new": len(GROUPS)}
@@ -85,12 +88,10 @@ def main(is_control):
         def read_values():
             return count_values(join_endpoints(new_nodes), "bela", GROUPS)
 
-        wait_until(lambda: b"old" in read_values(), 12)
+        poll_until(lambda: b"old" in read_values(), 12)
         time.sleep(5)
         actual = read_values()
-        print(
-            f"expected: {expected}\nactual:   {actual}, healthy={cluster.get_status()['healthy']}"
-        )
+        print(f"expected: {expected}\nactual:   {actual}, healthy={cluster.is_healthy()}")
         print(
             f"through the two outdated nodes: {count_values(join_endpoints(stale_nodes), 'bela', GROUPS)}"
         )

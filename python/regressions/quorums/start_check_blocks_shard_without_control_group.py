@@ -17,7 +17,9 @@ With --control, all nodes take part in the start of step 1.
 import re
 import time
 
-from _cluster import Cluster, read_value, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import read_value, write_value
 
 
 def find_resume_command(cluster: Cluster) -> list[str]:
@@ -30,10 +32,10 @@ def find_resume_command(cluster: Cluster) -> list[str]:
 
 
 def main(is_control):
-    with Cluster(10) as cluster:
+    with Cluster(10, omits_stopped_nodes=True) as cluster:
         cluster.start()
         time.sleep(3)
-        voters = cluster.get_voters()
+        voters = get_voters(cluster)
         control_voters = voters.pop(0)
         members = next(
             members for members in voters.values() if len(set(members) & set(control_voters)) == 2
@@ -47,7 +49,7 @@ def main(is_control):
 
         def count_groups():
             replicas = [
-                replica for node in cluster.get_status()["nodes"] for replica in node["replicas"]
+                replica for node in cluster.list_node_statuses() for replica in node["replicas"]
             ]
             return sum(
                 replica["group_count"] for replica in replicas if replica["shard_id"] in shard_ids
@@ -79,10 +81,10 @@ def main(is_control):
                 read_value(cluster.endpoints, name, "trip", 1) == b"value" for name in namespaces
             )
 
-        wait_until(lambda: count_readable() == len(namespaces), 30)
+        poll_until(lambda: count_readable() == len(namespaces), 30)
         readable_count = count_readable()
         print(f"expected: {len(namespaces)} readable values in the shards {sorted(shard_ids)}")
-        print(f"actual:   {readable_count}; shards with a leader: {sorted(cluster.get_voters())}")
+        print(f"actual:   {readable_count}; shards with a leader: {sorted(get_voters(cluster))}")
         return readable_count < len(namespaces)
 
 

@@ -18,11 +18,14 @@ With --control, the two nodes stop after the joins of step 1, so their map lists
 
 import time
 
-from _cluster import Cluster, join_endpoints, read_value, run_main, wait_until, write_value
+from harness import Cluster, join_endpoints, poll_until, run_main
+from harness.membership import get_voters
+from harness.network import partition_nodes
+from harness.values import read_value, write_value
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "trip", b"old")
         cluster.run_checked_command("move", "bela/trip", "archive")
@@ -33,17 +36,17 @@ def main(is_control):
         unknown_nodes = [cluster.add_node() for _ in range(5)]
         for node in unknown_nodes:
             node.start(retired_nodes)
-        assert wait_until(lambda: len(cluster.get_status()["nodes"]) == 10, 20, 0.02)
+        assert poll_until(lambda: len(cluster.list_node_statuses()) == 10, 20, 0.02)
         for node in survivors:
             node.stop()
         for node in survivors + retired_nodes:
             cluster.run_checked_command("node", "drain", node.name, "--no-wait")
 
         def are_voters_replaced():
-            voters = cluster.get_voters().values()
+            voters = get_voters(cluster).values()
             return len(voters) >= 2 and all(set(nodes) == set(unknown_nodes) for nodes in voters)
 
-        assert wait_until(are_voters_replaced, 60), "the voters were not replaced"
+        assert poll_until(are_voters_replaced, 60), "the voters were not replaced"
         time.sleep(2)
         for node in retired_nodes:
             node.destroy()
@@ -57,13 +60,13 @@ def main(is_control):
         cluster.excluded_nodes = unknown_nodes
         for _ in range(3):
             cluster.add_node().start(survivors)
-        assert cluster.wait_until_healthy(60), cluster.get_status()["problems"]
+        assert cluster.poll_until_healthy(60), cluster.list_problems()
         assert write_value(cluster.endpoints, "bela", "trip", b"new")
         for node in unknown_nodes:
             node.start(unknown_nodes)
-        assert wait_until(lambda: not any(node.is_running() for node in unknown_nodes), 30)
+        assert poll_until(lambda: not any(node.is_running() for node in unknown_nodes), 30)
         assert all("was declared lost" in node.read_log() for node in unknown_nodes)
-        cluster.partition(unknown_nodes, [node for node in cluster.nodes if node.is_running()])
+        partition_nodes(unknown_nodes, [node for node in cluster.nodes if node.is_running()])
         for node in unknown_nodes:
             node.start(unknown_nodes)
         time.sleep(6)

@@ -13,26 +13,26 @@ With --control, the first two nodes are not declared lost.
 
 import os
 
-import _cluster
-from _cluster import Cluster, run_main
+from harness import BINARY, Cluster, run_main, select_binary
+from harness.membership import get_voters
 
 
 def main(is_control):
-    with Cluster(9) as cluster:
-        _cluster.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
+    with Cluster(9, omits_stopped_nodes=True) as cluster:
+        select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
         cluster.start(shard_count=1)
         for node in cluster.nodes[6:]:
             cluster.run_checked_command("node", "drain", node.name)
             node.stop()
         for node in [] if is_control else cluster.nodes[7:]:
             cluster.run_checked_command("node", "declare-lost", node.name)
-        assert cluster.wait_until_healthy(20)
-        voters = cluster.get_voters()[1]
+        assert cluster.poll_until_healthy(20)
+        voters = get_voters(cluster)[1]
         upgraded_node = next(node for node in cluster.nodes[:6] if node not in voters)
-        _cluster.BINARY = os.environ["TIERMEM_BINARY"]
+        select_binary(BINARY)
         upgraded_node.stop()
         upgraded_node.start()
-        assert cluster.wait_until_healthy(20)
+        assert cluster.poll_until_healthy(20)
         result = cluster.run_command(
             "node", "declare-lost", "node-7", endpoints=upgraded_node.endpoint
         )

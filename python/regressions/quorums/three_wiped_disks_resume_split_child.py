@@ -14,11 +14,12 @@ With --control, node-1 stops after the split, so its cluster map has the child.
 
 import time
 
-from _cluster import Cluster, count_values, run_main, write_value
+from harness import Cluster, run_main
+from harness.values import count_values, write_value
 
 
 def main(is_control):
-    with Cluster(5) as cluster:
+    with Cluster(5, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         node_1, node_2, *wiped_nodes = cluster.nodes
         assert write_value(cluster.endpoints, "bela", "trip", b"old")

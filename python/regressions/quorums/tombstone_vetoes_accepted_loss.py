@@ -16,20 +16,22 @@ With --control, A and B stop after the move.
 
 import time
 
-from _cluster import Cluster, run_main, wait_until, write_value
+from harness import Cluster, poll_until, run_main
+from harness.membership import get_voters
+from harness.values import write_value
 
 
 def main(is_control):
-    with Cluster(10) as cluster:
+    with Cluster(10, omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         time.sleep(3)
-        voters = cluster.get_voters()
+        voters = get_voters(cluster)
         node_e, _, _, *survivors = sorted(voters[1], key=lambda node: node in voters[0])
         for node in [] if is_control else survivors:
             node.stop()
         cluster.run_checked_command("node", "drain", node_e.name, timeout_s=40)
         time.sleep(2)
-        lost_nodes = [node for node in cluster.get_voters()[1] if node not in survivors]
+        lost_nodes = [node for node in get_voters(cluster)[1] if node not in survivors]
         assert len(lost_nodes) == 3
         assert node_e not in lost_nodes
         for node in survivors:
@@ -46,7 +48,7 @@ def main(is_control):
         def commit_value():
             return write_value(cluster.endpoints, "bela", "trip", b"value", 3)
 
-        is_committed = wait_until(commit_value, 40)
+        is_committed = poll_until(commit_value, 40)
         print(
             f"expected: is_committed=True\nactual:   is_committed={is_committed}; E is {node_e.name}"
         )
@@ -55,7 +57,7 @@ def main(is_control):
             node_e.destroy()
             node_e.start()
             print(
-                f"after a wipe of E, which deletes its tombstone: is_committed={wait_until(commit_value, 20)}"
+                f"after a wipe of E, which deletes its tombstone: is_committed={poll_until(commit_value, 20)}"
             )
         return not is_committed
 

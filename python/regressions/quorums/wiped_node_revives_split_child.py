@@ -25,44 +25,49 @@ import sys
 import time
 from collections import Counter
 
-from _cluster import Cluster, count_values, join_endpoints, read_value, run_main, write_value
+from harness import Cluster, join_endpoints, run_main
+from harness.membership import get_voters, wait_until_replaced
+from harness.network import partition_nodes, remove_partitions
+from harness.values import count_values, read_value, write_value
 
 
 def main(is_control):
-    with Cluster(10, '[cluster]\nfailure_timeout = "3s"\nmax_moves_per_node = 0\n') as cluster:
+    with Cluster(
+        10, '[cluster]\nfailure_timeout = "3s"\nmax_moves_per_node = 0\n', omits_stopped_nodes=True
+    ) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "trip", b"old")
         time.sleep(6)
-        first_voters = node_b, node_a, node_c, node_d, node_e = cluster.get_voters()[1]
+        first_voters = node_b, node_a, node_c, node_d, node_e = get_voters(cluster)[1]
         other_nodes = [node for node in cluster.nodes if node not in first_voters]
         node_a.stop()
         cluster.run_checked_command("shard", "split", "--at", "bela")
         assert write_value(cluster.endpoints, "bela", "other", b"value")
         node_b.stop()
-        cluster.wait_until_replaced([node_a, node_b])
+        wait_until_replaced(cluster, [node_a, node_b])
         for node in [node_c, node_d]:
             cluster.run_checked_command("node", "drain", node.name)
             node.destroy()
             cluster.run_checked_command("node", "declare-lost", node.name)
-        assert cluster.wait_until_healthy(30), "the cluster is not healthy after the drains"
+        assert cluster.poll_until_healthy(30), "the cluster is not healthy after the drains"
 
         node_e.destroy()
-        cluster.wait_until_replaced([node_e])
+        wait_until_replaced(cluster, [node_e])
         if not is_control:
-            cluster.partition([node_a, node_e], other_nodes)
+            partition_nodes([node_a, node_e], other_nodes)
         node_a.start()
         time.sleep(1)
         node_e.start(other_nodes if is_control else [node_a, *other_nodes])
         time.sleep(1)
-        cluster.remove_partitions()
+        remove_partitions()
         time.sleep(6)
-        assert cluster.wait_until_healthy(30), (
+        assert cluster.poll_until_healthy(30), (
             "the cluster is not healthy after the return of A and E"
         )
         assert write_value(cluster.endpoints, "bela", "trip", b"new")
 
         if "--no-second-partition" not in sys.argv:
-            cluster.partition([node_a, node_b, node_e], other_nodes)
+            partition_nodes([node_a, node_b, node_e], other_nodes)
         node_b.start()
         endpoints, deadline = join_endpoints([node_b, node_a, node_e]), time.monotonic() + 8
         answers, groups = Counter(), []
@@ -71,9 +76,9 @@ def main(is_control):
             answers[read_value(endpoints, "bela", "trip", 0.5)] += 1
             if write_value(endpoints, "bela", f"group-{now}", b"value", 0.5):
                 groups.append(f"group-{now}")
-        cluster.remove_partitions()
+        remove_partitions()
         time.sleep(8)
-        is_healthy = cluster.wait_until_healthy(30)
+        is_healthy = cluster.poll_until_healthy(30)
         values = count_values(join_endpoints(other_nodes), "bela", groups)
         lost_count = len(groups) - values.get(b"value", 0)
         print(

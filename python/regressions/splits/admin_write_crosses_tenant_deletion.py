@@ -11,10 +11,10 @@ With --control, both calls carry a token of the old tenant in place of `tiermem-
 
 import time
 
-from _deployment import run_scenario, start_deployment
-from _grpc import MemoryStub, memory_api, open_channel
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.grpc_api import MemoryStub, api, open_plain_channel
+from harness.network import set_peer_partition
 
 
 def check_writes_in_flight(is_control: bool) -> bool:
@@ -23,34 +23,34 @@ def check_writes_in_flight(is_control: bool) -> bool:
         endpoints = ["--endpoints", f"127.0.0.1:{cluster.ports[0]}"]
 
         def create_tenant() -> str:
-            cluster.run_command("tenant", "create", "acme", *endpoints)
-            return cluster.run_command("token", "create", "acme", *endpoints).strip()
+            cluster.run_checked_command("tenant", "create", "acme", *endpoints)
+            return cluster.run_checked_command("token", "create", "acme", *endpoints).strip()
 
         old_token = create_tenant()
         metadata = [
             ("authorization", f"Bearer {old_token}") if is_control else ("tiermem-tenant", "acme")
         ]
-        memory = MemoryStub(open_channel(cluster.ports[3]))
-        memory.GetRouting(memory_api.GetRoutingRequest(), metadata=metadata)
-        cluster.set_peer_partition(3, True, is_rejected=True)
+        memory = MemoryStub(open_plain_channel(cluster.ports[3]))
+        memory.GetRouting(api.GetRoutingRequest(), metadata=metadata)
+        set_peer_partition(cluster.nodes[3], True, is_rejected=True)
         time.sleep(5)
-        put = memory_api.Put(name="state", data=b"data of the old tenant")
+        put = api.Put(name="state", data=b"data of the old tenant")
         calls = [
             memory.Commit.future(
-                memory_api.CommitRequest(namespace="old", group="chat", puts=[put]),
+                api.CommitRequest(namespace="old", group="chat", puts=[put]),
                 metadata=metadata,
             ),
             memory.DeleteNamespace.future(
-                memory_api.DeleteNamespaceRequest(namespace="app"), metadata=metadata
+                api.DeleteNamespaceRequest(namespace="app"), metadata=metadata
             ),
         ]
         time.sleep(1)
-        cluster.run_command(
+        cluster.run_checked_command(
             "tenant", "delete", "acme", "--recursive", "--timeout", "60s", *endpoints
         )
         client = tiermem.Client(endpoints[1], token=create_tenant())
         client.group("app", "chat").commit(puts={"state": b"data of the new tenant"})
-        cluster.set_peer_partition(3, False, is_rejected=True)
+        set_peer_partition(cluster.nodes[3], False, is_rejected=True)
         print("results of the old calls:", [call.code().name for call in calls])
         actual = {
             name: client.group(name, "chat").get("state") for name in client.list_namespaces()
@@ -60,4 +60,4 @@ def check_writes_in_flight(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_writes_in_flight)
+run_main(check_writes_in_flight)

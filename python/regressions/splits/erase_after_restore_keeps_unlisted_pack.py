@@ -8,9 +8,8 @@ Expected: after `erased`, no file of the archive has the value.
 With --control, a backup follows the move.
 """
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 VALUE = b"personal-data-of-bela-0123456789"
 
@@ -18,16 +17,16 @@ VALUE = b"personal-data-of-bela-0123456789"
 def check_erasure(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
-        source.run_command("backup")
+        source.run_checked_command("backup")
         group = tiermem.Client(source.endpoints).group("bela", "chat")
         group.commit(puts={"state": VALUE})
         group.move("archive")
         if is_control:
-            source.run_command("backup")
-        source.kill_all_nodes()
+            source.run_checked_command("backup")
+        source.stop_nodes()
         assert deployment.find_archive_files(VALUE)
 
-        result = deployment.restore_cluster().try_command(
+        result = deployment.restore_cluster().run_command(
             "erase", "bela", "--recursive", "--max-wait", "120s"
         )
         paths = deployment.find_archive_files(VALUE)
@@ -37,4 +36,4 @@ def check_erasure(is_control: bool) -> bool:
         return result.returncode == 0 and bool(paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

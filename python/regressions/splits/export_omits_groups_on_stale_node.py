@@ -14,9 +14,9 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
+from harness.network import set_peer_partition
 
 GROUP_COUNT, NAMESPACE_COUNT = 4000, 200
 
@@ -27,11 +27,11 @@ def check_export(is_control: bool) -> bool:
         endpoints = ["--endpoints", f"127.0.0.1:{cluster.ports[2]}"]
         shard_ids = [str(shard["shard_id"]) for shard in cluster.list_shards()]
         if not is_control:
-            cluster.set_peer_partition(0, True)
-        cluster.run_command("tenant", "create", "acme", *endpoints)
-        token = cluster.run_command("token", "create", "acme", *endpoints).strip()
+            set_peer_partition(cluster.nodes[0], True)
+        cluster.run_checked_command("tenant", "create", "acme", *endpoints)
+        token = cluster.run_checked_command("token", "create", "acme", *endpoints).strip()
         if is_control:
-            cluster.set_peer_partition(0, True)
+            set_peer_partition(cluster.nodes[0], True)
         time.sleep(3)
         client = tiermem.Client(endpoints[1], timeout=60, token=token)
 
@@ -59,7 +59,9 @@ def check_export(is_control: bool) -> bool:
         with ThreadPoolExecutor(len(shard_ids)) as executor:
             list(
                 executor.map(
-                    lambda shard_id: cluster.run_command("shard", "split", shard_id, *endpoints),
+                    lambda shard_id: cluster.run_checked_command(
+                        "shard", "split", shard_id, *endpoints
+                    ),
                     shard_ids,
                 )
             )
@@ -67,7 +69,7 @@ def check_export(is_control: bool) -> bool:
         print(f"export: exit code {export.returncode}: {output.strip()}")
         if export.returncode != 0:
             return False
-        verification = cluster.try_command("import", str(directory), "--verify-only").stderr
+        verification = cluster.run_command("import", str(directory), "--verify-only").stderr
         actual = int(re.search(r"verified (\d+) groups", verification)[1])
         stored_count = sum(len(list(client.list_groups(name))) for name in client.list_namespaces())
         print(
@@ -76,4 +78,4 @@ def check_export(is_control: bool) -> bool:
         return actual != GROUP_COUNT
 
 
-run_scenario(check_export)
+run_main(check_export)

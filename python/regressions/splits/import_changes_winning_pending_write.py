@@ -8,10 +8,10 @@ Expected: `get_tuple` returns the same pending writes for each thread in both na
 With --control, both calls store one write.
 """
 
-from _deployment import run_scenario, start_deployment
 from langgraph.checkpoint.base import empty_checkpoint
 
 import tiermem
+from harness import run_main, start_deployment
 from tiermem.langgraph import TiermemSaver
 
 THREAD_COUNT = 20
@@ -28,8 +28,8 @@ def check_pending_writes(is_control: bool) -> bool:
             saver.put_writes(configs[-1], [("answer", "first")], f"task-{index}")
             writes = [("answer", "second")] + ([] if is_control else [("note", "extra")])
             saver.put_writes(configs[-1], writes, f"task-{index}")
-        cluster.run_command("export", directory, "--namespace", "source")
-        cluster.run_command("import", directory, "--namespace", "target")
+        cluster.run_checked_command("export", directory, "--namespace", "source")
+        cluster.run_checked_command("import", directory, "--namespace", "target")
 
         def list_answers(namespace: str) -> list[str]:
             reader = TiermemSaver(client, namespace=namespace)
@@ -42,4 +42,4 @@ def check_pending_writes(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_pending_writes)
+run_main(check_pending_writes)

@@ -10,9 +10,8 @@ With --control, the client deletes all objects of the group instead of the group
 
 import subprocess
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 
 def check_import(is_control: bool) -> bool:
@@ -21,7 +20,7 @@ def check_import(is_control: bool) -> bool:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for _ in range(40):
             client.group("source", "chat").commit(appends={"log": [bytes(100)] * 10_000})
-        cluster.run_command("export", directory, "--namespace", "source")
+        cluster.run_checked_command("export", directory, "--namespace", "source")
         arguments = ["import", directory, "--namespace", "target", "--endpoints", cluster.endpoints]
         process = subprocess.Popen([BINARY, *arguments], stderr=subprocess.PIPE, text=True)
         target = client.group("target", "chat")
@@ -40,4 +39,4 @@ def check_import(is_control: bool) -> bool:
         return trace is not None
 
 
-run_scenario(check_import)
+run_main(check_import)

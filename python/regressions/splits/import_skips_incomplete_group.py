@@ -10,9 +10,8 @@ With --control, the second import uses the first export.
 
 import subprocess
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 RECORD_COUNT, BATCH_LENGTH = 200_000, 10_000
 
@@ -29,7 +28,7 @@ def check_import(is_control: bool) -> bool:
         for _ in range(RECORD_COUNT // BATCH_LENGTH):
             client.group("source", "chat").commit(appends={"log": [bytes(100)] * BATCH_LENGTH})
         first, second = (str(deployment.directory / name) for name in ("first", "second"))
-        cluster.run_command("export", first, "--namespace", "source")
+        cluster.run_checked_command("export", first, "--namespace", "source")
         target = client.group("target", "chat")
         process = subprocess.Popen(
             [BINARY, "import", first, "--namespace", "target", "--endpoints", cluster.endpoints]
@@ -40,8 +39,8 @@ def check_import(is_control: bool) -> bool:
         process.wait()
         assert 0 < get_trace_length(target) < RECORD_COUNT, "the kill missed the import"
 
-        cluster.run_command("export", second, "--namespace", "source")
-        result = cluster.try_command(
+        cluster.run_checked_command("export", second, "--namespace", "source")
+        result = cluster.run_command(
             "import", first if is_control else second, "--namespace", "target"
         )
         actual = get_trace_length(target)
@@ -50,4 +49,4 @@ def check_import(is_control: bool) -> bool:
         return result.returncode == 0 and actual != RECORD_COUNT
 
 
-run_scenario(check_import)
+run_main(check_import)

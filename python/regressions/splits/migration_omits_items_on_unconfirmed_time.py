@@ -16,10 +16,11 @@ import sys
 import time
 from unittest import mock
 
-from _deployment import run_scenario, start_deployment
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import run_main, start_deployment
+from harness.network import set_peer_partition
 from tiermem.langgraph import TiermemStore
 
 ITEM_COUNT, MAX_RUN_COUNT = 20, 10
@@ -32,14 +33,14 @@ def check_migration(is_control: bool) -> bool:
             source.setup()
             for index in range(ITEM_COUNT):
                 source.put(("bela",), f"fact-{index}", {"text": "value"}, ttl=60)
-        cluster.kill_node(0)
-        cluster.set_peer_partition(0, True)
+        cluster.nodes[0].stop()
+        set_peer_partition(cluster.nodes[0], True)
         library = glob.glob("/usr/lib*/*/faketime/libfaketimeMT.so.1")[0]
         offset = "+0d" if is_control else "+1d"
         with mock.patch.dict(
             os.environ, LD_PRELOAD=library, FAKETIME=offset, DONT_FAKE_MONOTONIC="1"
         ):
-            cluster.start_node(0)
+            cluster.nodes[0].start()
         time.sleep(8)
         for index in range(MAX_RUN_COUNT):
             namespace = f"store-{index}"
@@ -65,4 +66,4 @@ def check_migration(is_control: bool) -> bool:
         return False
 
 
-run_scenario(check_migration)
+run_main(check_migration)

@@ -14,11 +14,11 @@ import subprocess
 import sys
 from typing import TypedDict
 
-from _deployment import Cluster, run_scenario, start_deployment, wait_until
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import Cluster, run_main, start_deployment, wait_until
 
 
 class State(TypedDict):
@@ -28,12 +28,12 @@ class State(TypedDict):
 def split_namespace(cluster: Cluster) -> tuple[str, list[str]]:
     """Return a namespace and the voters of its threads, of which the first lacks the ledger."""
     namespaces = {
-        int(cluster.run_command("shard", "split", "--at", f"app-{index}/m")): f"app-{index}"
+        int(cluster.run_checked_command("shard", "split", "--at", f"app-{index}/m")): f"app-{index}"
         for index in range(24)
     }
     for index in range(5, 8):
-        cluster.ports.append(cluster.ports[-1] + 4)
-        cluster.start_node(index)
+        cluster.add_node(cluster.ports[-1] + 4)
+        cluster.nodes[index].start()
     results = []
 
     def find_moved_shard() -> bool:
@@ -81,24 +81,24 @@ def check_reruns(is_control: bool) -> bool:
             if not is_control:
                 source.delete_thread("thread-deleted")
             for index in voter_indexes[3:]:
-                cluster.kill_node(index)
+                cluster.nodes[index].stop()
             run_migration().check_returncode()
             for index in voter_indexes[:3]:
-                cluster.kill_node(index)
+                cluster.nodes[index].stop()
             for index in voter_indexes[3:]:
-                cluster.start_node(index)
+                cluster.nodes[index].start()
             arguments = "node", "declare-lost", *voter_names[:3], "--accept-data-loss"
-            wait_until(lambda: not cluster.try_command(*arguments).returncode, 60, "declare-lost")
+            wait_until(lambda: not cluster.run_command(*arguments).returncode, 60, "declare-lost")
             client = tiermem.Client(cluster.endpoints, timeout=60)
             assert list(client.list_groups(namespace))[1:] == ["thread-deleted", "thread-kept"]
             probe = client.group(namespace, "thread-probe")
             if not is_control:
                 client.group("other", "large").commit({"state": os.urandom(2 << 20)})
-                cluster.run_command("tenant", "set", "default", "--max-bytes", "1MiB")
+                cluster.run_checked_command("tenant", "set", "default", "--max-bytes", "1MiB")
                 wait_until(lambda: is_commit_refused(probe), 30, "the quota is exceeded")
             errors = run_migration().stderr
             is_loss_reported = "error: thread 'thread-lost'" in errors
-            cluster.run_command("tenant", "set", "default", "--max-bytes", "1GiB")
+            cluster.run_checked_command("tenant", "set", "default", "--max-bytes", "1GiB")
             wait_until(lambda: not is_commit_refused(probe), 30, "the quota has space")
             source.delete_thread("thread-lost")
             # The quota is approximate, so either rerun can be the first that is able to write.
@@ -107,4 +107,4 @@ def check_reruns(is_control: bool) -> bool:
         return not (is_loss_reported and (is_control or is_deletion_reported))
 
 
-run_scenario(check_reruns)
+run_main(check_reruns)

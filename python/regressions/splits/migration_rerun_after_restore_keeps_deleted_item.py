@@ -13,10 +13,10 @@ import subprocess
 import sys
 import time
 
-from _deployment import run_scenario, start_deployment
 from langgraph.store.sqlite import SqliteStore
 
 import tiermem
+from harness import run_main, start_deployment
 from tiermem.langgraph import TiermemStore
 
 # A changed shard starts a backup after two thirds of `backup.max_age`.
@@ -37,7 +37,7 @@ def check_rerun(is_control: bool) -> bool:
     with start_deployment(CONFIG) as deployment:
         path = str(deployment.directory / "source.db")
         cluster = deployment.create_cluster()
-        cluster.run_command("shard", "split", "--at", "langgraph-store/m")
+        cluster.run_checked_command("shard", "split", "--at", "langgraph-store/m")
         cluster.wait_until_healthy()
         with SqliteStore.from_conn_string(path) as source:
             source.setup()
@@ -46,14 +46,14 @@ def check_rerun(is_control: bool) -> bool:
             run_migration(path, cluster.endpoints).check_returncode()
             source.delete(("user",), "passport")
         time.sleep(15)  # Background work after the migration also changes a shard.
-        cluster.run_command("backup")
-        cluster.run_command("put", "langgraph-store/a/state", "--value", "an earlier write")
+        cluster.run_checked_command("backup")
+        cluster.run_checked_command("put", "langgraph-store/a/state", "--value", "an earlier write")
         backup_time = time.monotonic() + BACKUP_DELAY_S
         time.sleep(0 if is_control else BACKUP_DELAY_S / 2)
         run_migration(path, cluster.endpoints).check_returncode()
         assert list_keys(cluster.endpoints) == ["seat"]
         time.sleep(0 if is_control else max(0, backup_time + 5 - time.monotonic()))
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         restored = deployment.restore_cluster()
         assert list_keys(restored.endpoints) == ["passport", "seat"]
         result = run_migration(path, restored.endpoints)
@@ -63,4 +63,4 @@ def check_rerun(is_control: bool) -> bool:
         return actual != ["seat"] and "passport" not in result.stderr
 
 
-run_scenario(check_rerun)
+run_main(check_rerun)

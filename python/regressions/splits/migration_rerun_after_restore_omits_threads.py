@@ -15,11 +15,11 @@ import sys
 import time
 from typing import Annotated, TypedDict
 
-from _deployment import run_scenario, start_deployment
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import run_main, start_deployment
 
 THREAD_IDS = [f"thread-{index}" for index in range(5)]
 # A changed shard starts a backup after two thirds of `backup.max_age`.
@@ -44,15 +44,15 @@ def check_rerun(is_control: bool) -> bool:
             for thread_id in THREAD_IDS:
                 graph.invoke({"messages": ["question"]}, {"configurable": {"thread_id": thread_id}})
         cluster = deployment.create_cluster()
-        cluster.run_command("shard", "split", "--at", "langgraph/m")
+        cluster.run_checked_command("shard", "split", "--at", "langgraph/m")
         cluster.wait_until_healthy()
-        cluster.run_command("backup")
-        cluster.run_command("put", "langgraph/a/state", "--value", "an earlier write")
+        cluster.run_checked_command("backup")
+        cluster.run_checked_command("put", "langgraph/a/state", "--value", "an earlier write")
         backup_time = time.monotonic() + BACKUP_DELAY_S
         time.sleep(0 if is_control else BACKUP_DELAY_S / 2)
         run_migration(path, cluster.endpoints).check_returncode()
         time.sleep(0 if is_control else max(0, backup_time + 5 - time.monotonic()))
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         restored = deployment.restore_cluster()
         client = tiermem.Client(restored.endpoints, timeout=30)
         group_names = list(client.list_groups("langgraph"))
@@ -65,4 +65,4 @@ def check_rerun(is_control: bool) -> bool:
         return actual != THREAD_IDS and result.returncode == 0
 
 
-run_scenario(check_rerun)
+run_main(check_rerun)

@@ -15,11 +15,11 @@ import sys
 import time
 from typing import Annotated, TypedDict
 
-from _deployment import run_scenario, start_deployment
 from langgraph.checkpoint.sqlite import SqliteSaver
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import run_main, start_deployment
 from tiermem.langgraph import TiermemSaver
 
 THREAD_CONFIG = {"configurable": {"thread_id": "thread"}}
@@ -41,20 +41,20 @@ def check_rerun(is_control: bool) -> bool:
         path = str(deployment.directory / "source.db")
         builder = StateGraph(State).add_node("model", lambda _: {}).add_edge(START, "model")
         cluster = deployment.create_cluster()
-        cluster.run_command("shard", "split", "--at", "langgraph/m")
+        cluster.run_checked_command("shard", "split", "--at", "langgraph/m")
         cluster.wait_until_healthy()
         with SqliteSaver.from_conn_string(path) as source:
             builder.compile(checkpointer=source).invoke({"messages": ["first"]}, THREAD_CONFIG)
             run_migration(path, cluster.endpoints).check_returncode()
             builder.compile(checkpointer=source).invoke({"messages": ["second"]}, THREAD_CONFIG)
         time.sleep(15)  # Background work after the migration also changes a shard.
-        cluster.run_command("backup")
-        cluster.run_command("put", "langgraph/a/state", "--value", "an earlier write")
+        cluster.run_checked_command("backup")
+        cluster.run_checked_command("put", "langgraph/a/state", "--value", "an earlier write")
         backup_time = time.monotonic() + BACKUP_DELAY_S
         time.sleep(BACKUP_DELAY_S / 2)
         run_migration(path, cluster.endpoints).check_returncode()
         time.sleep(max(0, backup_time + 5 - time.monotonic()))
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         restored = deployment.restore_cluster()
         saver = TiermemSaver(tiermem.Client(restored.endpoints, timeout=30))
         graph = builder.compile(checkpointer=saver)
@@ -67,4 +67,4 @@ def check_rerun(is_control: bool) -> bool:
         return "second" not in actual and result.returncode == 0
 
 
-run_scenario(check_rerun)
+run_main(check_rerun)

@@ -10,9 +10,8 @@ With --control, the import runs without --overwrite.
 
 import subprocess
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 
 def check_import(is_control: bool) -> bool:
@@ -21,7 +20,7 @@ def check_import(is_control: bool) -> bool:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for _ in range(40):
             client.group("source", "chat").commit(appends={"log": [bytes(100)] * 10_000})
-        cluster.run_command("export", directory, "--namespace", "source")
+        cluster.run_checked_command("export", directory, "--namespace", "source")
         command = [
             BINARY,
             "import",
@@ -46,4 +45,4 @@ def check_import(is_control: bool) -> bool:
         return actual is None
 
 
-run_scenario(check_import)
+run_main(check_import)

@@ -12,9 +12,8 @@ import signal
 import subprocess
 import time
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 GROUP_NAMES = [f"chat-{index}" for index in range(24)]
 
@@ -25,7 +24,7 @@ def check_import(is_control: bool) -> bool:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for name in GROUP_NAMES:
             client.group("source", name).commit(appends={"log": [b"record"] * 9000})
-        cluster.run_command("export", directory, "--namespace", "source")
+        cluster.run_checked_command("export", directory, "--namespace", "source")
         for namespace in (f"target-{index}" for index in range(6)):
             arguments = ["import", directory, "--namespace", namespace, "--timeout", "3s"]
             process = subprocess.Popen(
@@ -49,4 +48,4 @@ def check_import(is_control: bool) -> bool:
         return False
 
 
-run_scenario(check_import)
+run_main(check_import)

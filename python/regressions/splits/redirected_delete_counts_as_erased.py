@@ -11,9 +11,9 @@ import http.client
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from _deployment import ARCHIVE_PORT, run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import ARCHIVE_PORT
 
 PROXY_PORT = 9101
 VALUE = b"personal-data-of-bela-0123456789"
@@ -64,7 +64,7 @@ def check_erasure(is_control: bool) -> bool:
         group.commit(puts={"state": VALUE})
         group.move("archive")
         ProxyHandler.maintenance_status = 503 if is_control else 303
-        result = cluster.try_command("erase", "bela/chat", "--max-wait", "40s")
+        result = cluster.run_command("erase", "bela/chat", "--max-wait", "40s")
         paths = deployment.find_archive_files(VALUE)
         print(
             f"expected: exit code 1, or no file\nactual:   exit code {result.returncode}, and the files {paths}"
@@ -72,4 +72,4 @@ def check_erasure(is_control: bool) -> bool:
         return result.returncode == 0 and bool(paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

@@ -16,7 +16,8 @@ import subprocess
 import tempfile
 import time
 
-from _deployment import BINARY, run_scenario, start_deployment
+from harness import BINARY, run_main, start_deployment
+from harness.deployment import get_backup_status_line
 
 ARCHIVE_HOST = "192.0.2.9"
 
@@ -33,39 +34,39 @@ def check_restored_policy(is_control: bool) -> bool:
         os.environ["TIERMEM_CREDENTIALS"] = f"{directory}/credentials"
         with start_deployment(config, archive_host=ARCHIVE_HOST) as deployment:
             source = deployment.create_cluster()
-            source.run_command("policy", "set", "archive.durable=true")
-            source.run_command("put", "bela/chat/state", "--value", "Lisbon")
+            source.run_checked_command("policy", "set", "archive.durable=true")
+            source.run_checked_command("put", "bela/chat/state", "--value", "Lisbon")
             time.sleep(3)
-            source.run_command("backup")
-            source.kill_all_nodes()
+            source.run_checked_command("backup")
+            source.stop_nodes()
 
             first = deployment.restore_cluster()
-            assert first.run_command("get", "bela/chat/state") == "Lisbon"
-            first.run_command("put", "bela/chat/state", "--value", "Porto")
+            assert first.run_checked_command("get", "bela/chat/state") == "Lisbon"
+            first.run_checked_command("put", "bela/chat/state", "--value", "Porto")
             time.sleep(40)
             policy = next(
                 line
-                for line in first.run_command("policy", "show").splitlines()
+                for line in first.run_checked_command("policy", "show").splitlines()
                 if "durable" in line
             )
-            status = first.get_status()
+            status = first.try_get_status()
             print(
-                f"policy: {' '.join(policy.split())}\nstatus: healthy={status['healthy']}; {first.get_backup_status_line()}"
+                f"policy: {' '.join(policy.split())}\nstatus: healthy={status['healthy']}; {get_backup_status_line(first)}"
             )
             print(
                 "warnings:",
                 [
                     line
-                    for line in first.run_command("status").splitlines()
+                    for line in first.run_checked_command("status").splitlines()
                     if "warning" in line.lower()
                 ],
             )
-            first.kill_all_nodes()
+            first.stop_nodes()
 
             second = deployment.start_empty_nodes()
-            result = second.try_command("restore")
+            result = second.run_command("restore")
             actual = (
-                second.run_command("get", "bela/chat/state")
+                second.run_checked_command("get", "bela/chat/state")
                 if result.returncode == 0
                 else result.stderr.strip()
             )
@@ -73,4 +74,4 @@ def check_restored_policy(is_control: bool) -> bool:
             return actual != "Porto"
 
 
-run_scenario(check_restored_policy)
+run_main(check_restored_policy)

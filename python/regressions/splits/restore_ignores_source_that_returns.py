@@ -10,17 +10,16 @@ With --control, the old nodes return before the restore.
 
 import subprocess
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 
 def check_restore(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         tiermem.Client(source.endpoints).group("bela", "chat").commit(puts={"state": b"first"})
-        source.run_command("backup")
-        source.kill_all_nodes()
+        source.run_checked_command("backup")
+        source.stop_nodes()
         restored = deployment.start_empty_nodes()
         deployment.set_archive_faults(latency={"min": "1s", "p99": "1100ms"})
         if is_control:
@@ -47,11 +46,11 @@ def check_restore(is_control: bool) -> bool:
         value = tiermem.Client(restored.endpoints).group("bela", "chat").get("state")
         print(f"the old cluster acknowledges b'second', and the restored one returns {value!r}")
         for name, cluster in (("old", source), ("restored", restored)):
-            result = cluster.try_command("backup", "--max-wait", "30s")
+            result = cluster.run_command("backup", "--max-wait", "30s")
             print(
                 f"backup of the {name} cluster: {(result.stdout or result.stderr).splitlines()[-1]}"
             )
         return True
 
 
-run_scenario(check_restore)
+run_main(check_restore)

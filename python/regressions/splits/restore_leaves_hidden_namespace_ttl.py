@@ -12,9 +12,8 @@ With --control, both shards are backed up after the removal.
 
 import time
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAMESPACE, TTL_S = "app", 20
 
@@ -23,15 +22,15 @@ def check_restored_ttl(is_control: bool) -> bool:
     with start_deployment() as deployment:
         source = deployment.create_cluster()
         client = tiermem.Client(source.endpoints)
-        source.run_command("shard", "split", "--at", f"{NAMESPACE}/m")
+        source.run_checked_command("shard", "split", "--at", f"{NAMESPACE}/m")
         client.set_ttl(NAMESPACE, TTL_S)
-        source.run_command("backup")
+        source.run_checked_command("backup")
         client.set_ttl(NAMESPACE, None)
         client.group(NAMESPACE, "a").commit(puts={"state": b"value"})
-        source.run_command("erase", f"{NAMESPACE}/a")
+        source.run_checked_command("erase", f"{NAMESPACE}/a")
         if is_control:
-            source.run_command("backup")
-        source.kill_all_nodes()
+            source.run_checked_command("backup")
+        source.stop_nodes()
 
         client = tiermem.Client(deployment.restore_cluster().endpoints)
         overrides = client.get_overrides(NAMESPACE)
@@ -44,4 +43,4 @@ def check_restored_ttl(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_restored_ttl)
+run_main(check_restored_ttl)

@@ -12,17 +12,16 @@ With --control, the second export uses a new directory.
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import BINARY, Cluster, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, Cluster, run_main, start_deployment
 
 GROUP_COUNT, PADDING = 300, bytes(100_000)
 
 
 def create_tenant(cluster: Cluster, marker: bytes) -> None:
-    cluster.run_command("tenant", "create", "acme")
+    cluster.run_checked_command("tenant", "create", "acme")
     client = tiermem.Client(
-        cluster.endpoints, token=cluster.run_command("token", "create", "acme").strip()
+        cluster.endpoints, token=cluster.run_checked_command("token", "create", "acme").strip()
     )
     groups = [client.group("app", f"chat-{index}") for index in range(GROUP_COUNT)]
     with ThreadPoolExecutor(8) as executor:
@@ -44,11 +43,11 @@ def check_resumed_export(is_control: bool) -> bool:
             pass
         process.kill()
         assert process.wait() != 0, "the kill missed the export"
-        cluster.run_command("tenant", "delete", "acme", "--recursive")
+        cluster.run_checked_command("tenant", "delete", "acme", "--recursive")
         create_tenant(cluster, b"NEW-TENANT")
 
         directory = deployment.directory / "second" if is_control else directory
-        result = cluster.try_command("export", str(directory), *options)
+        result = cluster.run_command("export", str(directory), *options)
         print(f"export: exit code {result.returncode}: {result.stderr.strip()}")
         data = b"".join(path.read_bytes() for path in directory.glob("data-*.bin"))
         actual = (data.count(b"NEW-TENANT"), data.count(b"OLD-TENANT"))
@@ -58,4 +57,4 @@ def check_resumed_export(is_control: bool) -> bool:
         return result.returncode == 0 and actual != (GROUP_COUNT, 0)
 
 
-run_scenario(check_resumed_export)
+run_main(check_resumed_export)

@@ -13,9 +13,8 @@ import signal
 import subprocess
 import time
 
-from _deployment import BINARY, Cluster, run_scenario, start_deployment, wait_until
-
 import tiermem
+from harness import BINARY, Cluster, run_main, start_deployment, wait_until
 
 NAMESPACE, OLD_TTL_S, NEW_TTL_S = "app", 20, 30 * 86_400
 
@@ -45,21 +44,21 @@ def check_resumed_import(is_control: bool) -> bool:
         client.set_ttl(NAMESPACE, NEW_TTL_S)
         for name in ("a", "z"):
             client.group(NAMESPACE, name).commit(puts={"state": b"value"})
-        cluster.run_command("export", directory, "--namespace", NAMESPACE)
-        cluster.run_command("shard", "split", "--at", f"{NAMESPACE}/m")
+        cluster.run_checked_command("export", directory, "--namespace", NAMESPACE)
+        cluster.run_checked_command("shard", "split", "--at", f"{NAMESPACE}/m")
         for _ in range(10):
             first_leader, second_leader = find_leader_indexes(cluster)
             if first_leader != second_leader:
                 break
-            cluster.kill_node(second_leader)
+            cluster.nodes[second_leader].stop()
             time.sleep(3)
-            cluster.start_node(second_leader)
+            cluster.nodes[second_leader].start()
             cluster.wait_until_healthy()
         assert first_leader != second_leader, "both shards have the same leader"
         client.set_ttl(NAMESPACE, OLD_TTL_S)
         old_overrides = client.get_overrides(NAMESPACE)
 
-        cluster.processes[second_leader].send_signal(signal.SIGSTOP)
+        cluster.nodes[second_leader].process.send_signal(signal.SIGSTOP)
         if not is_control:
             endpoint = f"127.0.0.1:{cluster.ports[first_leader]}"
             process = subprocess.Popen(
@@ -69,11 +68,11 @@ def check_resumed_import(is_control: bool) -> bool:
                 pass
             process.kill()
             process.wait()
-        cluster.kill_node(second_leader)
-        cluster.start_node(second_leader)
+        cluster.nodes[second_leader].stop()
+        cluster.nodes[second_leader].start()
         cluster.wait_until_healthy()
 
-        result = cluster.try_command("import", directory, "--overwrite")
+        result = cluster.run_command("import", directory, "--overwrite")
         print(f"import: exit code {result.returncode}: {result.stderr.strip()}")
         if result.returncode != 0:
             return False
@@ -85,4 +84,4 @@ def check_resumed_import(is_control: bool) -> bool:
         return actual != ["a", "z"]
 
 
-run_scenario(check_resumed_import)
+run_main(check_resumed_import)

@@ -12,9 +12,8 @@ With --control, both imports run without --overwrite.
 import subprocess
 import time
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 
 def check_import(is_control: bool) -> bool:
@@ -23,7 +22,7 @@ def check_import(is_control: bool) -> bool:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for _ in range(40):
             client.group("source", "chat").commit(appends={"log": [bytes(100)] * 10_000})
-        cluster.run_command("export", directory, "--namespace", "source")
+        cluster.run_checked_command("export", directory, "--namespace", "source")
         arguments = ["import", directory, "--namespace", "target"]
         arguments += [] if is_control else ["--overwrite"]
         process = subprocess.Popen([BINARY, *arguments, "--endpoints", cluster.endpoints])
@@ -37,10 +36,10 @@ def check_import(is_control: bool) -> bool:
         if not target.read(ranges=[markers]).ranges[0].objects:
             raise RuntimeError("the import completed before the kill")
         target.commit(puts={"note": b"acknowledged"})
-        result = cluster.try_command(*arguments)
+        result = cluster.run_command(*arguments)
         expected, actual = (1, b"acknowledged"), (result.returncode, target.get("note"))
         print(f"import: {result.stderr.strip()}\nexpected: {expected}\nactual:   {actual}")
         return actual != expected
 
 
-run_scenario(check_import)
+run_main(check_import)

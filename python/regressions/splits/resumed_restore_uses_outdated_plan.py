@@ -10,9 +10,8 @@ With --control, the first `restore` does not run.
 
 import subprocess
 
-from _deployment import BINARY, run_scenario, start_deployment
-
 import tiermem
+from harness import BINARY, run_main, start_deployment
 
 NAMESPACES = [f"user-{index}" for index in range(30)]
 
@@ -25,10 +24,10 @@ def check_resumed_restore(is_control: bool) -> bool:
             client = tiermem.Client(source.endpoints)
             for namespace in NAMESPACES:
                 client.group(namespace, "chat").commit(puts={"state": value})
-            source.run_command("backup")
+            source.run_checked_command("backup")
 
         write_and_back_up(b"first")
-        source.kill_all_nodes()
+        source.stop_nodes()
         restored = deployment.start_empty_nodes()
         if not is_control:
             process = subprocess.Popen(
@@ -40,9 +39,9 @@ def check_resumed_restore(is_control: bool) -> bool:
         source.start_all_nodes()
         source.wait_until_healthy()
         write_and_back_up(b"second")
-        source.kill_all_nodes()
+        source.stop_nodes()
 
-        result = restored.try_command("restore")
+        result = restored.run_command("restore")
         print(f"restore: exit code {result.returncode}: {result.stderr.splitlines()[-1]}")
         if result.returncode != 0:
             return False
@@ -54,4 +53,4 @@ def check_resumed_restore(is_control: bool) -> bool:
         return actual != len(NAMESPACES)
 
 
-run_scenario(check_resumed_restore)
+run_main(check_resumed_restore)

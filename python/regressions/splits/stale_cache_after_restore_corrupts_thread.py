@@ -12,10 +12,11 @@ import operator
 import time
 from typing import Annotated, Any, TypedDict
 
-from _deployment import format_current_time, run_scenario, start_deployment
 from langgraph.graph import START, StateGraph
 
 import tiermem
+from harness import run_main, start_deployment
+from harness.deployment import format_current_time
 from tiermem.langgraph import TiermemSaver
 
 CONFIG = {"configurable": {"thread_id": "thread"}}
@@ -38,16 +39,16 @@ def check_thread(is_control: bool) -> bool:
         worker = create_worker(cluster.endpoints)
         worker.invoke({"messages": ["good"]}, CONFIG)
         good_config = worker.get_state(CONFIG).config
-        cluster.run_command("backup")
+        cluster.run_checked_command("backup")
         time.sleep(1)
         restore_time = format_current_time()
         time.sleep(1)
         worker.invoke({"messages": ["bad"]}, CONFIG)
         if not is_control:
             worker.get_state(good_config)
-        cluster.kill_all_nodes()
+        cluster.stop_nodes()
         restored = deployment.start_empty_nodes(ports=cluster.ports)
-        restored.run_command("restore", "--at", restore_time)
+        restored.run_checked_command("restore", "--at", restore_time)
         restored.wait_until_healthy()
         expected = worker.invoke({"messages": ["next"]}, CONFIG)["messages"]
         try:
@@ -58,4 +59,4 @@ def check_thread(is_control: bool) -> bool:
         return actual != expected
 
 
-run_scenario(check_thread)
+run_main(check_thread)

@@ -7,9 +7,8 @@ Expected: the listing by that tag is empty after the commit.
 With --control, the old group has 10 objects.
 """
 
-from _deployment import run_scenario, start_deployment
-
 import tiermem
+from harness import run_main, start_deployment
 
 NAME = tiermem.TAG_PREFIX + "city/Lisbon"
 
@@ -29,4 +28,4 @@ def check_listing(is_control: bool) -> bool:
         return bool(actual)
 
 
-run_scenario(check_listing)
+run_main(check_listing)

@@ -11,9 +11,9 @@ With --control, the partition begins after the creation of the tenants.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _deployment import Cluster, run_scenario, start_deployment
-
 import tiermem
+from harness import Cluster, run_main, start_deployment
+from harness.network import set_peer_partition
 
 MAX_ROUND_COUNT, TENANT_COUNT = 10, 10
 
@@ -21,12 +21,12 @@ MAX_ROUND_COUNT, TENANT_COUNT = 10, 10
 def run_round(cluster: Cluster, round_index: int, is_control: bool) -> bool:
     cluster.wait_until_healthy()
     if not is_control:
-        cluster.set_peer_partition(0, True)
+        set_peer_partition(cluster.nodes[0], True)
     other_endpoint = f"127.0.0.1:{cluster.ports[1]}"
 
     def create_tenant(tenant: str) -> tiermem.Group:
-        cluster.run_command("tenant", "create", tenant, "--endpoints", other_endpoint)
-        token = cluster.run_command(
+        cluster.run_checked_command("tenant", "create", tenant, "--endpoints", other_endpoint)
+        token = cluster.run_checked_command(
             "token", "create", tenant, "--endpoints", other_endpoint
         ).strip()
         group = tiermem.Client(other_endpoint, token=token).group("bela", "chat")
@@ -37,7 +37,7 @@ def run_round(cluster: Cluster, round_index: int, is_control: bool) -> bool:
     with ThreadPoolExecutor(TENANT_COUNT) as executor:
         groups = dict(zip(tenants, executor.map(create_tenant, tenants), strict=False))
     if is_control:
-        cluster.set_peer_partition(0, True)
+        set_peer_partition(cluster.nodes[0], True)
     with ThreadPoolExecutor(TENANT_COUNT) as executor:
         results = {}
         for tenant in groups:
@@ -49,11 +49,11 @@ def run_round(cluster: Cluster, round_index: int, is_control: bool) -> bool:
                 "--endpoints",
                 f"127.0.0.1:{cluster.ports[0]}",
             ]
-            results[tenant] = executor.submit(cluster.try_command, *arguments)
+            results[tenant] = executor.submit(cluster.run_command, *arguments)
             time.sleep(0.5)
-        cluster.set_peer_partition(0, False)
+        set_peer_partition(cluster.nodes[0], False)
     time.sleep(3)
-    listing = cluster.run_command("tenant", "list", "--json")
+    listing = cluster.run_checked_command("tenant", "list", "--json")
     deleted = [tenant for tenant, result in results.items() if result.result().returncode == 0]
     remaining = [tenant for tenant in deleted if f'"{tenant}"' in listing]
     print(
@@ -70,4 +70,4 @@ def check_tenant_deletion(is_control: bool) -> bool:
         return any(run_round(cluster, index, is_control) for index in range(MAX_ROUND_COUNT))
 
 
-run_scenario(check_tenant_deletion)
+run_main(check_tenant_deletion)

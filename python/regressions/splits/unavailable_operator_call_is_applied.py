@@ -11,17 +11,21 @@ With --control, no node is paused.
 import signal
 import time
 
-from _deployment import Cluster, run_scenario, start_deployment
-from _grpc import AdminStub, admin_api, grpc, open_channel
+import grpc
+
+from harness import Cluster, run_main, start_deployment
+from harness.grpc_api import AdminStub, admin_api, open_plain_channel
 
 KEY = "backup.max_age"
 
 
 def run_trial(cluster: Cluster, index: int, is_control: bool) -> bool:
     cluster.wait_until_healthy()
-    admin, value = AdminStub(open_channel(cluster.ports[index])), f"{index + 2}h"
+    admin, value = AdminStub(open_plain_channel(cluster.ports[index])), f"{index + 2}h"
     admin.GetPolicy(admin_api.GetPolicyRequest())
-    paused = [] if is_control else [cluster.processes[(index + offset) % 5] for offset in (1, 2, 3)]
+    paused = (
+        [] if is_control else [cluster.nodes[(index + offset) % 5].process for offset in (1, 2, 3)]
+    )
     for process in paused:
         process.send_signal(signal.SIGSTOP)
     try:
@@ -49,4 +53,4 @@ def check_operator_calls(is_control: bool) -> bool:
         return any(run_trial(cluster, index, is_control) for index in range(5))
 
 
-run_scenario(check_operator_calls)
+run_main(check_operator_calls)

@@ -8,7 +8,9 @@ import tempfile
 
 import boto3
 import botocore.config
-from _cluster import run_checked, wait_until
+
+from harness import poll_until, run_checked
+from harness.files import decode_content
 
 MINIO_PORT, BUCKET = 9100, "memory"
 KEY_ID, SECRET_KEY = "test-key-id", "test-secret-key"
@@ -55,7 +57,7 @@ def start_minio():
         except Exception:
             return None
 
-    assert wait_until(create_bucket, 30), "MinIO did not start"
+    assert poll_until(create_bucket, 30), "MinIO did not start"
     return client
 
 
@@ -70,7 +72,7 @@ def find_versions(s3, marker):
                 )["Body"].read()
                 matches += (
                     [(version["Key"], version["VersionId"], version["IsLatest"])]
-                    if marker in body
+                    if marker in decode_content(body)
                     else []
                 )
     return matches

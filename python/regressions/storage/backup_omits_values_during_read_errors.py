@@ -19,7 +19,9 @@ import subprocess
 import sys
 import time
 
-from _cluster import Cluster, run_main
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
 # Values above 128 KiB are read with `pread64`, and not with AIO.
 VALUE_COUNT, REPEAT_COUNT = 10, 50_000
@@ -43,9 +45,9 @@ def inject_read_errors(node):
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         cluster.start(shard_count=1)
-        cluster.write_values(VALUE_COUNT, REPEAT_COUNT)
+        write_values(cluster, VALUE_COUNT, REPEAT_COUNT)
         time.sleep(8)
         holders = [node for node in cluster.nodes if os.listdir(node.data_directory / "segments")]
         tracers = [] if is_control else [inject_read_errors(node) for node in holders]
@@ -55,7 +57,7 @@ def main(is_control):
         print(
             "running nodes:",
             sum(node.is_running() for node in cluster.nodes),
-            cluster.get_status()["problems"],
+            cluster.list_problems(),
         )
         for tracer in tracers:
             tracer.terminate()
@@ -69,7 +71,7 @@ def main(is_control):
         time.sleep(1)
         restore = cluster.run_command("restore")
         print(f"restore: exit code {restore.returncode}", restore.stderr.strip()[-200:])
-        return cluster.check_values(VALUE_COUNT, timeout_s=10, repeat_count=REPEAT_COUNT)
+        return check_values(cluster, VALUE_COUNT, timeout_s=10, repeat_count=REPEAT_COUNT)
 
 
 run_main(main)

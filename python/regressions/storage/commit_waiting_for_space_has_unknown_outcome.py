@@ -15,9 +15,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_main
-
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
 
 GROUP_COUNT, OBJECT_COUNT, VALUE_BYTES = 50, 16, 320 << 10
 CONFIG = '[nvme]\ncapacity = "{}"\n'
@@ -37,7 +37,10 @@ def try_put(group):
 
 def main(is_control):
     config = CONFIG.format("20 GiB")
-    with Cluster(config=config) as cluster, ThreadPoolExecutor(4) as executor:
+    with (
+        Cluster(config=config, directory=create_tmpfs_directory()) as cluster,
+        ThreadPoolExecutor(4) as executor,
+    ):
         cluster.start()
         client = tiermem.Client(cluster.endpoints)
         groups = [client.group(f"user-{index}", "files") for index in range(GROUP_COUNT)]
@@ -47,7 +50,7 @@ def main(is_control):
         for node in cluster.nodes:
             node.stop(signal.SIGTERM)
             node.start()
-            assert cluster.wait_until_healthy(30), "the restarted cluster is not healthy"
+            assert cluster.poll_until_healthy(30), "the restarted cluster is not healthy"
         for group in groups:
             group.commit(deletes=names[::2])
         time.sleep(15 if is_control else 0)

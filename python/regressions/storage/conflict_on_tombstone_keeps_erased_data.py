@@ -17,10 +17,12 @@ import http.server
 import threading
 import time
 
-from _cluster import ARCHIVE_ADDRESS, Cluster, run_main
-
 import tiermem
+from harness import Cluster, read_decoded_bytes, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import write_values
 
+ARCHIVE_ADDRESS = "127.0.0.1:7399"
 SECRET, PROXY_PORT = b"passport-number-73519024", 9200
 CONFIG = f'[archive]\nurl = "s3://tiermem"\nendpoint = "http://127.0.0.1:{PROXY_PORT}"\n'
 
@@ -63,13 +65,13 @@ def main(is_control):
     server = http.server.ThreadingHTTPServer(("127.0.0.1", PROXY_PORT), Proxy)
     server.handle_error = lambda *_: None
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    with Cluster(config=CONFIG) as cluster:
+    with Cluster(config=CONFIG, directory=create_tmpfs_directory()) as cluster:
         for node in cluster.nodes:
             node.environment = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
-        cluster.start_archive()
+        cluster.add_archive()
         cluster.start(shard_count=1)
         # The first backup of a term is followed by a listing, which would remove the object.
-        cluster.write_values(1)
+        write_values(cluster, 1)
         assert cluster.run_command("backup").returncode == 0, "the first backup failed"
         time.sleep(12)
         tiermem.Client(cluster.endpoints).group("bela", "documents").commit(
@@ -84,12 +86,12 @@ def main(is_control):
         exit_codes.append(cluster.run_command("erase", "--max-wait", "40s").returncode)
         paths = [
             path
-            for path in (cluster.directory / "archive").rglob("*")
-            if path.is_file() and SECRET in path.read_bytes()
+            for path in (cluster.directory / "archive-1").rglob("*")
+            if path.is_file() and SECRET in read_decoded_bytes(path)
         ]
         print(f"exit codes of two erasures: {exit_codes}; refused once: {Proxy.refused_paths}")
         print("expected: 0 objects contain the erased name")
-        print(f"actual:   {len(paths)}; healthy={cluster.get_status()['healthy']}")
+        print(f"actual:   {len(paths)}; healthy={cluster.is_healthy()}")
         return 0 in exit_codes and bool(paths)
 
 

@@ -20,10 +20,11 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
 
-from _cluster import Cluster, run_main
 from _minio import BUCKET, MINIO_PORT, format_archive_config, start_minio
 
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
 
 DAY_COUNT = int(os.environ.get("DAY_COUNT", "1200"))
 CLAIMS_PER_DAY = 288
@@ -66,7 +67,7 @@ def main(is_control):
     s3 = start_minio()
     if not is_control:
         s3.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
-    with Cluster(config=format_archive_config()) as cluster:
+    with Cluster(config=format_archive_config(), directory=create_tmpfs_directory()) as cluster:
         cluster.start(shard_count=1)
         tiermem.Client(cluster.endpoints).group("user", "group").commit(
             puts={"object": bytes(5000)}
@@ -92,7 +93,7 @@ def main(is_control):
             node.start()
         is_listed = try_command(cluster, "archive", "claims", "--timeout", "25s")
         is_moved = try_command(cluster, "move", "user/group", "archive")
-        print(f"warnings={str(cluster.get_status().get('warnings'))[:900]}")
+        print(f"warnings={str(cluster.try_get_status().get('warnings'))[:900]}")
         print("expected: is_listed=True, is_moved=True")
         print(f"actual:   {is_listed=}, {is_moved=}")
         return not (is_listed and is_moved)

@@ -17,19 +17,22 @@ import shutil
 import subprocess
 import time
 
-from _cluster import ARCHIVE_ADDRESS, Cluster, run_main
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
+ARCHIVE_ADDRESS = "127.0.0.1:7399"
 VALUE_COUNT = 10
 CONFIG = f'[archive]\nurl = "s3://tiermem/production"\nendpoint = "http://{ARCHIVE_ADDRESS}"\n'
 
 
 def main(is_control):
-    with Cluster(config=CONFIG) as cluster:
+    with Cluster(config=CONFIG, directory=create_tmpfs_directory()) as cluster:
         for node in cluster.nodes:
             node.environment = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
-        cluster.start_archive()
+        cluster.add_archive()
         cluster.start(shard_count=1)
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         cluster_id = cluster.get_status()["cluster_id"]
         assert cluster.run_command("backup").returncode == 0, "the backup failed"
         connection = http.client.HTTPConnection(ARCHIVE_ADDRESS)
@@ -55,7 +58,7 @@ def main(is_control):
                 cluster.run_command("restore", "--cluster-id", cluster_id).returncode,
             )
             return True
-        return cluster.check_values(VALUE_COUNT)
+        return check_values(cluster, VALUE_COUNT)
 
 
 run_main(main)

@@ -14,10 +14,11 @@ import http.server
 import os
 import threading
 
-from _cluster import Cluster, run_main
 from _minio import BUCKET, MINIO_PORT, find_versions, format_archive_config, start_minio
 
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
 
 PROXY_PORT = 9110
 VALUE = os.urandom(2000)
@@ -58,7 +59,7 @@ def main(is_control):
     proxy = http.server.ThreadingHTTPServer(("127.0.0.1", PROXY_PORT), ProxyHandler)
     threading.Thread(target=proxy.serve_forever, daemon=True).start()
     config = format_archive_config(PROXY_PORT) + "[backup]\nenabled = false\n"
-    with Cluster(config=config) as cluster:
+    with Cluster(config=config, directory=create_tmpfs_directory()) as cluster:
         cluster.start(shard_count=1)
         group = tiermem.Client(cluster.endpoints, timeout=60).group("bela", "chat")
         group.commit(puts={"state": VALUE})

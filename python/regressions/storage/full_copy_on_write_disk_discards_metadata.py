@@ -20,10 +20,10 @@ import os
 import threading
 import time
 
-from _cluster import Cluster, run_checked, run_main
-from _log_reserve import deallocate_log_reserves
-
 import tiermem
+from harness import Cluster, run_checked, run_main
+from harness.disks import create_tmpfs_directory, deallocate_log_reserves
+from harness.values import check_values, write_values
 
 VALUE_COUNT, WRITER_COUNT, MAX_ROUND_COUNT = 50, 15, 2
 
@@ -38,7 +38,7 @@ def fill_file_system(path):
     os.close(descriptor)
 
 
-def write_values(cluster, index, stop_event):
+def write_until_stopped(cluster, index, stop_event):
     group = tiermem.Client(cluster.endpoints, timeout=2.0).group(f"user-{index}", "load")
     while not stop_event.wait(0.25):
         with contextlib.suppress(tiermem.TiermemError):
@@ -51,7 +51,7 @@ def has_file_behind_active_one(node):
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         image_path, volume = cluster.directory / "volume.img", cluster.directory / "volume"
         volume.mkdir()
         run_checked("truncate", "-s", "2800M", image_path)
@@ -60,20 +60,20 @@ def main(is_control):
         for node in cluster.nodes:
             node.data_directory = volume / node.name
         cluster.start()
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
 
         for _ in range(1 if is_control else MAX_ROUND_COUNT):
             stop_event = threading.Event()
             for index in range(WRITER_COUNT):
                 threading.Thread(
-                    target=write_values, args=(cluster, index, stop_event), daemon=True
+                    target=write_until_stopped, args=(cluster, index, stop_event), daemon=True
                 ).start()
             # Files are reused once the log has reached 128 MiB.
             time.sleep(15)
             stop_event.set()
             stop_event = threading.Event()
             threading.Thread(
-                target=write_values, args=(cluster, 0, stop_event), daemon=True
+                target=write_until_stopped, args=(cluster, 0, stop_event), daemon=True
             ).start()
             time.sleep(12)
             deallocate_log_reserves(volume)
@@ -87,7 +87,7 @@ def main(is_control):
             (volume / "other-file").unlink(missing_ok=True)
             run_checked("btrfs", "subvolume", "delete", "--commit-after", volume / "snapshot")
             time.sleep(4)
-            assert cluster.wait_until_healthy(60), (
+            assert cluster.poll_until_healthy(60), (
                 "the cluster is not healthy after space was freed"
             )
             affected_count = sum(map(has_file_behind_active_one, cluster.nodes))
@@ -100,7 +100,7 @@ def main(is_control):
             node.stop()
         for node in cluster.nodes:
             node.start()
-        has_loss = cluster.check_values(VALUE_COUNT)
+        has_loss = check_values(cluster, VALUE_COUNT)
         print(
             *[
                 line[28:260]

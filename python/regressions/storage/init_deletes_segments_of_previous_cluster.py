@@ -19,7 +19,9 @@ import shutil
 import signal
 import time
 
-from _cluster import Cluster, run_main
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
 VALUE_COUNT = 10
 
@@ -40,19 +42,19 @@ def move_metadata_and_restart(cluster, source, target):
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         cluster.start()
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         time.sleep(6)
         move_metadata_and_restart(cluster, ".", "quarantine")
         time.sleep(3)
-        print("status:", cluster.get_status()["problems"], "segments:", count_segments(cluster))
+        print("status:", cluster.list_problems(), "segments:", count_segments(cluster))
         if not is_control:
             print("init: exit code", cluster.run_command("init").returncode)
         time.sleep(15)
         print("segments 15 s later:", count_segments(cluster))
         move_metadata_and_restart(cluster, "quarantine", ".")
-        return cluster.check_values(VALUE_COUNT, timeout_s=20)
+        return check_values(cluster, VALUE_COUNT, timeout_s=20)
 
 
 run_main(main)

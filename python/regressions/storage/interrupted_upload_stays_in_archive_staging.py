@@ -19,10 +19,11 @@ import subprocess
 import threading
 import time
 
-from _cluster import ARCHIVE_ADDRESS, Cluster, run_checked, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_checked, run_main
+from harness.disks import create_tmpfs_directory
 
+ARCHIVE_ADDRESS = "127.0.0.1:7399"
 SECRET = b"passport-number-73519024"
 
 
@@ -34,10 +35,12 @@ def find_files(directory):
 
 
 def main(is_control):
-    with Cluster(config='[archive.emulator]\nbandwidth = "5 MB"\n') as cluster:
+    with Cluster(
+        config='[archive.emulator]\nbandwidth = "5 MB"\n', directory=create_tmpfs_directory()
+    ) as cluster:
         cluster.start()
         archive_directory, archive_port = (
-            cluster.directory / "archive",
+            cluster.directory / "archive-1",
             ARCHIVE_ADDRESS.split(":")[1],
         )
         tiermem.Client(cluster.endpoints).group("bela", "documents").commit(
@@ -47,7 +50,7 @@ def main(is_control):
             target=cluster.run_command, args=("move", "bela/documents", "archive")
         )
         move.start()
-        assert wait_until(lambda: find_files(archive_directory / "staging"), 20, 0.02), (
+        assert poll_until(lambda: find_files(archive_directory / "staging"), 20, 0.02), (
             "no upload has begun"
         )
         for option in ["--dport", "--sport"]:
@@ -60,7 +63,7 @@ def main(is_control):
         time.sleep(40)
         paths = find_files(cluster.directory)
         print("expected: no file contains the value after a successful erase")
-        print(f"actual:   {paths}, 40 s after the erase; healthy={cluster.get_status()['healthy']}")
+        print(f"actual:   {paths}, 40 s after the erase; healthy={cluster.is_healthy()}")
         return result.returncode == 0 and bool(paths)
 
 

@@ -15,20 +15,19 @@ import os
 import signal
 import time
 
-import _cluster
-from _cluster import BINARY, Cluster, run_main, wait_until
-
 import tiermem
+from harness import BINARY, Cluster, poll_until, run_main, select_binary
+from harness.disks import create_tmpfs, create_tmpfs_directory, get_free_bytes
 
 OBJECT_COUNT, VALUE_BYTES, FREE_BYTES = 500, 320 << 10, 66 << 20
 CONFIG = '[archive]\ndurable = false\n[nvme]\ncapacity = "1 GiB"\n'
 
 
 def main(is_control):
-    _cluster.BINARY = os.environ["TIERMEM_RELEASED_BINARY"]
-    with Cluster(config=CONFIG) as cluster:
+    select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
+    with Cluster(config=CONFIG, directory=create_tmpfs_directory()) as cluster:
         for node in cluster.nodes:
-            node.create_tmpfs(256)
+            create_tmpfs(node, 256)
         cluster.start()
         client = tiermem.Client(cluster.endpoints)
 
@@ -43,25 +42,25 @@ def main(is_control):
                 return False
 
         def list_free_mib():
-            return [round(node.get_free_bytes() / (1 << 20), 1) for node in cluster.nodes]
+            return [round(get_free_bytes(node) / (1 << 20), 1) for node in cluster.nodes]
 
         assert all(map(try_put, range(OBJECT_COUNT)))
         for node in cluster.nodes:
-            (node.mount_point / "other").write_bytes(bytes(node.get_free_bytes() - FREE_BYTES))
+            (node.mount_point / "other").write_bytes(bytes(get_free_bytes(node) - FREE_BYTES))
         time.sleep(3)
         assert try_put(OBJECT_COUNT), "the release refuses commits"
         print(f"released: free_mib={list_free_mib()}")
         if not is_control:
-            _cluster.BINARY = BINARY
+            select_binary(BINARY)
         for node in cluster.nodes:
             node.stop(signal.SIGTERM)
             node.start()
-            assert cluster.wait_until_healthy(30), "the restarted cluster is not healthy"
+            assert cluster.poll_until_healthy(30), "the restarted cluster is not healthy"
         time.sleep(4)
         print(f"restarted: free_mib={list_free_mib()}")
         for index in range(0, OBJECT_COUNT, 2):
             get_group(index).commit(deletes=[str(index)])
-        is_accepted = wait_until(lambda: all(try_put(-index) for index in range(1, 21)), 60, 1)
+        is_accepted = poll_until(lambda: all(try_put(-index) for index in range(1, 21)), 60, 1)
         print("expected: is_accepted=True")
         print(f"actual:   is_accepted={is_accepted}, free_mib={list_free_mib()}")
         return not is_accepted

@@ -14,18 +14,21 @@ import os
 import signal
 import time
 
-from _cluster import Cluster, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_main
+from harness.disks import create_tmpfs, create_tmpfs_directory, get_free_bytes
 
 OBJECT_COUNT, VALUE_BYTES, FREE_BYTES = 900, 320 << 10, 63 << 20
 CONFIG = '[archive]\ndurable = false\n[nvme]\ncapacity = "1 GiB"\n'
 
 
 def main(is_control):
-    with Cluster(config=CONFIG if is_control else CONFIG.replace("1 GiB", "4 GiB")) as cluster:
+    with Cluster(
+        config=CONFIG if is_control else CONFIG.replace("1 GiB", "4 GiB"),
+        directory=create_tmpfs_directory(),
+    ) as cluster:
         for node in cluster.nodes:
-            node.create_tmpfs(448)
+            create_tmpfs(node, 448)
         cluster.start()
         client = tiermem.Client(cluster.endpoints)
 
@@ -40,17 +43,17 @@ def main(is_control):
                 return False
 
         def list_free_mib():
-            return [round(node.get_free_bytes() / (1 << 20), 1) for node in cluster.nodes]
+            return [round(get_free_bytes(node) / (1 << 20), 1) for node in cluster.nodes]
 
         assert all(map(try_put, range(OBJECT_COUNT)))
         cluster.config_path.write_text(CONFIG)
         for node in cluster.nodes:
             node.stop(signal.SIGTERM)
             node.start()
-            assert cluster.wait_until_healthy(30), "the restarted cluster is not healthy"
+            assert cluster.poll_until_healthy(30), "the restarted cluster is not healthy"
         time.sleep(4)
         for node in cluster.nodes:
-            (node.mount_point / "other").write_bytes(bytes(node.get_free_bytes() - FREE_BYTES))
+            (node.mount_point / "other").write_bytes(bytes(get_free_bytes(node) - FREE_BYTES))
         time.sleep(3)
         print(f"filled: free_mib={list_free_mib()}")
         for index in range(0, OBJECT_COUNT, 3):
@@ -63,7 +66,7 @@ def main(is_control):
             return not pending_indexes
 
         time.sleep(15)
-        is_accepted = wait_until(put_pending_values, 60, 1)
+        is_accepted = poll_until(put_pending_values, 60, 1)
         print(f"pending_count={len(pending_indexes)}")
         print("expected: is_accepted=True")
         print(f"actual:   is_accepted={is_accepted}, free_mib={list_free_mib()}")

@@ -16,9 +16,9 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_main
+from harness.disks import create_tmpfs_directory
 
 GROUP_COUNT, OBJECT_COUNT, VALUE_BYTES = 50, 16, 320 << 10
 CONFIG = '[archive]\ndurable = false\n[nvme]\ncapacity = "{}"\n'
@@ -38,7 +38,10 @@ def try_put(group):
 
 def main(is_control):
     config = CONFIG.format("256 MiB" if is_control else "20 GiB")
-    with Cluster(config=config) as cluster, ThreadPoolExecutor(4) as executor:
+    with (
+        Cluster(config=config, directory=create_tmpfs_directory()) as cluster,
+        ThreadPoolExecutor(4) as executor,
+    ):
         cluster.start()
         client = tiermem.Client(cluster.endpoints)
         groups = [client.group(f"user-{index}", "files") for index in range(GROUP_COUNT)]
@@ -48,11 +51,11 @@ def main(is_control):
         for node in cluster.nodes:
             node.stop(signal.SIGTERM)
             node.start()
-            assert cluster.wait_until_healthy(30), "the restarted cluster is not healthy"
+            assert cluster.poll_until_healthy(30), "the restarted cluster is not healthy"
         for group in groups:
             group.commit(deletes=names[::2])
-        is_accepted = wait_until(lambda: try_put(groups[0]), int(os.environ.get("WAIT", 60)), 1)
-        status = cluster.get_status()
+        is_accepted = poll_until(lambda: try_put(groups[0]), int(os.environ.get("WAIT", 60)), 1)
+        status = cluster.try_get_status()
         nvme_mib = [node["nvme_bytes"] >> 20 for node in status["nodes"]]
         live_mib = status["fresh_bytes"] * 3 // 5 >> 20
         print("expected: is_accepted=True")

@@ -24,9 +24,10 @@ import signal
 import sys
 import time
 
-from _cluster import Cluster, run_checked, run_main
-
 import tiermem
+from harness import Cluster, run_checked, run_main
+from harness.disks import create_tmpfs, create_tmpfs_directory, get_free_bytes
+from harness.values import check_values, write_values
 
 VALUE_COUNT, BULK_COMMIT_COUNT, OBJECTS_PER_COMMIT = 50, 36, 100
 FREE_BYTES = 8 << 20
@@ -39,11 +40,11 @@ def count_tables(cluster):
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         for node in cluster.nodes:
-            node.create_tmpfs(1024)
+            create_tmpfs(node, 1024)
         cluster.start()
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         client = tiermem.Client(cluster.endpoints)
 
         # The metadata makes the index larger than FREE_BYTES.
@@ -56,7 +57,7 @@ def main(is_control):
         time.sleep(7)
         for node in cluster.nodes:
             # A smaller file system has the effect of other files, without their memory.
-            size = (1024 << 20) - node.get_free_bytes() + FREE_BYTES
+            size = (1024 << 20) - get_free_bytes(node) + FREE_BYTES
             run_checked("mount", "-o", f"remount,size={size}", node.mount_point)
 
         flush_count, start_time, step = 200 if is_control else 262, time.monotonic(), 0
@@ -80,15 +81,15 @@ def main(is_control):
                     flush=True,
                 )
         print(
-            f"before the stop: healthy={cluster.get_status()['healthy']}, index tables {count_tables(cluster)}"
+            f"before the stop: healthy={cluster.is_healthy()}, index tables {count_tables(cluster)}"
         )
-        print("free bytes:", [node.get_free_bytes() for node in cluster.nodes])
+        print("free bytes:", [get_free_bytes(node) for node in cluster.nodes])
         for node in cluster.nodes:
             node.stop(signal.SIGTERM)
         for node in cluster.nodes:
             run_checked("mount", "-o", "remount,size=1024m", node.mount_point)
             node.start()
-        return cluster.check_values(VALUE_COUNT)
+        return check_values(cluster, VALUE_COUNT)
 
 
 run_main(main)

@@ -20,7 +20,9 @@ import sys
 import time
 from pathlib import Path
 
-from _cluster import Cluster, run_main
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
 VALUE_COUNT = 50
 ERROR_NAME = sys.argv[sys.argv.index("--error") + 1] if "--error" in sys.argv else "ENOMEM"
@@ -32,9 +34,9 @@ def count_logged_values(node):
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         cluster.start()
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         for node in cluster.nodes:
             node.stop()
         print(
@@ -44,15 +46,17 @@ def main(is_control):
             paths = (node.data_directory / "log").glob("*.raftlog")
             injection = f"inject=pread64:error={ERROR_NAME}:when={1 if is_control else 2}"
             node.start(
-                "strace",
-                "-f",
-                "-qq",
-                "-s0",
-                "-e",
-                "trace=pread64",
-                "-e",
-                injection,
-                *(f"--trace-path={path}" for path in paths),
+                wrapper=[
+                    "strace",
+                    "-f",
+                    "-qq",
+                    "-s0",
+                    "-e",
+                    "trace=pread64",
+                    "-e",
+                    injection,
+                    *(f"--trace-path={path}" for path in paths),
+                ]
             )
         time.sleep(5)
         error_counts = [len(node.list_log_lines("(INJECTED)")) for node in cluster.nodes]
@@ -72,7 +76,7 @@ def main(is_control):
         )
         for node in cluster.nodes:
             node.start()
-        return cluster.check_values(VALUE_COUNT)
+        return check_values(cluster, VALUE_COUNT)
 
 
 run_main(main)

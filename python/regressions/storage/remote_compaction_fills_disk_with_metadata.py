@@ -15,9 +15,9 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_checked, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_checked, run_main
+from harness.disks import create_tmpfs, create_tmpfs_directory, get_free_bytes
 
 GROUP_COUNT, OBJECT_COUNT, VALUE_BYTES = 900, 1000, 300
 DISK_MIB, FREE_MIB, CONTROL_FREE_MIB, MIN_HEADROOM_MIB = 1200, 45, 400, 16
@@ -30,9 +30,12 @@ def measure_index_mib(node):
 
 def main(is_control):
     config = "[archive]\ndurable = false\n"
-    with Cluster(config=config) as cluster, ThreadPoolExecutor(4) as executor:
+    with (
+        Cluster(config=config, directory=create_tmpfs_directory()) as cluster,
+        ThreadPoolExecutor(4) as executor,
+    ):
         for node in cluster.nodes:
-            node.create_tmpfs(DISK_MIB)
+            create_tmpfs(node, DISK_MIB)
         cluster.start()
         client = tiermem.Client(cluster.endpoints)
         groups = [client.group(f"user-{index}", "files") for index in range(GROUP_COUNT)]
@@ -42,14 +45,14 @@ def main(is_control):
             group.commit({name: tiermem.Put(os.urandom(VALUE_BYTES), "blob") for name in names})
 
         def list_free_mib():
-            return [node.get_free_bytes() >> 20 for node in cluster.nodes]
+            return [get_free_bytes(node) >> 20 for node in cluster.nodes]
 
         list(executor.map(put_values, groups))
         # The pending deletion of old index files would add to the free space.
-        assert wait_until(lambda: max(map(measure_index_mib, cluster.nodes)) < 70, 60)
+        assert poll_until(lambda: max(map(measure_index_mib, cluster.nodes)) < 70, 60)
         free_mib = CONTROL_FREE_MIB if is_control else FREE_MIB
         for node in cluster.nodes[:3]:
-            size_bytes = (DISK_MIB + free_mib << 20) - node.get_free_bytes()
+            size_bytes = (DISK_MIB + free_mib << 20) - get_free_bytes(node)
             run_checked("mount", "-o", f"remount,size={size_bytes}", node.mount_point)
         time.sleep(3)
         print(f"filled:           free_mib={list_free_mib()}")
@@ -59,9 +62,9 @@ def main(is_control):
         print(f"objects deleted:  free_mib={list_free_mib()}")
         for group in groups[::2]:
             group.delete()
-        has_headroom = wait_until(lambda: min(list_free_mib()) >= MIN_HEADROOM_MIB, 45)
+        has_headroom = poll_until(lambda: min(list_free_mib()) >= MIN_HEADROOM_MIB, 45)
         error_counts = [len(node.list_log_lines("has no space")) for node in cluster.nodes]
-        print(f"index error_counts={error_counts}, problems={cluster.get_status()['problems']}")
+        print(f"index error_counts={error_counts}, problems={cluster.list_problems()}")
         print(f"expected: each free_mib >= {MIN_HEADROOM_MIB}")
         print(f"actual:   free_mib={list_free_mib()}")
         return not has_headroom

@@ -26,9 +26,10 @@ import signal
 import struct
 import sys
 
-from _cluster import Cluster, run_checked, run_main, wait_until
-
 import tiermem
+from harness import Cluster, poll_until, run_checked, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
 VALUE_COUNT, VOLUME_MIB = 50, 1024
 BLOCK_BYTES, FIBMAP = 4096, 1
@@ -49,7 +50,6 @@ def create_thin_volume(node):
 
 def mount_volume(node):
     run_checked("mount", "-o", "loop", node.image_path, node.mount_point)
-    node.is_mounted = True
 
 
 def reboot_machines(cluster):
@@ -95,7 +95,7 @@ def exhaust_pools_and_restart(cluster, nodes, needs_reboot):
         )
     except tiermem.TiermemError as error:
         print("commit during the fault:", type(error).__name__)
-    wait_until(lambda: not any(node.is_running() for node in nodes), 3)
+    poll_until(lambda: not any(node.is_running() for node in nodes), 3)
     for pool in pools:
         run_checked("mount", "-o", "remount,size=2g", pool)
     print(
@@ -108,25 +108,25 @@ def exhaust_pools_and_restart(cluster, nodes, needs_reboot):
     for node in cluster.nodes:
         if not node.is_running():
             node.start()
-    assert cluster.wait_until_healthy(60), "the cluster is not healthy after the restart"
+    assert cluster.poll_until_healthy(60), "the cluster is not healthy after the restart"
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         for node in cluster.nodes:
             create_thin_volume(node)
         cluster.start()
-        cluster.write_values(VALUE_COUNT // 2)
+        write_values(cluster, VALUE_COUNT // 2)
         for nodes in (
             [[node] for node in cluster.nodes] if "--one-at-a-time" in sys.argv else [cluster.nodes]
         ):
             exhaust_pools_and_restart(cluster, nodes, needs_reboot=is_control)
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         print(f"after the restart: healthy, and {VALUE_COUNT} commits were acknowledged")
         reboot_machines(cluster)
         for node in cluster.nodes:
             node.start()
-        return cluster.check_values(VALUE_COUNT)
+        return check_values(cluster, VALUE_COUNT)
 
 
 run_main(main)

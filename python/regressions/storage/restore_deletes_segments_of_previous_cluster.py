@@ -16,7 +16,9 @@ import shutil
 import signal
 import time
 
-from _cluster import Cluster, run_main
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
 VALUE_COUNT = 10
 
@@ -37,10 +39,10 @@ def move_metadata_and_restart(cluster, source, target):
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         cluster.start()
         assert cluster.run_command("backup").returncode == 0, "backup failed"
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         time.sleep(6)
         move_metadata_and_restart(cluster, ".", "quarantine")
         time.sleep(3)
@@ -50,7 +52,7 @@ def main(is_control):
         time.sleep(15)
         print("segments 15 s later:", count_segments(cluster))
         move_metadata_and_restart(cluster, "quarantine", ".")
-        return cluster.check_values(VALUE_COUNT, timeout_s=15)
+        return check_values(cluster, VALUE_COUNT, timeout_s=15)
 
 
 run_main(main)

@@ -15,7 +15,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from _cluster import run_main
+from harness import run_main
 
 FULL_UTILIZATION, MAX_RECOVERY_S = 0.92, 30
 

@@ -20,11 +20,13 @@ import subprocess
 import threading
 import time
 
-from _cluster import ARCHIVE_ADDRESS, Cluster, run_main
 from _minio import BUCKET, MINIO_PORT, format_archive_config, start_minio
 
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
 
+ARCHIVE_ADDRESS = "127.0.0.1:7399"
 PROXY_PORT, BYTES_PER_SECOND, TIMEOUT_S = 9200, 2_500_000, 45
 link_lock, link_free_time = threading.Lock(), 0.0
 
@@ -73,10 +75,11 @@ def run_timed_command(cluster, *arguments):
 def main(is_control):
     start_minio()
     with Cluster(
-        config=format_archive_config(PROXY_PORT, "tiermem" if is_control else BUCKET)
+        config=format_archive_config(PROXY_PORT, "tiermem" if is_control else BUCKET),
+        directory=create_tmpfs_directory(),
     ) as cluster:
         if is_control:
-            cluster.start_archive()
+            cluster.add_archive()
             time.sleep(1)
         target_port = int(ARCHIVE_ADDRESS.split(":")[1]) if is_control else MINIO_PORT
         threading.Thread(target=run_proxy, args=(target_port,), daemon=True).start()

@@ -15,15 +15,17 @@ With --control, the file is in `segments`. The script needs root for its mount.
 import signal
 import time
 
-from _cluster import Cluster, run_main
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
 VALUE_COUNT = 50
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         cluster.start()
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         relative_path = "segments/.3.Xk29aQ" if is_control else "index/tables/.3.Xk29aQ"
         for node in cluster.nodes:
             node.stop(signal.SIGTERM)
@@ -35,7 +37,7 @@ def main(is_control):
             if not node.is_running():
                 (node.data_directory / relative_path).unlink(missing_ok=True)
                 node.start()
-        return cluster.check_values(VALUE_COUNT)
+        return check_values(cluster, VALUE_COUNT)
 
 
 run_main(main)

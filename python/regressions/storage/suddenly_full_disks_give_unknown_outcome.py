@@ -15,22 +15,25 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import Cluster, run_checked, run_main
-
 import tiermem
+from harness import Cluster, run_checked, run_main
+from harness.disks import create_tmpfs, create_tmpfs_directory, get_free_bytes
 
 COMMIT_COUNT = 40
 
 
 def remove_free_space(node):
-    size = (1024 << 20) - node.get_free_bytes() + (64 << 10)
+    size = (1024 << 20) - get_free_bytes(node) + (64 << 10)
     run_checked("mount", "-o", f"remount,size={size}", node.mount_point)
 
 
 def main(is_control):
-    with Cluster() as cluster, ThreadPoolExecutor(COMMIT_COUNT) as executor:
+    with (
+        Cluster(directory=create_tmpfs_directory()) as cluster,
+        ThreadPoolExecutor(COMMIT_COUNT) as executor,
+    ):
         for node in cluster.nodes:
-            node.create_tmpfs(1024)
+            create_tmpfs(node, 1024)
         cluster.start()
         client = tiermem.Client(cluster.endpoints)
 

@@ -12,17 +12,18 @@ With `--control`, versioning stays enabled. The script needs MinIO; see _minio.p
 import time
 from collections import Counter
 
-from _cluster import Cluster, run_main
 from _minio import BUCKET, format_archive_config, start_minio
 
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
 
 
 def main(is_control):
     s3 = start_minio()
     for status in ["Enabled"] if is_control else ["Enabled", "Suspended"]:
         s3.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": status})
-    with Cluster(config=format_archive_config()) as cluster:
+    with Cluster(config=format_archive_config(), directory=create_tmpfs_directory()) as cluster:
         cluster.start(shard_count=1)
         client = tiermem.Client(cluster.endpoints)
         for index in range(40):

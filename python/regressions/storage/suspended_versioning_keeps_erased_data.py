@@ -14,10 +14,11 @@ With --control, versioning stays enabled. The script needs MinIO; see _minio.py.
 
 import time
 
-from _cluster import Cluster, run_main
 from _minio import BUCKET, find_versions, format_archive_config, start_minio
 
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
 
 SECRET = b"passport-number-73519024"
 
@@ -25,7 +26,7 @@ SECRET = b"passport-number-73519024"
 def main(is_control):
     s3 = start_minio()
     s3.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
-    with Cluster(config=format_archive_config()) as cluster:
+    with Cluster(config=format_archive_config(), directory=create_tmpfs_directory()) as cluster:
         cluster.start()
         tiermem.Client(cluster.endpoints).group("bela", "documents").commit(
             puts={"passport": SECRET}
@@ -41,7 +42,7 @@ def main(is_control):
         print(f"erase: exit code {result.returncode}, {result.stdout.strip()!r}")
         # The leader checks each deleted pack again after 30 s.
         time.sleep(40)
-        versions, status = find_versions(s3, SECRET), cluster.get_status()
+        versions, status = find_versions(s3, SECRET), cluster.try_get_status()
         print(f"healthy={status['healthy']}, warnings={status.get('warnings')}")
         print("expected: no version contains the value after a successful erase")
         print(f"actual:   {versions}")

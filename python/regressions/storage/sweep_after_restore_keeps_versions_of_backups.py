@@ -21,10 +21,11 @@ import sys
 import threading
 import time
 
-from _cluster import Cluster, run_main, wait_until
 from _minio import BUCKET, MINIO_PORT, find_versions, format_archive_config, start_minio
 
 import tiermem
+from harness import Cluster, poll_until, run_main
+from harness.disks import create_tmpfs_directory
 
 # Random, so that the compression of backup rows keeps it literal.
 SECRET = secrets.token_urlsafe(18)
@@ -70,7 +71,9 @@ def main(is_control):
     ProxyHandler.fault_end_time = 0 if is_control else None
     proxy = http.server.ThreadingHTTPServer(("127.0.0.1", PROXY_PORT), ProxyHandler)
     threading.Thread(target=proxy.serve_forever, daemon=True).start()
-    with Cluster(config=format_archive_config(PROXY_PORT) + BACKUP_CONFIG) as cluster:
+    with Cluster(
+        config=format_archive_config(PROXY_PORT) + BACKUP_CONFIG, directory=create_tmpfs_directory()
+    ) as cluster:
         cluster.start(shard_count=3)
         client = tiermem.Client(cluster.endpoints)
         for namespace in NAMESPACES:
@@ -84,17 +87,17 @@ def main(is_control):
             shutil.rmtree(node.data_directory)
         for node in cluster.nodes:
             node.start()
-        assert wait_until(lambda: cluster.run_command("restore").returncode == 0, 60), (
+        assert poll_until(lambda: cluster.run_command("restore").returncode == 0, 60), (
             "the restore failed"
         )
 
-        assert wait_until(lambda: ProxyHandler.fault_end_time is not None, 40), "no deletion"
+        assert poll_until(lambda: ProxyHandler.fault_end_time is not None, 40), "no deletion"
         time.sleep(FAULT_DURATION_S)
         for namespace in NAMESPACES:
             assert cluster.run_command("rm", namespace, "--recursive").returncode == 0
         result = cluster.run_command("erase", "--max-wait", "100s")
         assert result.returncode == 0, result.stderr
-        versions, status = find_versions(s3, SECRET.encode()), cluster.get_status()
+        versions, status = find_versions(s3, SECRET.encode()), cluster.try_get_status()
         print(f"erase: {result.stdout.strip()!r}, healthy={status['healthy']}")
         print("expected: no version contains the value after a successful erase")
         print(f"actual:   {versions}")

@@ -17,16 +17,16 @@ With --control, the service is down instead. The script needs root for its mount
 import subprocess
 import time
 
-from _cluster import Cluster, run_checked, run_main
-
 import tiermem
+from harness import Cluster, read_decoded_bytes, run_checked, run_main
+from harness.disks import create_tmpfs_directory
 
 SECRET = b"passport-number-73519024"
 
 
 def stop_archive(cluster):
-    cluster.archive.terminate()
-    cluster.archive.wait()
+    cluster.archives[0].process.terminate()
+    cluster.archives[0].process.wait()
 
 
 def run_and_print(cluster, *arguments, timeout_s=70):
@@ -39,8 +39,8 @@ def run_and_print(cluster, *arguments, timeout_s=70):
 
 
 def main(is_control):
-    with Cluster() as cluster:
-        volume, mount_point = cluster.directory / "volume", cluster.directory / "archive"
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
+        volume, mount_point = cluster.directory / "volume", cluster.directory / "archive-1"
         volume.mkdir()
         mount_point.mkdir()
         run_checked("mount", "--bind", volume, mount_point)
@@ -53,22 +53,22 @@ def main(is_control):
         stop_archive(cluster)
         run_checked("umount", mount_point)
         if not is_control:
-            cluster.start_archive()
+            cluster.archives[0].start()
         time.sleep(8)
         run_and_print(cluster, "move", "bela/trip", "archive", timeout_s=10)
         run_and_print(cluster, "erase", "bela/documents", "--max-wait", "25s")
-        status = cluster.get_status()
+        status = cluster.try_get_status()
         print(
             f"without the volume: healthy={status['healthy']}, {len(status['warnings'])} warnings"
         )
 
         stop_archive(cluster)
         run_checked("mount", "--bind", volume, mount_point)
-        cluster.start_archive()
+        cluster.archives[0].start()
         time.sleep(8)
         is_erased = run_and_print(cluster, "erase", "--max-wait", "60s") == 0
         leak_count = (
-            sum(path.is_file() and SECRET in path.read_bytes() for path in volume.rglob("*"))
+            sum(path.is_file() and SECRET in read_decoded_bytes(path) for path in volume.rglob("*"))
             if is_erased
             else 0
         )

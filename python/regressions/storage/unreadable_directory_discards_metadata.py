@@ -18,15 +18,17 @@ needs root.
 import signal
 import time
 
-from _cluster import Cluster, run_checked, run_main
+from harness import Cluster, run_checked, run_main
+from harness.disks import create_tmpfs_directory
+from harness.values import check_values, write_values
 
 VALUE_COUNT, USER_ID = 50, 3_100_000
 
 
 def main(is_control):
-    with Cluster() as cluster:
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         cluster.start()
-        cluster.write_values(VALUE_COUNT)
+        write_values(cluster, VALUE_COUNT)
         for node in cluster.nodes:
             node.stop(signal.SIGTERM)
         for node in cluster.nodes:
@@ -34,15 +36,15 @@ def main(is_control):
             run_checked(
                 "chown", "-R", 0, node.data_directory / ("segments" if is_control else "log")
             )
-            node.start("setpriv", f"--reuid={USER_ID}")
+            node.start(wrapper=["setpriv", f"--reuid={USER_ID}"])
         time.sleep(3)
         print("exit codes:", [node.process.poll() for node in cluster.nodes])
         print(cluster.nodes[0].read_log().splitlines()[-1])
         for node in cluster.nodes:
             node.stop()
             run_checked("chown", "-R", USER_ID, node.data_directory)
-            node.start("setpriv", f"--reuid={USER_ID}")
-        has_loss = cluster.check_values(VALUE_COUNT)
+            node.start(wrapper=["setpriv", f"--reuid={USER_ID}"])
+        has_loss = check_values(cluster, VALUE_COUNT)
         print(
             "nodes with a quarantine directory:",
             sum((node.data_directory / "quarantine").exists() for node in cluster.nodes),

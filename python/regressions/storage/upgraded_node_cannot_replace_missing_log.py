@@ -13,24 +13,25 @@ import os
 import shutil
 import signal
 
-import _cluster
-from _cluster import BINARY, Cluster, run_main
+from harness import BINARY, Cluster, run_main, select_binary
+from harness.disks import create_tmpfs_directory
+from harness.values import write_values
 
 
 def main(is_control):
-    _cluster.BINARY = BINARY if is_control else os.environ["TIERMEM_RELEASED_BINARY"]
-    with Cluster() as cluster:
+    select_binary(BINARY if is_control else os.environ["TIERMEM_RELEASED_BINARY"])
+    with Cluster(directory=create_tmpfs_directory()) as cluster:
         cluster.start()
-        cluster.write_values(10)
+        write_values(cluster, 10)
         node = cluster.nodes[0]
         node.stop(signal.SIGTERM)
-        _cluster.BINARY = BINARY
+        select_binary(BINARY)
         node.start()
-        assert cluster.wait_until_healthy(30), "the mixed cluster is not healthy"
+        assert cluster.poll_until_healthy(30), "the mixed cluster is not healthy"
         node.stop(signal.SIGTERM)
         shutil.rmtree(node.data_directory / "log")
         node.start()
-        is_healthy = cluster.wait_until_healthy(25)
+        is_healthy = cluster.poll_until_healthy(25)
         print("expected: healthy=True, exit_code=None")
         print(f"actual:   healthy={is_healthy}, exit_code={node.process.poll()}")
         print("last log line:", node.read_log().splitlines()[-1][:300])

@@ -14,10 +14,11 @@ import os
 import secrets
 import threading
 
-from _cluster import Cluster, run_main
 from _minio import MINIO_PORT, find_versions, format_archive_config, start_minio
 
 import tiermem
+from harness import Cluster, run_main
+from harness.disks import create_tmpfs_directory
 
 PROXY_PORT = 9110
 VALUE = os.urandom(2000)
@@ -57,7 +58,9 @@ def main(is_control):
     ProxyHandler.adds_version_id = not is_control
     proxy = http.server.ThreadingHTTPServer(("127.0.0.1", PROXY_PORT), ProxyHandler)
     threading.Thread(target=proxy.serve_forever, daemon=True).start()
-    with Cluster(config=format_archive_config(PROXY_PORT)) as cluster:
+    with Cluster(
+        config=format_archive_config(PROXY_PORT), directory=create_tmpfs_directory()
+    ) as cluster:
         cluster.start(shard_count=1)
         group = tiermem.Client(cluster.endpoints, timeout=60).group("bela", "chat")
         group.commit(puts={"state": VALUE})

@@ -11,7 +11,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import poll_until, run_scenario, start_cluster
+from harness import find_files, launch_cluster, poll_until, run_main
 
 DEADLINE_S = 60
 CONFIG = f'[erasure]\ndeadline = "{DEADLINE_S}s"\n'
@@ -24,21 +24,21 @@ def write_cold_trace(group):
 
 
 def check_erasure(is_control):
-    with start_cluster(CONFIG) as cluster, ThreadPoolExecutor(16) as pool:
+    with launch_cluster(CONFIG) as cluster, ThreadPoolExecutor(16) as pool:
         groups = [cluster.client.group(f"user{index}", "chat") for index in range(40)]
         list(pool.map(write_cold_trace, groups))
-        os.kill(cluster.archive["pid"], signal.SIGSTOP)
+        os.kill(cluster.archives[0].process.pid, signal.SIGSTOP)
         for group in groups:
             group.commit(trim_to_last={"trace": 2 if is_control else 1})
         group, value = cluster.client.group("other", "chat"), os.urandom(32).hex().encode()
         group.commit({"value": value})
         group.delete()
         start_time = time.monotonic()
-        poll_until(lambda: not cluster.find_files(value), DEADLINE_S + 15, interval_s=2)
-        paths = cluster.find_files(value)
+        poll_until(lambda: not find_files(cluster.directory, value), DEADLINE_S + 15, interval_s=2)
+        paths = find_files(cluster.directory, value)
         print(f"expected: 0 files have the value after {DEADLINE_S} s")
         print(f"actual:   {len(paths)} after {time.monotonic() - start_time:.0f} s")
         return bool(paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

@@ -14,10 +14,10 @@ import os
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import DAY_S, poll_until, run_scenario, start_cluster, wait_until
-
 import tiermem
+from harness import launch_cluster, poll_until, run_main, wait_until
 
+DAY_S = 86_400
 GROUP_COUNT, FILE_BYTES = 400, 256 << 10
 
 
@@ -29,12 +29,12 @@ def import_group(group):
         except tiermem.TierFullError:
             return False
 
-    wait_until(try_commit, 60, f"{group.name} is imported")
+    wait_until(try_commit, 60, f"{group.name} is imported", interval_s=0.25)
 
 
 def check_targets(is_control):
     config = f'[nvme]\ncapacity = "{1024 if is_control else 32} MiB"\n'
-    with start_cluster(config) as cluster, ThreadPoolExecutor(16) as executor:
+    with launch_cluster(config) as cluster, ThreadPoolExecutor(16) as executor:
 
         def list_nvme_mib():
             return [node["nvme_bytes"] >> 20 for node in cluster.get_status()["nodes"]]
@@ -44,12 +44,17 @@ def check_targets(is_control):
 
         groups = [cluster.client.group(f"user-{index}", "files") for index in range(GROUP_COUNT)]
         list(executor.map(import_group, groups))
-        wait_until(lambda: count_archived(groups) == GROUP_COUNT, 60, "all groups are archived")
-        wait_until(lambda: max(list_nvme_mib()) < 8, 90, "NVMe is under 8 MiB")
+        wait_until(
+            lambda: count_archived(groups) == GROUP_COUNT,
+            60,
+            "all groups are archived",
+            interval_s=0.25,
+        )
+        wait_until(lambda: max(list_nvme_mib()) < 8, 90, "NVMe is under 8 MiB", interval_s=0.25)
         targeted = groups[::4]
         for group in targeted:
             group.set_target(0.05)
-        is_promoted = poll_until(lambda: count_archived(targeted) == 0, 20)
+        is_promoted = poll_until(lambda: count_archived(targeted) == 0, 20, interval_s=0.25)
         explanations = [group.explain() for group in targeted]
         print(f"expected: {len(targeted)} groups on NVMe")
         print(f"actual:   {dict(Counter((each.tier, each.reason) for each in explanations))}")
@@ -57,4 +62,4 @@ def check_targets(is_control):
         return not is_promoted
 
 
-run_scenario(check_targets)
+run_main(check_targets)

@@ -9,14 +9,14 @@ Expected: no file has the trimmed record of the intact group after TIMEOUT_S.
 import os
 import time
 
-from _cluster import SetupError, poll_until, run_scenario, start_cluster
+from harness import SetupError, find_files, launch_cluster, poll_until, run_main
 
 CONFIG = '[erasure]\ndeadline = "30s"\n'
 TIMEOUT_S = 150
 
 
 def check_erasure(is_control):
-    with start_cluster(CONFIG) as cluster:
+    with launch_cluster(CONFIG) as cluster:
         damaged, intact = cluster.client.group("app", "a"), cluster.client.group("app", "b")
         marker, record = (os.urandom(32).hex().encode() for _ in range(2))
         names = [f"trace{index}" for index in range(100)]
@@ -25,21 +25,23 @@ def check_erasure(is_control):
         for group in (damaged, intact):
             group.set_target("archive")
             group.move("archive")
-        packs = [path for path in cluster.find_files(marker) if "archive" in path.parts]
-        if not packs or set(packs) & set(cluster.find_files(record)):
-            raise SetupError(f"the groups have no separate packs: {cluster.find_files(marker)}")
+        packs = [path for path in find_files(cluster.directory, marker) if "archive" in path.parts]
+        if not packs or set(packs) & set(find_files(cluster.directory, record)):
+            raise SetupError(
+                f"the groups have no separate packs: {find_files(cluster.directory, marker)}"
+            )
         for path in packs:
             path.write_bytes(path.read_bytes().replace(marker, bytes(len(marker))))
 
         damaged.commit(trim_to_last=dict.fromkeys(names[:1] if is_control else names, 1))
         intact.commit(trim_to_last={"trace": 1})
         start_time = time.monotonic()
-        poll_until(lambda: not cluster.find_files(record), TIMEOUT_S, interval_s=2)
-        paths = cluster.find_files(record)
+        poll_until(lambda: not find_files(cluster.directory, record), TIMEOUT_S, interval_s=2)
+        paths = find_files(cluster.directory, record)
         print(cluster.run_command("status").stdout)
         print("expected: 0 files have the trimmed record of the intact group")
         print(f"actual:   {len(paths)} after {time.monotonic() - start_time:.0f} s")
         return bool(paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

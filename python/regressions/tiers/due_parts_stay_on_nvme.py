@@ -15,17 +15,17 @@ import os
 import sys
 import time
 
-from _cluster import DAY_S, poll_until, run_scenario, start_cluster
-
 import tiermem
+from harness import launch_cluster, poll_until, run_main
 
+DAY_S = 86_400
 FILE_BYTES = 100_000
 CASE = sys.argv[sys.argv.index("--case") + 1] if "--case" in sys.argv else "pin"
 
 
 def check_demotion(is_control):
     trigger = None if is_control else CASE
-    with start_cluster("[archive]\ndurable = false\n" if trigger == "durable" else "") as cluster:
+    with launch_cluster("[archive]\ndurable = false\n" if trigger == "durable" else "") as cluster:
         group = cluster.client.group("app", "chat")
         group.commit({"state": b"value"})
         if trigger == "pin":
@@ -43,10 +43,10 @@ def check_demotion(is_control):
             group.set_target(None)
         if trigger == "durable":
             cluster.run_checked_command("policy", "set", "archive.durable=true")
-        is_demoted = poll_until(lambda: group.stat().cold_bytes >= FILE_BYTES, 20)
+        is_demoted = poll_until(lambda: group.stat().cold_bytes >= FILE_BYTES, 20, interval_s=0.25)
         print(f"expected: cold_bytes={FILE_BYTES}")
         print(f"actual:   cold_bytes={group.stat().cold_bytes}, parts={group.explain().parts}")
         return not is_demoted
 
 
-run_scenario(check_demotion)
+run_main(check_demotion)

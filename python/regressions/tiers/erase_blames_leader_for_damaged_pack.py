@@ -7,16 +7,16 @@ Expected: no message of `erase` gives the leadership as the cause of the failed 
 
 import os
 
-from _cluster import run_scenario, start_cluster
+from harness import find_files, launch_cluster, run_main
 
 
 def check_messages(is_control):
-    with start_cluster("") as cluster:
+    with launch_cluster("") as cluster:
         group, marker = cluster.client.group("app", "chat"), os.urandom(32).hex().encode()
         group.commit(appends={"trace": [b"trimmed", marker]})
         group.commit(trim_to_last={"trace": 1})
         group.move("archive")
-        for path in cluster.find_files(marker):
+        for path in find_files(cluster.directory, marker):
             if "archive" in path.parts and not is_control:
                 path.write_bytes(path.read_bytes().replace(marker, bytes(len(marker))))
         output = cluster.run_command("erase", "--max-wait", "45s").stderr
@@ -27,4 +27,4 @@ def check_messages(is_control):
         return wrong_count > 0
 
 
-run_scenario(check_messages)
+run_main(check_messages)

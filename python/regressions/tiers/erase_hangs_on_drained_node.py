@@ -13,11 +13,11 @@ Expected: `erase` prints `erased` within 75 s, and no file has the deleted value
 import os
 import time
 
-from _cluster import run_scenario, start_cluster
+from harness import find_files, launch_cluster, run_main
 
 
 def check_erasure(is_control):
-    with start_cluster(node_count=7) as cluster:
+    with launch_cluster(node_count=7) as cluster:
         value = os.urandom(32).hex().encode()
         groups = [cluster.client.group(f"user-{index}", "chat") for index in range(30)]
         for group in groups:
@@ -31,7 +31,8 @@ def check_erasure(is_control):
 
         result = cluster.run_command("erase", "--max-wait", "75s")
         paths = [
-            str(path.relative_to(cluster.data_directory)) for path in cluster.find_files(value)
+            str(path.relative_to(cluster.directory))
+            for path in find_files(cluster.directory, value)
         ]
         print("expected: erased, and no file has the value")
         print(
@@ -40,4 +41,4 @@ def check_erasure(is_control):
         return result.returncode != 0 or bool(paths)
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

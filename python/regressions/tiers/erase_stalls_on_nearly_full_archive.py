@@ -15,16 +15,16 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import DAY_S, run_scenario, start_cluster, wait_until
-
 import tiermem
+from harness import launch_cluster, run_main, wait_until
 
+DAY_S = 86_400
 GROUP_COUNT, UPLOAD_COUNT, VALUE_BYTES = 50, 16, 100_000
 
 
 def check_erasure(is_control):
     capacity_mib = 1000 if is_control else 90
-    with start_cluster(f'[archive.emulator]\ncapacity = "{capacity_mib} MiB"\n') as cluster:
+    with launch_cluster(f'[archive.emulator]\ncapacity = "{capacity_mib} MiB"\n') as cluster:
         client = cluster.client.with_timeout(60)
         groups = [client.group("app", f"chat-{index}") for index in range(GROUP_COUNT)]
 
@@ -38,10 +38,13 @@ def check_erasure(is_control):
             with ThreadPoolExecutor(GROUP_COUNT) as executor:
                 list(executor.map(add_file, groups))
             wait_until(
-                lambda: cluster.get_status()["fresh_bytes"] == 0, 60, "all payloads are uploaded"
+                lambda: cluster.get_status()["fresh_bytes"] == 0,
+                60,
+                "all payloads are uploaded",
+                interval_s=0.25,
             )
         print(
-            f"before: the archive has {cluster.get_archive_stats()['stored_bytes'] >> 20} of {capacity_mib} MiB"
+            f"before: the archive has {cluster.archives[0].get_statistics()['stored_bytes'] >> 20} of {capacity_mib} MiB"
         )
 
         erasure = cluster.run_command("erase", "app/chat-0", "--max-wait", "90s")
@@ -54,9 +57,9 @@ def check_erasure(is_control):
         )
         print(f"          move exits with {move.returncode}: {move.stderr[:120]}")
         print(
-            f"          the archive has {cluster.get_archive_stats()['stored_bytes'] >> 20} of {capacity_mib} MiB"
+            f"          the archive has {cluster.archives[0].get_statistics()['stored_bytes'] >> 20} of {capacity_mib} MiB"
         )
         return erasure.returncode != 0 or move.returncode != 0
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

@@ -20,10 +20,10 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import DAY_S, run_scenario, start_cluster
-
 import tiermem
+from harness import find_files, launch_cluster, run_main
 
+DAY_S = 86_400
 IS_DURABLE = "--durable" in sys.argv
 GROUP_COUNT = 400
 OBJECT_COUNT, VALUE_BYTES, IDLE_TIME_S = (
@@ -56,7 +56,7 @@ def check_erasure(is_control):
     )
     if "--automatic" in sys.argv and not is_control:
         config += '[erasure]\ndeadline = "90s"\n'
-    with start_cluster(config) as cluster:
+    with launch_cluster(config) as cluster:
         client = cluster.client.with_timeout(60)
         groups = [client.group(f"user-{index}", "chat") for index in range(GROUP_COUNT)]
         addresses = [
@@ -93,7 +93,7 @@ def check_erasure(is_control):
         probes = [cluster.client.group(f"user-{index}", "probe") for index in range(PROBE_COUNT)]
         with ThreadPoolExecutor(PROBE_COUNT) as executor:
             accepted_count = sum(executor.map(try_commit, probes))
-        file_count = 0 if is_control else len(cluster.find_files(DELETED_MARKER))
+        file_count = 0 if is_control else len(find_files(cluster.directory, DELETED_MARKER))
         print(
             f"expected: {PROBE_COUNT} commits of 100 bytes succeed, and 0 files have deleted data"
         )
@@ -103,4 +103,4 @@ def check_erasure(is_control):
         return accepted_count < PROBE_COUNT or file_count > 0
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

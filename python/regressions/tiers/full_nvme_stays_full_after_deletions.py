@@ -15,9 +15,8 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_scenario, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 GROUP_COUNT, VALUE_BYTES, WRITER_COUNT, PROBE_COUNT = 400, 16_000, 16, 20
 CONFIG = '[nvme]\ncapacity = "64 MiB"\n[archive]\ndurable = false\n'
@@ -38,7 +37,7 @@ def try_put(group, name):
 
 
 def check_recovery(is_control):
-    with start_cluster(CONFIG) as cluster, ThreadPoolExecutor(WRITER_COUNT) as executor:
+    with launch_cluster(CONFIG) as cluster, ThreadPoolExecutor(WRITER_COUNT) as executor:
         groups = [cluster.client.group(f"user-{index}", "chat") for index in range(GROUP_COUNT)]
         object_names = [[] for _ in groups]
 
@@ -69,4 +68,4 @@ def check_recovery(is_control):
         return accepted_count < PROBE_COUNT
 
 
-run_scenario(check_recovery)
+run_main(check_recovery)

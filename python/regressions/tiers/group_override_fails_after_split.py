@@ -13,13 +13,12 @@ Expected: the calls succeed in the healthy cluster.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import count_nonempty_shards, run_scenario, start_cluster, wait_until
-
 import tiermem
+from harness import launch_cluster, run_main, wait_until
 
 
 def check_overrides(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         groups = [
             cluster.client.group("app", f"chat-{index:05}")
             for index in range(500 if is_control else 1500)
@@ -27,7 +26,12 @@ def check_overrides(is_control):
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(lambda group: group.commit({"state": b"value"}), groups))
         if not is_control:
-            wait_until(lambda: count_nonempty_shards(cluster) > 1, 90, "the shard has split")
+            wait_until(
+                lambda: sum(bool(shard["group_count"]) for shard in cluster.list_shards()) > 1,
+                90,
+                "the shard has split",
+                interval_s=0.25,
+            )
         cluster.wait_until_healthy()
 
         calls = {
@@ -49,4 +53,4 @@ def check_overrides(is_control):
         return failure_count > 0
 
 
-run_scenario(check_overrides)
+run_main(check_overrides)

@@ -12,15 +12,15 @@ Expected: the file is only in the archive within 30 s.
 
 import os
 
-from _cluster import DAY_S, poll_until, run_scenario, start_cluster
-
 import tiermem
+from harness import launch_cluster, poll_until, run_main
 
+DAY_S = 86_400
 FILE_BYTES = 20_000_000
 
 
 def check_demotion(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = cluster.client.with_timeout(60).group("app", "chat")
         commits = [
             ({"state": b"value"}, None),
@@ -28,10 +28,10 @@ def check_demotion(is_control):
         ]
         for puts, idle_time in reversed(commits) if is_control else commits:
             group.commit(puts, idle_time=idle_time)
-        is_demoted = poll_until(lambda: group.stat().cold_bytes == FILE_BYTES, 30)
+        is_demoted = poll_until(lambda: group.stat().cold_bytes == FILE_BYTES, 30, interval_s=0.25)
         print(f"expected: cold_bytes={FILE_BYTES}")
         print(f"actual:   cold_bytes={group.stat().cold_bytes}, parts={group.explain().parts}")
         return not is_demoted
 
 
-run_scenario(check_demotion)
+run_main(check_demotion)

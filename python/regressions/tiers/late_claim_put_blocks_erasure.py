@@ -13,7 +13,7 @@ import json
 import os
 import time
 
-from _cluster import SetupError, poll_until, run_scenario, start_cluster
+from harness import SetupError, find_files, launch_cluster, poll_until, run_main
 
 PUT_DELAY_S = 120
 
@@ -24,16 +24,16 @@ def list_claims(cluster):
 
 
 def check_erasure(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group, value = cluster.client.group("user", "chat"), os.urandom(1000)
         group.commit({"value": value})
         group.move("archive")
 
         start_time = time.monotonic()
-        cluster.set_archive_faults(late_write_probability=1, late_write_delay=f"{PUT_DELAY_S}s")
+        cluster.archives[0].set_faults(late_write_probability=1, late_write_delay=f"{PUT_DELAY_S}s")
         cluster.run_checked_command("shard", "split", "--at", "first")
         time.sleep(6)
-        cluster.set_archive_faults()
+        cluster.archives[0].set_faults()
         cluster.run_command("archive", "claims")
 
         claim_ids = set()
@@ -48,11 +48,13 @@ def check_erasure(is_control):
         print(cluster.run_checked_command("archive", "claims"))
         group.delete()
         result = cluster.run_command("erase", "--max-wait", "150s" if is_control else "45s")
-        is_shared = poll_until(lambda: "archive_shared" in str(cluster.get_status()), 3)
+        is_shared = poll_until(
+            lambda: "archive_shared" in str(cluster.get_status()), 3, interval_s=0.25
+        )
         print("expected: archive_shared=False, erase exit_code=0")
         print(f"actual:   archive_shared={is_shared}, erase exit_code={result.returncode}")
-        print(result.stderr[-600:], [path.name for path in cluster.find_files(value)])
+        print(result.stderr[-600:], [path.name for path in find_files(cluster.directory, value)])
         return is_shared
 
 
-run_scenario(check_erasure)
+run_main(check_erasure)

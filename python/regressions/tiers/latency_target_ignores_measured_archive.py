@@ -14,10 +14,10 @@ import os
 import statistics
 import time
 
-from _cluster import DAY_S, poll_until, run_scenario, start_cluster
-
 import tiermem
+from harness import launch_cluster, poll_until, run_main
 
+DAY_S = 86_400
 TARGET_S = 0.3
 SLOW_ARCHIVE_CONFIG = '[archive.emulator]\nlatency_min = "600ms"\nlatency_p99 = "700ms"\n'
 
@@ -29,7 +29,7 @@ def measure_read(group):
 
 
 def check_target(is_control):
-    with start_cluster("" if is_control else SLOW_ARCHIVE_CONFIG) as cluster:
+    with launch_cluster("" if is_control else SLOW_ARCHIVE_CONFIG) as cluster:
         # The leader measures the latency on a pack of its shard.
         probe = cluster.client.group("app", "probe")
         probe.commit({"file": b"value"})
@@ -41,7 +41,7 @@ def check_target(is_control):
         cluster.client.set_target("app", TARGET_S)
         group = cluster.client.group("app", "chat")
         group.commit({"file": tiermem.Put(os.urandom(200_000), "blob")}, idle_time=DAY_S)
-        poll_until(lambda: group.stat().tier == "archive", 20)
+        poll_until(lambda: group.stat().tier == "archive", 20, interval_s=0.25)
         latency_s = statistics.median(measure_read(group) for _ in range(9))
         explanation = group.explain()
         print(f"expected: a median read below {TARGET_S} s")
@@ -51,4 +51,4 @@ def check_target(is_control):
         return latency_s > TARGET_S
 
 
-run_scenario(check_target)
+run_main(check_target)

@@ -12,18 +12,18 @@ Expected: 100 s after the deletion no file has the value, and the cluster is hea
 import os
 import time
 
-from _cluster import run_scenario, start_cluster
+from harness import find_files, launch_cluster, run_main
 
 
 def check_deadline(is_control):
-    with start_cluster('[erasure]\ndeadline = "90s"\n' if is_control else "") as cluster:
+    with launch_cluster('[erasure]\ndeadline = "90s"\n' if is_control else "") as cluster:
         time.sleep(5)
         cluster.run_checked_command("policy", "set", "erasure.deadline=90s")
         group, value = cluster.client.group("app", "chat"), os.urandom(32).hex().encode()
         group.commit({"state": value})
         group.delete()
         time.sleep(100)
-        paths, status = cluster.find_files(value), cluster.get_status()
+        paths, status = find_files(cluster.directory, value), cluster.get_status()
         print("expected: 0 files have the value, healthy=True")
         print(
             f"actual:   {len(paths)} files have the value, healthy={status['healthy']}, {status['problems'][:1]}"
@@ -31,4 +31,4 @@ def check_deadline(is_control):
         return bool(paths)
 
 
-run_scenario(check_deadline)
+run_main(check_deadline)

@@ -20,14 +20,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_scenario, start_cluster
+from harness import launch_cluster, run_main
 
 TTL_S = 20
 WORKER_COUNT, MAX_TRIAL_COUNT, DURATION_S = 4, 120, 110
 
 
 def check_namespace_writes(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         client, end_time = cluster.client.with_timeout(60), time.monotonic() + DURATION_S
         violations, has_loss = [], threading.Event()
 
@@ -80,4 +80,4 @@ def check_namespace_writes(is_control):
         return bool(violations)
 
 
-run_scenario(check_namespace_writes)
+run_main(check_namespace_writes)

@@ -12,7 +12,7 @@ entries.
 
 import time
 
-from _cluster import poll_until, run_scenario, start_cluster
+from harness import launch_cluster, poll_until, run_main
 
 COMMIT_COUNT, FILE_BYTES = 20, 1000
 
@@ -22,14 +22,14 @@ def count_entries(cluster):
 
 
 def check_uploads(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = cluster.client.group("app", "chat")
         group.commit({"state": b"value", "file": bytes(FILE_BYTES)})
         group.set_target("archive", object_name=None if is_control else "file")
         upload_count = 0
         while upload_count < COMMIT_COUNT:
             group.commit({"file": bytes(FILE_BYTES)})
-            if not poll_until(lambda: group.stat().cold_bytes >= FILE_BYTES, 20):
+            if not poll_until(lambda: group.stat().cold_bytes >= FILE_BYTES, 20, interval_s=0.25):
                 break
             upload_count += 1
         time.sleep(15)  # The files of the overwritten values are collected meanwhile.
@@ -42,4 +42,4 @@ def check_uploads(is_control):
         return upload_count < COMMIT_COUNT
 
 
-run_scenario(check_uploads)
+run_main(check_uploads)

@@ -12,20 +12,20 @@ group is then pinned to the archive. With `--control` the moves are left out.
 Expected: the payloads that are pinned to the archive lose their local copies within 20 s.
 """
 
-from _cluster import poll_until, run_scenario, start_cluster
+from harness import launch_cluster, poll_until, run_main
 
 FILE_BYTES = 100_000
 
 
 def check_pins(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         committed, retargeted = (cluster.client.group("app", name) for name in ("commit", "target"))
         committed.commit({"file": bytes(FILE_BYTES)})
         committed.set_target("archive")
         retargeted.commit({"state": b"value", "file": bytes(FILE_BYTES)})
         retargeted.set_target("nvme", object_name="state")
         retargeted.set_target(0.05)
-        poll_until(lambda: committed.stat().tier == "archive", 20)
+        poll_until(lambda: committed.stat().tier == "archive", 20, interval_s=0.25)
         for group in [] if is_control else [committed, retargeted]:
             group.move("nvme")
         committed.commit({"file": bytes(FILE_BYTES)})
@@ -33,7 +33,9 @@ def check_pins(is_control):
 
         groups = [committed, retargeted]
         is_archived = poll_until(
-            lambda: all(group.stat().cold_bytes == FILE_BYTES for group in groups), 20
+            lambda: all(group.stat().cold_bytes == FILE_BYTES for group in groups),
+            20,
+            interval_s=0.25,
         )
         for group in groups:
             explanation = group.explain()
@@ -44,4 +46,4 @@ def check_pins(is_control):
         return not is_archived
 
 
-run_scenario(check_pins)
+run_main(check_pins)

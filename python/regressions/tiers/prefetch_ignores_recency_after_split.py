@@ -12,14 +12,14 @@ Expected: a budget of 10 groups selects the 10 most recently used, and the defau
 
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import count_nonempty_shards, run_scenario, start_cluster, wait_until
+from harness import launch_cluster, run_main, wait_until
 
 GROUP_COUNT = 1500
 VALUE_BYTES = 100
 
 
 def check_prefetch(is_control):
-    with start_cluster("[split]\nautomatic = false\n" if is_control else "") as cluster:
+    with launch_cluster("[split]\nautomatic = false\n" if is_control else "") as cluster:
         names = [f"chat-{index:05}" for index in range(GROUP_COUNT)]
 
         def import_group(index):
@@ -29,7 +29,12 @@ def check_prefetch(is_control):
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(import_group, range(GROUP_COUNT)))
         if not is_control:
-            wait_until(lambda: count_nonempty_shards(cluster) > 1, 90, "the shard has split")
+            wait_until(
+                lambda: sum(bool(shard["group_count"]) for shard in cluster.list_shards()) > 1,
+                90,
+                "the shard has split",
+                interval_s=0.25,
+            )
         cluster.wait_until_healthy()
 
         selected = sorted(cluster.client.prefetch("app", max_bytes=10 * VALUE_BYTES))
@@ -39,4 +44,4 @@ def check_prefetch(is_control):
         return selected != names[-10:] or selected_count > 1000
 
 
-run_scenario(check_prefetch)
+run_main(check_prefetch)

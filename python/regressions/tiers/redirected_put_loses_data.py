@@ -21,10 +21,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from _cluster import BINARY, DAY_S, run_scenario, start_cluster
-
 import tiermem
+from harness import BINARY, launch_cluster, run_main
 
+DAY_S = 86_400
 SERVICE_PORT, PROXY_PORT = 9100, 9101
 GROUP_COUNT = 20
 REDIRECT_STATUS = int(sys.argv[sys.argv.index("--status") + 1]) if "--status" in sys.argv else 303
@@ -85,7 +85,7 @@ def check_uploads(is_control):
             [*command, "--listen", f"127.0.0.1:{SERVICE_PORT}"], stderr=subprocess.DEVNULL
         )
         try:
-            with start_cluster(config) as cluster:
+            with launch_cluster(config) as cluster:
                 return run_maintenance(cluster, 503 if is_control else REDIRECT_STATUS)
         finally:
             service.kill()
@@ -116,4 +116,4 @@ def run_maintenance(cluster, status):
     return lost_count > 0
 
 
-run_scenario(check_uploads)
+run_main(check_uploads)

@@ -17,9 +17,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import SetupError, run_scenario, start_cluster
-
 import tiermem
+from harness import SetupError, launch_cluster, run_main
 
 GROUP_COUNT = 40
 FILE_BYTES = 300_000
@@ -54,7 +53,7 @@ def describe_usage(cluster):
 
 
 def check_relief(is_control):
-    with start_cluster(CONFIG) as cluster:
+    with launch_cluster(CONFIG) as cluster:
         groups = [cluster.client.group(f"user-{index}", "chat") for index in range(GROUP_COUNT)]
         for group in groups:
             group.commit({"state": bytes(100)})
@@ -84,4 +83,4 @@ def check_relief(is_control):
         return accepted_count < EXPECTED_FILE_COUNT
 
 
-run_scenario(check_relief)
+run_main(check_relief)

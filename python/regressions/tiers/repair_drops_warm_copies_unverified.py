@@ -18,10 +18,10 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import DAY_S, poll_until, run_scenario, start_cluster, wait_until
-
 import tiermem
+from harness import find_files, launch_cluster, poll_until, run_main, wait_until
 
+DAY_S = 86_400
 GROUP_COUNT = 100
 VALUE_BYTES = 100_000
 
@@ -49,14 +49,17 @@ def damage_value(path, value):
 
 
 def check_warm_copies(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         groups = [cluster.client.group(f"user-{index}", "chat") for index in range(GROUP_COUNT)]
         values = [os.urandom(VALUE_BYTES) for _ in groups]
         for group, value in zip(groups, values, strict=False):
             group.commit({"file": tiermem.Put(value, "blob")}, idle_time=30 * DAY_S)
         total_bytes = GROUP_COUNT * VALUE_BYTES
         wait_until(
-            lambda: cluster.get_status()["warm_bytes"] == total_bytes, 60, "all payloads are warm"
+            lambda: cluster.get_status()["warm_bytes"] == total_bytes,
+            60,
+            "all payloads are warm",
+            interval_s=0.25,
         )
         # `erase` closes the open segments, so that no running write affects the scenario.
         cluster.client.erase(timeout=60)
@@ -65,25 +68,29 @@ def check_warm_copies(is_control):
             lambda: cluster.get_status()["migrations"]["pending"] == 0,
             60,
             "no migration is pending",
+            interval_s=0.25,
         )
         time.sleep(15)
 
-        cluster.kill_process(cluster.archive)
+        cluster.archives[0].stop()
         wait_until(
-            lambda: not list_unreadable_groups(groups, values), 1, "warm reads need no archive"
+            lambda: not list_unreadable_groups(groups, values),
+            1,
+            "warm reads need no archive",
+            interval_s=0.25,
         )
         if "--segment" in sys.argv:
             damaged_group, damaged_value = groups.pop(), values.pop()
-            for path in [] if is_control else cluster.find_files(damaged_value[:64]):
+            for path in [] if is_control else find_files(cluster.directory, damaged_value[:64]):
                 if "segments" in path.parts:
                     damage_value(path, damaged_value)
             list_unreadable_groups([damaged_group], [damaged_value])
             time.sleep(5)
         else:
-            cluster.kill_process(cluster.nodes[2])
+            cluster.nodes[2].stop()
             time.sleep(20 if is_control else 75)
-            cluster.start_process(cluster.nodes[2])
-            poll_until(cluster.is_healthy, 15)
+            cluster.nodes[2].start()
+            poll_until(cluster.is_healthy, 15, interval_s=0.25)
 
         cold_bytes = cluster.get_status()["cold_bytes"]
         unreadable = list_unreadable_groups(groups, values)
@@ -92,10 +99,10 @@ def check_warm_copies(is_control):
         if "--lose-pack" not in sys.argv:
             return bool(unreadable)
 
-        for path in (cluster.data_directory / "archive" / "buckets").rglob("*"):
+        for path in (cluster.archives[0].data_directory / "buckets").rglob("*"):
             for value in values if path.is_file() else []:
                 damage_value(path, value)
-        cluster.start_process(cluster.archive)
+        cluster.archives[0].start()
         time.sleep(20)
         unreadable = list_unreadable_groups(groups, values)
         print("expected after the return of the archive with damaged packs: 0 groups lost")
@@ -103,4 +110,4 @@ def check_warm_copies(is_control):
         return bool(unreadable)
 
 
-run_scenario(check_warm_copies)
+run_main(check_warm_copies)

@@ -15,9 +15,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import SetupError, poll_until, run_scenario, start_cluster
-
 import tiermem
+from harness import SetupError, launch_cluster, poll_until, run_main
 
 BLOB_BYTES, RECORD_BYTES, WRITER_COUNT, PROBE_COUNT = 24_000, 2000, 8, 100
 CONFIG = '[nvme]\ncapacity = "64 MiB"\n[archive]\ndurable = false\n'
@@ -38,7 +37,7 @@ def try_put(group, name):
 
 
 def check_recovery(is_control):
-    with start_cluster(CONFIG) as cluster, ThreadPoolExecutor(WRITER_COUNT + 1) as executor:
+    with launch_cluster(CONFIG) as cluster, ThreadPoolExecutor(WRITER_COUNT + 1) as executor:
         session = cluster.client.group("user", "session")
         groups = [cluster.client.group("user", f"files-{index}") for index in range(WRITER_COUNT)]
 
@@ -79,4 +78,4 @@ def check_recovery(is_control):
         return not has_recovered
 
 
-run_scenario(check_recovery)
+run_main(check_recovery)

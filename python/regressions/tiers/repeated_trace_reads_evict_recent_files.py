@@ -15,16 +15,15 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_scenario, start_cluster
-
 import tiermem
+from harness import launch_cluster, run_main
 
 FILE_COUNT, WRITER_COUNT, DURATION_S = 50, 4, 75
 
 
 def check_placement(is_control):
     with (
-        start_cluster('[nvme]\ncapacity = "64 MiB"\n') as cluster,
+        launch_cluster('[nvme]\ncapacity = "64 MiB"\n') as cluster,
         ThreadPoolExecutor(WRITER_COUNT) as executor,
     ):
         files = [cluster.client.group("bela", f"file-{index}") for index in range(FILE_COUNT)]
@@ -60,4 +59,4 @@ def check_placement(is_control):
         return evicted_count + refusal_count > 0
 
 
-run_scenario(check_placement)
+run_main(check_placement)

@@ -14,10 +14,10 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import DAY_S, run_scenario, start_cluster, wait_until
-
 import tiermem
+from harness import launch_cluster, run_main, wait_until
 
+DAY_S = 86_400
 GROUP_COUNT, VALUE_BYTES = 40, 300_000
 
 
@@ -29,7 +29,7 @@ def is_readable(group):
 
 
 def check_copies(is_control):
-    with start_cluster() as cluster, ThreadPoolExecutor(GROUP_COUNT) as executor:
+    with launch_cluster() as cluster, ThreadPoolExecutor(GROUP_COUNT) as executor:
         groups = [cluster.client.group(f"user-{index}", "chat") for index in range(GROUP_COUNT)]
 
         def create_warm_group(group):
@@ -43,6 +43,7 @@ def check_copies(is_control):
             lambda: cluster.get_status()["warm_bytes"] == GROUP_COUNT * VALUE_BYTES,
             60,
             "all groups are warm",
+            interval_s=0.25,
         )
         cluster.run_checked_command("policy", "set", "policy.warm_copy_count=2")
         time.sleep(20)
@@ -50,14 +51,15 @@ def check_copies(is_control):
             lambda: cluster.get_status()["migrations"]["pending"] == 0,
             60,
             "no migration is pending",
+            interval_s=0.25,
         )
         cluster.wait_until_healthy()
 
-        cluster.kill_process(cluster.archive)
-        cluster.kill_process(cluster.nodes[2])
+        cluster.archives[0].stop()
+        cluster.nodes[2].stop()
         failure_count = list(executor.map(is_readable, groups)).count(False)
         print(f"expected: 0 of {GROUP_COUNT} reads need the archive\nactual:   {failure_count}")
         return failure_count > 0
 
 
-run_scenario(check_copies)
+run_main(check_copies)

@@ -12,7 +12,7 @@ Expected: all groups are in DRAM 10 s later.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _cluster import run_scenario, start_cluster
+from harness import launch_cluster, run_main
 
 GROUP_COUNT = 400
 
@@ -23,7 +23,7 @@ def hold_in_dram(group):
 
 
 def check_holds(is_control):
-    with start_cluster() as cluster, ThreadPoolExecutor(8) as executor:
+    with launch_cluster() as cluster, ThreadPoolExecutor(8) as executor:
         groups = [cluster.client.group("app", f"{index:03}") for index in range(GROUP_COUNT)]
         list(executor.map(hold_in_dram, groups))
         for name in (
@@ -37,4 +37,4 @@ def check_holds(is_control):
         return held_count < GROUP_COUNT
 
 
-run_scenario(check_holds)
+run_main(check_holds)

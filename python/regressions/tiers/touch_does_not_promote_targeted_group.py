@@ -12,13 +12,14 @@ Expected: no byte of the group is cold 20 s after the read.
 
 import os
 
-from _cluster import DAY_S, poll_until, run_scenario, start_cluster
-
 import tiermem
+from harness import launch_cluster, poll_until, run_main
+
+DAY_S = 86_400
 
 
 def check_promotion(is_control):
-    with start_cluster() as cluster:
+    with launch_cluster() as cluster:
         group = cluster.client.group("app", "chat")
         group.commit(
             {"file": tiermem.Put(os.urandom(100_000), "blob"), "state": b"value"},
@@ -28,11 +29,11 @@ def check_promotion(is_control):
             group.set_target(0.05, object_name="state")
         group.move("archive")
         group.get("file")
-        is_promoted = poll_until(lambda: group.stat().cold_bytes == 0, 20)
+        is_promoted = poll_until(lambda: group.stat().cold_bytes == 0, 20, interval_s=0.25)
         print(
             f"expected: cold_bytes=0\nactual:   cold_bytes={group.stat().cold_bytes}, parts={group.explain().parts}"
         )
         return not is_promoted
 
 
-run_scenario(check_promotion)
+run_main(check_promotion)

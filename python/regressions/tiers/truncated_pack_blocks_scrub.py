@@ -16,10 +16,10 @@ import os
 import shutil
 import time
 
-from _cluster import DAY_S, run_scenario, start_cluster, wait_until
-
 import tiermem
+from harness import find_files, launch_cluster, run_main, wait_until
 
+DAY_S = 86_400
 VALUE_BYTES = 300_000
 CONFIG = """
 [scrub]
@@ -38,14 +38,23 @@ def is_readable(group, value):
 
 
 def check_scrub(is_control):
-    with start_cluster(CONFIG) as cluster:
+    with launch_cluster(CONFIG) as cluster:
         groups = [cluster.client.group("app", name) for name in ("first", "second")]
         values = [os.urandom(VALUE_BYTES) for _ in groups]
         for group, value in zip(groups, values, strict=False):
             group.commit({"file": tiermem.Put(value, "blob")}, idle_time=30 * DAY_S)
-            wait_until(lambda: group.stat().warm_bytes == VALUE_BYTES, 30, "the group is warm")
+            wait_until(
+                lambda: group.stat().warm_bytes == VALUE_BYTES,
+                30,
+                "the group is warm",
+                interval_s=0.25,
+            )
         for index, value in enumerate(values):
-            (path,) = (path for path in cluster.find_files(value[:64]) if "buckets" in path.parts)
+            (path,) = (
+                path
+                for path in find_files(cluster.directory, value[:64])
+                if "buckets" in path.parts
+            )
             with open(path, "r+b") as file:
                 if index == 0 and not is_control:
                     file.truncate(VALUE_BYTES // 2)
@@ -60,10 +69,10 @@ def check_scrub(is_control):
 
         shards = json.loads(cluster.run_checked_command("shard", "list", "--json"))
         leader_name = next(shard["leader"] for shard in shards if shard["group_count"])
-        leader = next(node for node in cluster.nodes if node["name"] == leader_name)
-        cluster.kill_process(leader)
-        shutil.rmtree(leader["data_dir"])
-        cluster.start_process(leader)
+        leader = next(node for node in cluster.nodes if node.name == leader_name)
+        leader.stop()
+        shutil.rmtree(leader.data_directory)
+        leader.start()
         time.sleep(5)
 
         lost = [
@@ -78,4 +87,4 @@ def check_scrub(is_control):
         return bool(lost)
 
 
-run_scenario(check_scrub)
+run_main(check_scrub)

@@ -1,1 +1,0 @@
-../storage/_log_reserve.py

@@ -1,1 +1,0 @@
-../monitoring/_blocked_fsync.py
