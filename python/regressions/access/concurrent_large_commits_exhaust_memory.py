@@ -8,6 +8,7 @@ Expected: the commits are refused, and the node stays below 1,536 MiB. The scrip
 that limit.
 """
 
+import os
 from collections import Counter
 
 from _tenants import create_tenant
@@ -21,7 +22,7 @@ MIB = 1 << 20
 
 def show_bug(is_control):
     request = api.CommitRequest(
-        namespace="n", group="g", puts=[api.Put(name="file", data=bytes(60 * MIB))]
+        namespace="n", group="g", puts=[api.Put(name="file", data=os.urandom(60 * MIB))]
     )
     with launch_limited_cluster(has_credentials=True, node_limit_mib=1536) as cluster:
         token = create_tenant(cluster, "small", max_bytes=MIB, max_requests_per_second=1)

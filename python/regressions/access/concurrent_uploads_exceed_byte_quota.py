@@ -8,6 +8,7 @@ attempts. `--control` ends each stream before it starts the next.
 Expected: at most 24 MiB are acknowledged: the quota, and more than three seconds of writes.
 """
 
+import os
 import signal
 import threading
 import time
@@ -26,7 +27,7 @@ def generate_parts(index, end_event):
     yield api.CommitPart(
         header=api.CommitRequest(namespace="n", group=f"g{index}", puts=[api.Put(name="file")])
     )
-    yield from [api.CommitPart(put_data=api.CommitPart.PutData(data=bytes(MIB - 100)))] * 3
+    yield from [api.CommitPart(put_data=api.CommitPart.PutData(data=os.urandom(MIB - 100)))] * 3
     end_event.wait()
     yield api.CommitPart(end=api.CommitPart.End())
 

@@ -10,6 +10,7 @@ Expected: the node refuses or delays streams, and stays below 1,024 MiB, which i
 documented capacities. The script kills a node above that limit.
 """
 
+import os
 import sys
 import threading
 import time
@@ -29,7 +30,7 @@ def generate_parts(index, sent_indexes, stop_event):
             **ADDRESS, puts=[api.Put(name=f"file-{index}", kind=api.KIND_BLOB)]
         )
     )
-    yield from [api.CommitPart(put_data=api.CommitPart.PutData(data=bytes(MIB)))] * 60
+    yield from [api.CommitPart(put_data=api.CommitPart.PutData(data=os.urandom(MIB)))] * 60
     sent_indexes.append(index)
     stop_event.wait()
 
@@ -44,7 +45,7 @@ def show_bug(is_control):
         )
         calls, sent_indexes, stop_event = [], [], threading.Event()
         if "--download" in sys.argv:
-            put = api.Put(name="file", kind=api.KIND_BLOB, data=bytes(16 * MIB))
+            put = api.Put(name="file", kind=api.KIND_BLOB, data=os.urandom(16 * MIB))
             memory.Commit(api.CommitRequest(**ADDRESS, puts=[put]), timeout=30)
             while len(calls) < 150 and not cluster.memory_limit_kills:
                 calls.append(

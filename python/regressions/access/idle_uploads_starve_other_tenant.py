@@ -8,6 +8,7 @@ Expected: a fourth tenant, which uses nothing, can read its 2 MiB file and commi
 Python client.
 """
 
+import os
 import sys
 import threading
 import time
@@ -39,7 +40,7 @@ def show_bug(is_control):
             ca_certificate=str(cluster.credentials / "ca.pem"),
         )
         group = client.group("n", "g")
-        group.commit(puts={"file": bytes(2 * MIB)})
+        group.commit(puts={"file": os.urandom(2 * MIB)})
         calls, stop_event = [], threading.Event()
         for name in ["first", "second", "third"]:
             token = create_tenant(cluster, name, max_bytes=MIB)
@@ -58,7 +59,7 @@ def show_bug(is_control):
         errors = []
         for operation in [
             lambda: group.get("file"),
-            lambda: group.commit(puts={"image": bytes(300 << 10)}),
+            lambda: group.commit(puts={"image": os.urandom(300 << 10)}),
         ]:
             try:
                 operation()

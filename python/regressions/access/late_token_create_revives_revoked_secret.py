@@ -14,7 +14,7 @@ import socket
 import threading
 import time
 
-from harness import BINARY, run_main, select_binary, wait_until
+from harness import BINARY, run_main, select_binary
 from harness.memory_limit import launch_limited_cluster
 
 TENANT, DELAY_S = "customer-acme", 15
@@ -71,11 +71,10 @@ def show_bug(is_control):
             return result.stdout.strip()
 
         select_binary(BINARY)
-        for index, node in enumerate(cluster.nodes):
-            cluster.nodes[index].stop()
+        for node in cluster.nodes:
             node.command[0] = BINARY
-            cluster.nodes[index].start()
-            wait_until(cluster.is_healthy, 60, "the cluster is healthy", interval_s=0.1)
+        cluster.restart_all_nodes()
+        cluster.wait_until_healthy(60)
         if is_control:
             run_checked("upgrade", "finalize")
         run_checked("tenant", "create", TENANT)

@@ -58,7 +58,7 @@ def show_bug(is_control):
             # A commit above 256 KiB writes its copies before it is proposed.
             requests.append(
                 pipeline_api.PipelineRequest(
-                    commit=create_commit(index, b"old token ".ljust(300_000))
+                    commit=create_commit(index, b"old token " + os.urandom(299_990))
                 )
             )
         # Without BDP probes the HTTP/2 window stays at 64 KiB, so the client does not buffer the responses.

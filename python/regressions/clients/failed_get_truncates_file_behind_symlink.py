@@ -8,6 +8,7 @@ download. `--control` names the regular file itself.
 Expected: `get` exits with 1, and the output path still has its previous content.
 """
 
+import os
 import signal
 import subprocess
 import tempfile
@@ -23,7 +24,7 @@ PREVIOUS_CONTENT = b"previous content"
 def check_output(is_control: bool) -> bool:
     with launch_cluster() as cluster, tempfile.TemporaryDirectory() as directory:
         tiermem.Client(cluster.endpoints, timeout=60).group("bela", "trip").commit(
-            puts={"video": bytes(96 << 20)}
+            puts={"video": os.urandom(96 << 20)}
         )
         file_path, link_path = Path(directory, "video-1.mp4"), Path(directory, "current.mp4")
         file_path.write_bytes(PREVIOUS_CONTENT)

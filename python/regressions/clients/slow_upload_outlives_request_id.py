@@ -10,6 +10,7 @@ Trigger: a file of 80 MiB is uploaded at a constant rate for longer than
 Expected: the commit succeeds.
 """
 
+import os
 import sys
 import time
 
@@ -34,7 +35,7 @@ class ThrottledFile:
         # The shard raises its request floor only if it has results of other commits to remove.
         self.other_group.commit(puts={"state": b"x"})
         time.sleep(self.delay_s)
-        return bytes(1 << 20)
+        return os.urandom(1 << 20)
 
 
 def check_upload(is_control: bool) -> bool:

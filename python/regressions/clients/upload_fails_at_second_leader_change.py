@@ -9,6 +9,7 @@ Expected: both uploads succeed. `--control` has only the last restart.
 """
 
 import json
+import os
 import signal
 import subprocess
 import threading
@@ -32,7 +33,7 @@ class SlowSource:
     def read(self, size: int) -> bytes:
         if self._is_finished.wait(1 if len(self.chunks) < MAX_CHUNK_COUNT else None):
             return b""
-        self.chunks.append(bytes([len(self.chunks)]) * CHUNK_BYTES)
+        self.chunks.append(os.urandom(CHUNK_BYTES))
         return self.chunks[-1]
 
 

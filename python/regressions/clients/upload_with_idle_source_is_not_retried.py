@@ -9,6 +9,7 @@ Expected: both uploads succeed. `--control` restarts the leader after 1 s of idl
 """
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -19,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 import tiermem
 from harness import BINARY, Cluster, launch_cluster, run_main, wait_until
 
-CHUNKS = [bytes([1]) * (1 << 20), bytes([2]) * (1 << 20)]
+CHUNKS = [os.urandom(1 << 20), os.urandom(1 << 20)]
 
 
 class IdleSource:

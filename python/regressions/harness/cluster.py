@@ -167,6 +167,11 @@ class Cluster:
         numbers = self.nodes_by_number if numbers is None else numbers
         stop_servers([self.nodes_by_number[number] for number in numbers], signal_number)
 
+    def restart_all_nodes(self, signal_number: int = signal.SIGKILL) -> None:
+        """Stops all nodes before it starts the first, so two builds never run together."""
+        self.stop_nodes(signal_number=signal_number)
+        self.start_all_nodes()
+
     def kill_servers(self) -> None:
         stop_servers([*self.nodes, *self.archives])
 

@@ -85,11 +85,16 @@ def count_values(
         )
 
 
+def generate_profile(index: int, repeat_count: int) -> bytes:
+    key = f"value {index}"
+    return key.encode() + generate_value(key, len(key) * (repeat_count - 1))
+
+
 def write_values(cluster: Cluster, value_count: int, repeat_count: int = 1) -> None:
     client = tiermem.Client(cluster.endpoints)
     for index in range(value_count):
         client.group(f"user-{index}", "profile").commit(
-            puts={"state": b"value %d" % index * repeat_count}
+            puts={"state": generate_profile(index, repeat_count)}
         )
 
 
@@ -105,7 +110,7 @@ def check_values(
     for index in range(value_count):
         try:
             value = client.group(f"user-{index}", "profile").get("state")
-            readable_count += value == b"value %d" % index * repeat_count
+            readable_count += value == generate_profile(index, repeat_count)
         except tiermem.TiermemError:
             pass
     quarantine_lines = [node.list_log_lines("metadata aside") for node in cluster.nodes]

@@ -21,13 +21,15 @@ from _observations import list_unreadable_groups
 from harness import launch_cluster, run_main, wait_until
 from harness.fsync_faults import install_fsync_faults
 
+VALUE = os.urandom(100_000)
+
 
 def run(is_control):
     with launch_cluster() as cluster:
         flag_paths = install_fsync_faults(cluster)
         namespaces = [f"user-{index}" for index in range(40)]
         for namespace in namespaces:
-            cluster.client.group(namespace, "chat").commit(puts={"state": bytes(100_000)})
+            cluster.client.group(namespace, "chat").commit(puts={"state": VALUE})
         time.sleep(20)
         for path in [] if is_control else flag_paths[-2:]:
             path.touch()
@@ -44,7 +46,7 @@ def run(is_control):
         time.sleep(5)
 
         def count_errors(namespace):
-            return len(list_unreadable_groups(cluster, namespace, {"chat": bytes(100_000)}))
+            return len(list_unreadable_groups(cluster, namespace, {"chat": VALUE}))
 
         with ThreadPoolExecutor(len(namespaces)) as executor:
             error_count = sum(executor.map(count_errors, namespaces))

@@ -27,7 +27,7 @@ def reproduce_bug(is_control: bool) -> bool:
         groups = [client.group(f"user-{index}", "group") for index in range(100)]
         list(
             pool.map(
-                lambda group: group.commit(puts={"kept": b"value" * 1000, "deleted": SECRET}),
+                lambda group: group.commit(puts={"kept": os.urandom(5000), "deleted": SECRET}),
                 groups,
             )
         )

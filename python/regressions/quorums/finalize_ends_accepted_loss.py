@@ -2,7 +2,7 @@
 
 Promise: O5, and docs/reference/guarantees.md: "`declare-lost --accept-data-loss` resumes it with what the others have".
 
-Trigger, with default settings: five nodes of the released build (TIERMEM_RELEASED_BINARY) are upgraded one by one.
+Trigger, with default settings: five nodes of the released build (TIERMEM_RELEASED_BINARY) are stopped and upgraded.
 Three are destroyed and declared lost with --accept-data-loss, and the values are readable again. The operator runs
 `upgrade finalize`, and then starts three replacements.
 
@@ -12,7 +12,6 @@ With --control, the upgrade is not finalized.
 """
 
 import os
-import time
 
 from harness import BINARY, Cluster, poll_until, run_main, select_binary
 from harness.values import count_values, write_value
@@ -28,11 +27,8 @@ def main(is_control):
             assert write_value(cluster.endpoints, "bela", group, b"value")
             cluster.run_checked_command("move", f"bela/{group}", "archive")
         select_binary(BINARY)
-        for node in cluster.nodes:
-            node.stop()
-            node.start()
-            time.sleep(1)
-            assert cluster.poll_until_healthy(30)
+        cluster.restart_all_nodes()
+        cluster.wait_until_healthy(30)
         for node in cluster.nodes[2:]:
             node.destroy()
         names = [node.name for node in cluster.nodes[2:]]

@@ -13,7 +13,6 @@ With --control, the upgrade is finalized first.
 import os
 import subprocess
 import sys
-import time
 
 import tiermem
 from harness import BINARY, Cluster, run_main, select_binary
@@ -30,11 +29,8 @@ def main(is_control):
         select_binary(os.environ["TIERMEM_RELEASED_BINARY"])
         cluster.start(shard_count=1)
         select_binary(BINARY)
-        for node in cluster.nodes:
-            node.stop()
-            node.start()
-            time.sleep(1)
-            assert cluster.poll_until_healthy(30)
+        cluster.restart_all_nodes()
+        cluster.wait_until_healthy(30)
         if is_control:
             cluster.run_checked_command("upgrade", "finalize")
         request_id = tiermem.Client(cluster.endpoints).create_request_id()

@@ -70,7 +70,7 @@ def main(is_control):
     with Cluster(config=format_archive_config(), directory=create_tmpfs_directory()) as cluster:
         cluster.start(shard_count=1)
         tiermem.Client(cluster.endpoints).group("user", "group").commit(
-            puts={"object": bytes(5000)}
+            puts={"object": os.urandom(5000)}
         )
         assert try_command(cluster, "backup")
         assert try_command(cluster, "archive", "take-ownership")

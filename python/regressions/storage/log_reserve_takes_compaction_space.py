@@ -3,7 +3,7 @@
 Promise: P9 (a commit succeeds once space is freed) and U2.
 
 Trigger: the release in TIERMEM_RELEASED_BINARY runs on file systems with 66 MiB of free space, and
-accepts commits; `nvme.capacity` is 1 GiB. The nodes are upgraded one by one, and every second object
+accepts commits; `nvme.capacity` is 1 GiB. The nodes are stopped and upgraded, and every second object
 is deleted. With --control, they restart without an upgrade.
 
 Expected: 20 commits succeed within 60 s.
@@ -52,10 +52,8 @@ def main(is_control):
         print(f"released: free_mib={list_free_mib()}")
         if not is_control:
             select_binary(BINARY)
-        for node in cluster.nodes:
-            node.stop(signal.SIGTERM)
-            node.start()
-            assert cluster.poll_until_healthy(30), "the restarted cluster is not healthy"
+        cluster.restart_all_nodes(signal.SIGTERM)
+        cluster.wait_until_healthy(30)
         time.sleep(4)
         print(f"restarted: free_mib={list_free_mib()}")
         for index in range(0, OBJECT_COUNT, 2):

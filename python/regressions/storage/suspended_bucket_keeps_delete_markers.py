@@ -9,6 +9,7 @@ Expected: the bucket has no delete marker.
 With `--control`, versioning stays enabled. The script needs MinIO; see _minio.py.
 """
 
+import os
 import time
 from collections import Counter
 
@@ -28,7 +29,7 @@ def main(is_control):
         client = tiermem.Client(cluster.endpoints)
         for index in range(40):
             group = client.group("user", f"group-{index}")
-            group.commit(puts={"object": bytes(5000)})
+            group.commit(puts={"object": os.urandom(5000)})
             group.move("archive")
         for arguments in [("backup",), ("archive", "take-ownership")]:
             result = cluster.run_command(*arguments, timeout_s=30)

@@ -10,6 +10,7 @@ Expected: each value is only in the archive within 20 s, and the idle cluster th
 entries.
 """
 
+import os
 import time
 
 from harness import launch_cluster, poll_until, run_main
@@ -24,11 +25,11 @@ def count_entries(cluster):
 def check_uploads(is_control):
     with launch_cluster() as cluster:
         group = cluster.client.group("app", "chat")
-        group.commit({"state": b"value", "file": bytes(FILE_BYTES)})
+        group.commit({"state": b"value", "file": os.urandom(FILE_BYTES)})
         group.set_target("archive", object_name=None if is_control else "file")
         upload_count = 0
         while upload_count < COMMIT_COUNT:
-            group.commit({"file": bytes(FILE_BYTES)})
+            group.commit({"file": os.urandom(FILE_BYTES)})
             if not poll_until(lambda: group.stat().cold_bytes >= FILE_BYTES, 20, interval_s=0.25):
                 break
             upload_count += 1

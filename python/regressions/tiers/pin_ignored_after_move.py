@@ -12,6 +12,8 @@ group is then pinned to the archive. With `--control` the moves are left out.
 Expected: the payloads that are pinned to the archive lose their local copies within 20 s.
 """
 
+import os
+
 from harness import launch_cluster, poll_until, run_main
 
 FILE_BYTES = 100_000
@@ -20,15 +22,15 @@ FILE_BYTES = 100_000
 def check_pins(is_control):
     with launch_cluster() as cluster:
         committed, retargeted = (cluster.client.group("app", name) for name in ("commit", "target"))
-        committed.commit({"file": bytes(FILE_BYTES)})
+        committed.commit({"file": os.urandom(FILE_BYTES)})
         committed.set_target("archive")
-        retargeted.commit({"state": b"value", "file": bytes(FILE_BYTES)})
+        retargeted.commit({"state": b"value", "file": os.urandom(FILE_BYTES)})
         retargeted.set_target("nvme", object_name="state")
         retargeted.set_target(0.05)
         poll_until(lambda: committed.stat().tier == "archive", 20, interval_s=0.25)
         for group in [] if is_control else [committed, retargeted]:
             group.move("nvme")
-        committed.commit({"file": bytes(FILE_BYTES)})
+        committed.commit({"file": os.urandom(FILE_BYTES)})
         retargeted.set_target("archive")
 
         groups = [committed, retargeted]

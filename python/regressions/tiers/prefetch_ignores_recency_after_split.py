@@ -10,6 +10,7 @@ Expected: a budget of 10 groups selects the 10 most recently used, and the defau
 1,000.
 """
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import launch_cluster, run_main, wait_until
@@ -24,7 +25,7 @@ def check_prefetch(is_control):
 
         def import_group(index):
             group = cluster.client.group("app", names[index])
-            group.commit({"state": bytes(VALUE_BYTES)}, idle_time=(GROUP_COUNT - index) * 600)
+            group.commit({"state": os.urandom(VALUE_BYTES)}, idle_time=(GROUP_COUNT - index) * 600)
 
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(import_group, range(GROUP_COUNT)))
