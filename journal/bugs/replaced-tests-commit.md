@@ -15,3 +15,11 @@ Cluster version 6 proposes no inline payload. The simulation still does below th
 | `erase_removes_text_from_compressed_index_blocks_and_backup_rows` | Before the deletion, segments may have the plain metadata. The check after the erasure is unchanged. | The record of an entry has the metadata of its commit. |
 | `deposed_leader_does_not_revive_three_empty_voters` | It waits for the locations of the first turn too. | It wipes three disks, and assumed that both turns have the same holders, as after one write-back. Otherwise it can destroy all three copies. |
 | The audit of attached copies | It excuses the copies of a machine whose index and log a fault has discarded, as for a wiped disk. | Seed 7400017: that node no longer knows its unlocated copies, and reclaims their segment. It is one of the two failures that the guarantee allows. |
+
+## Independent review of the audit of attached copies (1493d7c9)
+
+Accepted, from reading the diff. The old audit required more than P1, because guarantees.md counts a corrupt file as one of the two failures.
+
+- The simulation injects `WipeMetadata` only through `claim_damage`, so it shares the budget of two with wipes and rollbacks.
+- The excuse covers only the segment locations that this machine had listed before the fault. Its later copies, and all located copies, are still audited. A wiped disk is excused more broadly.
+- The history check and the final reads are unchanged, so the loss of a payload still fails the seed.

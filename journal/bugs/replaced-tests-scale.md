@@ -19,3 +19,10 @@ taken effect. Their checks of the expiry time are unchanged.
   parent, and the new leader stamped the group. The test now suspends that leader too.
 
 The limit of the new message count test in `many_shards` rose from 3 to 7 times the idle count, after it had measured 5.
+
+## Independent review of the four TTL scenarios (98d03102)
+
+Accepted, from reading the diff. No seed, TTL or bound of an expiry changed.
+
+- The three tests with stalled logs are stricter: they now fail if the stall does not occur. Before, they expected a TTL to start at second 8 for a commit that had been acknowledged at second 1, which no document promises.
+- The fourth does not assert that group `a` stays unstamped. It cannot pass without that, because a stamped `a` would expire before the check at 40 s after the restore.
