@@ -70,3 +70,37 @@ queues as all others. Isolating latency would need fewer slots or a scheduler fo
   activity of a connection. A probe behind megabytes of commits can thus time out after 500 ms, and the client then sends all of
   them again on a new connection. A test with a proxy of 2 MB/s fails without the fix, which counts every answer. That this
   caused the two failures is likely but not proven, and the runs above precede the fix.
+
+## Overload and failures on five machines, with the earlier data path
+
+The following are single runs on five 2-vCPU AMD EPYC VMs with TLS and a tunneled network. The tunnel and the host took about
+half of their CPU time, which made all latencies long. Eight generators on two 4-vCPU VMs ran
+`scale --slice I/8 --groups 10000 --timeout 10s --rate RATE`. No run had a wrong answer.
+
+**Overload.** The cluster saturates at about 5,700 turns/s. A second [tenant](../../docs/operations/security.md#tenants-and-tokens) ran
+100 turns/s from a ninth generator, and completed all of them.
+
+| Offered by the busy tenant | Completed | Its recall p50, commit p99 | Light tenant: recall p99, commit p99 |
+|---|---|---|---|
+| 8 turns/s | All | | 23 ms, 35 ms |
+| 5,000 | 4,692 | 0.1 s, 0.8 s | 426 ms, 623 ms |
+| 11,000, for 60 s | 5,700 | 9 s, 0.7 s | 410 ms, 557 ms |
+
+At 11,000 turns/s, each node [refused](../../docs/reference/overload.md) 25 to 50 calls a second, and the largest grew to 1.03 GiB. The excess
+failed as `Unavailable` in the clients, or was dropped by the generators at their limit of 8,192 turns in flight. Tenants
+share the queues of a node, so a light tenant keeps its rate but not its latency.
+
+**The slowest calls.** One node was killed with SIGKILL and restarted 30 s later. With `cluster.log_retention = "1 MiB"`,
+it then installed a snapshot of each of the ten shards, within 15 s.
+
+| Turns/s | Period | Recall p99.9, max | Commit p99.9, max | Failed turns |
+|---|---|---|---|---|
+| 1,875 | Undisturbed, 30 s | 131 ms, 176 ms | 193 ms, 217 ms | 0 |
+| 1,875 | The kill and the next 30 s | 541 ms, 754 ms | 352 ms, 786 ms | 0 |
+| 1,875 | The restart and the next 60 s | 737 ms, 1.0 s | 1.0 s, 1.6 s | 0 |
+| 3,500 | Undisturbed, 150 s | 1.9 s, 4.1 s | 721 ms, 3.2 s | 0 |
+| 3,500 | The kill and the next 30 s | 9.4 s, 9.4 s | 1.3 s, 2.8 s | 1.5% |
+| 3,500 | The restart and the next 30 s | 10 s, 10 s | 2.5 s, 4.3 s | 4.2% |
+
+**From 60% of saturation, the loss of one of five nodes can cause timeouts.** Its leaderships spread by load, but a node
+with two shards then leads three, so leave spare capacity on the slowest node.
