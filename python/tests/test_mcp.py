@@ -146,17 +146,32 @@ def test_server_without_input_exits(name: str, expected_code: int) -> None:
     assert (result.returncode, result.stdout) == (expected_code, b"")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MCP-1")
-def test_request_with_an_unpaired_surrogate_gets_a_reply(cluster: Cluster, namespace: str) -> None:
+@pytest.mark.parametrize(
+    ("text", "expected_code", "expected_message"),
+    [
+        pytest.param("cut \ud83d", -32700, "surrogate", id="unpaired_surrogate"),
+        pytest.param(json.loads("[" * 200 + "]" * 200), -32700, "recursion", id="deep_nesting"),
+        pytest.param("a" * (40 << 20), -32600, "16777216 bytes", id="long_line"),
+    ],
+)
+def test_request_that_cannot_be_decoded_gets_an_error(
+    cluster: Cluster, namespace: str, text: Any, expected_code: int, expected_message: str
+) -> None:
     host = {"protocolVersion": "2025-06-18", "clientInfo": {"name": "test", "version": "1"}}
-    call = {"name": "save_memory", "arguments": {"text": "cut \ud83d"}}
+    call = {"name": "save_memory", "arguments": {"text": text}}
     messages: list[dict[str, Any]] = [
         {"id": 1, "method": "initialize", "params": host | {"capabilities": {}}},
         {"method": "notifications/initialized"},
         {"id": 2, "method": "tools/call", "params": call},
+        {"method": "notifications/cancelled", "params": {"reason": "\ud83d"}},
+        {"method": "tools/call", "params": {"name": "\ud83d"}, "id": "last field"},
+        {"id": 4, "method": "ping"},
     ]
-    lines = "".join(json.dumps({"jsonrpc": "2.0"} | message) + "\n" for message in messages)
+    lines = "".join(json.dumps({"jsonrpc": "2.0"} | message) + "\n\n" for message in messages)
     command = [os.environ["TIERMEM_BINARY"], "mcp", f"--namespace={namespace}"]
     command += [f"--endpoints={cluster.endpoints}"]
     output = subprocess.check_output(command, input=lines, text=True, timeout=60)
-    assert [json.loads(line).get("id") for line in output.splitlines()] == [1, 2]
+    replies = [json.loads(line) for line in output.splitlines()]
+    assert [reply.get("id") for reply in replies] == [1, 2, "last field", 4]
+    assert replies[1]["error"]["code"] == expected_code
+    assert expected_message in replies[1]["error"]["message"]

@@ -13,6 +13,8 @@ use crate::address::Address;
 use crate::connection::Connection;
 use crate::output::{format_tier, print_json, print_table};
 
+const DAY_US: u64 = 86_400_000_000;
+
 /// The arguments of `override`.
 #[derive(Args)]
 pub struct OverrideArguments {
@@ -53,8 +55,14 @@ fn parse_ttl(text: &str) -> Result<u64> {
     })?)
 }
 
+/// The largest unit is the day, because the months and years of `humantime` are no whole days.
 fn format_microseconds(time_us: u64) -> String {
-    humantime::format_duration(Duration::from_micros(time_us)).to_string()
+    let rest = Duration::from_micros(time_us % DAY_US);
+    match time_us / DAY_US {
+        0 | 1 => humantime::format_duration(Duration::from_micros(time_us)).to_string(),
+        day_count if rest.is_zero() => format!("{day_count}days"),
+        day_count => format!("{day_count}days {}", humantime::format_duration(rest)),
+    }
 }
 
 /// Formats `target` as `--target` takes it.
@@ -96,5 +104,17 @@ impl OverrideArguments {
         }
         let rows = [("target", target), ("ttl", ttl)];
         print_table(rows.map(|(key, text)| [key.into(), text.unwrap_or_else(|| "none".into())]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ttl_is_printed_without_months_and_years() {
+        for text in ["1h 30m", "1day 2h", "30days", "90days", "400days 1s"] {
+            assert_eq!(format_microseconds(parse_ttl(text).unwrap()), text);
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod messages;
 mod tools;
+mod transport;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -30,7 +31,7 @@ impl McpArguments {
         limits::validate_group(&self.namespace, &self.group)?;
         let client = self.connection.create_client()?;
         let tools = tools::MemoryTools::new(client, self.namespace, self.group);
-        let service = match tools.serve(rmcp::transport::stdio()).await {
+        let service = match tools.serve(transport::StdioTransport::new()).await {
             Err(ServerInitializeError::ConnectionClosed(_)) => return Ok(()),
             result => result.context("standard input is not an MCP client")?,
         };
