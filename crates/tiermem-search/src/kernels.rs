@@ -28,6 +28,23 @@ pub fn sum_pairs<A: Copy + Into<f64>, B: Copy + Into<f64>, Combine: Fn(f64, f64)
     sums.into_iter().chain(rest).sum()
 }
 
+/// Returns the dot products of `values - centroid` with itself and with `centroid`.
+#[multiversion(targets("x86_64+avx2"))]
+pub fn compare_with_centroid(values: &[f32], centroid: &[f32]) -> [f32; 2] {
+    let (values, value_rest) = values.as_chunks::<LANE_COUNT>();
+    let (centroid, centroid_rest) = centroid.as_chunks::<LANE_COUNT>();
+    let (mut squares, mut products) = ([0.0; LANE_COUNT], [0.0; LANE_COUNT]);
+    for (a, b) in values.iter().zip(centroid) {
+        for lane in 0..LANE_COUNT {
+            squares[lane] += (a[lane] - b[lane]).powi(2);
+            products[lane] += (a[lane] - b[lane]) * b[lane];
+        }
+    }
+    let sums = [squares, products].map(|sums| sums.into_iter().sum());
+    let rest = value_rest.iter().zip(centroid_rest);
+    rest.fold(sums, |[square, product], (a, b)| [square + (a - b).powi(2), product + (a - b) * b])
+}
+
 /// Applies fixed pseudorandom signs and the Walsh-Hadamard transform to a power of two of `values`.
 #[multiversion(targets("x86_64+avx2"))]
 pub fn transform_block(values: &mut [f32], seed: u32) {

@@ -110,7 +110,10 @@ impl<'a> Page<&'a [u8]> {
     }
 
     /// The rows that have `term`, with its frequency in each.
-    pub fn list_postings(&self, term: &str) -> impl Iterator<Item = (usize, u16)> + use<'a> {
+    pub fn list_postings(
+        &self,
+        term: &str,
+    ) -> impl ExactSizeIterator<Item = (usize, u16)> + use<'a> {
         let term_count = self.terms.ends.len() / size_of::<u32>();
         let index = find_sorted(term_count, term.as_bytes(), |index| self.terms.get(index));
         let postings = index.map_or(&[][..], |index| self.postings.get(index));

@@ -74,24 +74,61 @@ impl<'a> OpenPage<'a> {
         let name = String::from_utf8_lossy(self.page.get_name(row)).into_owned();
         DocumentKey { group_index: self.group.index, name, slot: self.page.get_slot(row) }
     }
+
+    /// Returns the block with the dimension count of `vector`. No other may have a selected row.
+    fn find_block(
+        &self,
+        query: &Query,
+        vector: &VectorQuery,
+    ) -> Result<Option<VectorBlock<&'a [u8]>>> {
+        let mut found = None;
+        for block in &self.page.vector_blocks {
+            let (actual, expected) = (block.get_dimension_count(), vector.get_dimension_count());
+            let mut rows = block.list_entries().map(|entry| entry.get_row());
+            if actual == expected {
+                found = Some(*block);
+            } else if let Some(row) = rows.find(|row| self.is_selected(query, *row)) {
+                let (name, [_, _, group]) =
+                    (self.create_key(row).name, self.group.key.decode_names());
+                return Err(Error::invalid_argument(format!(
+                    "the embedding of {name:?} in group {group:?} has {actual} dimensions, but the \
+                     vector of the search has {expected}"
+                )));
+            }
+        }
+        Ok(found)
+    }
 }
 
-/// Adds the live documents of `input` to `statistics`, whether or not `query` selects them.
+/// A page of an approximate search, between the comparison of its signs and that of its codes.
+struct EstimatedPage<'a> {
+    open: OpenPage<'a>,
+    block: VectorBlock<&'a [u8]>,
+    /// For each vector, a score that it probably does not exceed; NaN once it is known to be unselected.
+    max_scores: Vec<f64>,
+}
+
+/// Adds the live documents of `inputs` to `statistics`, whether or not `query` selects them.
 pub fn count_terms(
     query: &Query,
-    input: &PageInput,
+    inputs: &mut dyn Iterator<Item = &PageInput>,
     statistics: &mut TextStatistics,
 ) -> Result<()> {
-    let open = OpenPage::new(input)?;
-    statistics.object_count += open.page.text_totals.0;
-    statistics.token_count += open.page.text_totals.1;
-    for token_count in open.dead_rows.iter().map(|row| open.page.get_token_count(*row)) {
-        statistics.object_count -= u64::from(token_count > 0);
-        statistics.token_count -= u64::from(token_count);
-    }
-    for (term, count) in query.terms.iter().flatten().zip(&mut statistics.term_object_counts) {
-        *count +=
-            open.page.list_postings(term).filter(|(row, _)| open.is_live(*row)).count() as u64;
+    for input in inputs {
+        let open = OpenPage::new(input)?;
+        statistics.object_count += open.page.text_totals.0;
+        statistics.token_count += open.page.text_totals.1;
+        for token_count in open.dead_rows.iter().map(|row| open.page.get_token_count(*row)) {
+            statistics.object_count -= u64::from(token_count > 0);
+            statistics.token_count -= u64::from(token_count);
+        }
+        for (term, count) in query.terms.iter().flatten().zip(&mut statistics.term_object_counts) {
+            let postings = open.page.list_postings(term);
+            *count += match open.dead_rows.is_empty() {
+                true => postings.len(),
+                false => postings.filter(|(row, _)| open.is_live(*row)).count(),
+            } as u64;
+        }
     }
     Ok(())
 }
@@ -102,6 +139,8 @@ pub struct Scan {
     weights: Bm25,
     /// The best lower bounds of vector scores.
     lower_bounds: TopList<()>,
+    /// Enough candidates to fill `by_vector` have at least this score.
+    min_vector_score: f64,
     /// The documents that may enter `by_vector`, with the upper bounds of their scores.
     candidates: Vec<(f64, DocumentKey)>,
     by_vector: TopList<DocumentKey>,
@@ -118,6 +157,7 @@ impl Scan {
             query,
             weights: Bm25::new(statistics),
             lower_bounds: TopList::new(depth),
+            min_vector_score: f64::NEG_INFINITY,
             candidates: Vec::new(),
             by_vector: TopList::new(depth),
             by_text: TopList::new(depth),
@@ -126,20 +166,65 @@ impl Scan {
     }
 
     /// Fails with `InvalidArgument` if a selected document has another dimension count than the query.
-    pub fn add_page(&mut self, input: &PageInput) -> Result<()> {
-        let (open, query) = (OpenPage::new(input)?, self.query.clone());
-        if let Some(vector) = &query.vector {
-            for block in &open.page.vector_blocks {
-                self.add_vectors(&open, block, vector)?;
+    pub fn add_pages(&mut self, inputs: &mut dyn Iterator<Item = &PageInput>) -> Result<()> {
+        let (query, mut estimated_pages) = (self.query.clone(), Vec::new());
+        for input in inputs {
+            let open = OpenPage::new(input)?;
+            if let Some(terms) = &query.terms {
+                self.add_texts(&open, terms);
+            }
+            if query.includes_unranked {
+                self.add_names(&open);
+            }
+            let Some(vector) = &query.vector else { continue };
+            let Some(block) = open.find_block(&query, vector)? else { continue };
+            match vector.estimate_max_scores(&block) {
+                Some(max_scores) => estimated_pages.push(EstimatedPage { open, block, max_scores }),
+                None => self.add_vectors(&open, &block, vector, 0..block.get_vector_count()),
             }
         }
-        if let Some(terms) = &query.terms {
-            self.add_texts(&open, terms);
-        }
-        if query.includes_unranked {
-            self.add_names(&open);
+        if let Some(vector) = &query.vector {
+            self.probe_best_estimates(&mut estimated_pages, vector);
+            for EstimatedPage { open, block, max_scores } in &estimated_pages {
+                let min_score = self.min_vector_score;
+                let indexes = (0..max_scores.len()).filter(|i| max_scores[*i] >= min_score);
+                self.add_vectors(open, block, vector, indexes);
+            }
         }
         Ok(())
+    }
+
+    /// Raises `min_vector_score` to about its final value, from the codes of the vectors with the best
+    /// estimates. In the order of the rows it would rise slowly, and many more codes would be read.
+    fn probe_best_estimates(&mut self, pages: &mut [EstimatedPage<'_>], vector: &VectorQuery) {
+        let depth = self.query.get_depth();
+        let (mut best, mut min_estimate) = (TopList::new(2 * depth), self.min_vector_score);
+        for (page_index, EstimatedPage { open, block, max_scores }) in pages.iter_mut().enumerate()
+        {
+            for (index, max_score) in max_scores.iter_mut().enumerate() {
+                if *max_score <= min_estimate {
+                    continue;
+                }
+                if open.is_selected(&self.query, block.get_entry(index).get_row()) {
+                    best.insert(*max_score, (page_index, index));
+                    min_estimate = min_estimate.max(best.get_min_score());
+                } else {
+                    *max_score = f64::NAN;
+                }
+            }
+        }
+        let mut bounds_by_document = BTreeMap::new();
+        for (_, (page_index, index)) in best.into_items() {
+            let EstimatedPage { block, max_scores, .. } = &mut pages[page_index];
+            // A vector that raises the minimum must be a candidate, even if its estimate is too low.
+            max_scores[index] = f64::INFINITY;
+            if let Some([lower, _]) = vector.compute_bounds(block, index, self.min_vector_score) {
+                bounds_by_document.insert((page_index, block.get_entry(index).get_row()), lower);
+            }
+        }
+        let mut lower_bounds = TopList::new(depth);
+        bounds_by_document.into_values().for_each(|lower| lower_bounds.insert(lower, ()));
+        self.min_vector_score = self.min_vector_score.max(lower_bounds.get_min_score());
     }
 
     fn add_names(&mut self, open: &OpenPage<'_>) {
@@ -169,34 +254,22 @@ impl Scan {
         }
     }
 
+    /// `indexes` are positions in `block`, in ascending order.
     fn add_vectors(
         &mut self,
         open: &OpenPage<'_>,
         block: &VectorBlock<&[u8]>,
         vector: &VectorQuery,
-    ) -> Result<()> {
-        let (actual, expected) = (block.get_dimension_count(), vector.get_dimension_count());
-        if actual != expected {
-            let mut rows = block.list_entries().map(|entry| entry.get_row());
-            let Some(row) = rows.find(|row| open.is_selected(&self.query, *row)) else {
-                return Ok(());
-            };
-            let (name, [_, _, group]) = (open.create_key(row).name, open.group.key.decode_names());
-            return Err(Error::invalid_argument(format!(
-                "the embedding of {name:?} in group {group:?} has {actual} dimensions, but the \
-                 vector of the search has {expected}"
-            )));
-        }
-        let max_scores = vector.estimate_max_scores(block);
-        let (mut min_score, mut candidate_row) = (self.lower_bounds.get_min_score(), None);
-        for (index, entry) in block.list_entries().enumerate() {
-            let row = entry.get_row();
-            let is_distant = max_scores.as_ref().is_some_and(|scores| scores[index] < min_score);
-            if is_distant || !open.is_selected(&self.query, row) {
+        indexes: impl Iterator<Item = usize>,
+    ) {
+        let mut candidate_row = None;
+        for index in indexes {
+            let row = block.get_entry(index).get_row();
+            if !open.is_selected(&self.query, row) {
                 continue;
             }
-            let codes = block.get_codes(index);
-            let Some([lower, upper]) = vector.compute_bounds(&entry, codes, min_score) else {
+            let Some([lower, upper]) = vector.compute_bounds(block, index, self.min_vector_score)
+            else {
                 continue;
             };
             // A document has the score of its best vector, and only one entry in `lower_bounds`.
@@ -205,17 +278,18 @@ impl Scan {
                 None => {
                     self.candidates.push((upper, open.create_key(row)));
                     self.lower_bounds.insert(lower, ());
-                    (min_score, candidate_row) = (self.lower_bounds.get_min_score(), Some(row));
+                    let min_score = self.lower_bounds.get_min_score();
+                    self.min_vector_score = self.min_vector_score.max(min_score);
+                    candidate_row = Some(row);
                 }
             }
         }
-        Ok(())
     }
 
     /// After the last page, returns the next documents for [`Self::rescore`]; none at the end.
     pub fn take_candidates(&mut self) -> Vec<DocumentKey> {
         let is_full = self.by_vector.get_worst().is_some();
-        let min_score = self.by_vector.get_min_score().max(self.lower_bounds.get_min_score());
+        let min_score = self.by_vector.get_min_score().max(self.min_vector_score);
         self.candidates.retain(|(max_score, _)| *max_score >= min_score);
         self.candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
         // The exact scores of the first batch usually exclude most other candidates.

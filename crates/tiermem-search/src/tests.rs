@@ -1,5 +1,6 @@
 //! Compares searches over pages with a brute-force ranking of the same documents.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -38,9 +39,9 @@ impl Fixture {
         let request = SearchRequest { namespace: "n".into(), ..request };
         let query = Arc::new(Query::compile(&request).unwrap());
         let mut statistics = query.create_statistics();
-        self.pages.iter().for_each(|page| count_terms(&query, page, &mut statistics).unwrap());
+        count_terms(&query, &mut self.pages.iter(), &mut statistics).unwrap();
         let (mut scan, mut rescored_count) = (Scan::new(query.clone(), &statistics), 0);
-        self.pages.iter().for_each(|page| scan.add_page(page).unwrap());
+        self.pages.chunks(3).for_each(|pages| scan.add_pages(&mut pages.iter()).unwrap());
         while let Some(keys) = Some(scan.take_candidates()).filter(|keys| !keys.is_empty()) {
             rescored_count += keys.len();
             for key in keys {
@@ -130,6 +131,33 @@ fn approximate_search_finds_nearly_all_hits_and_both_rescore_few_vectors() {
         found_count += hits.iter().filter(|hit| expected.contains(hit)).count();
     }
     assert!(found_count >= 390, "found {found_count} of 400");
+}
+
+#[test]
+fn approximate_search_fills_its_limit_with_distinct_selected_documents() {
+    let mut random = SmallRng::seed_from_u64(3);
+    for (dimension_count, scale) in [(1, 1.0), (3, 1.0), (40, 1.0), (40, 0.0), (40, 1e37)] {
+        let mut draw_vector =
+            || Vec::from_iter((0..dimension_count).map(|_| random.random_range(-1.0..1.0) * scale));
+        let fields = (0..300).map(|index| create_fields(vec![draw_vector(); 1 + index % 4], ""));
+        let removed = Vec::from_iter((0..300).step_by(5));
+        let fixture = Fixture::new(&Vec::from_iter(fields), 40, &removed);
+        for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
+            for (prefix, expected_count) in [("", 10), ("001", 10), ("0012", 8)] {
+                let (hits, _) = fixture.search(SearchRequest {
+                    vector: draw_vector(),
+                    metric: metric.into(),
+                    name_prefix: prefix.into(),
+                    approximate: true,
+                    ..Default::default()
+                });
+                let indexes = hits.iter().map(|(index, _)| *index).filter(|index| {
+                    format!("{index:05}").starts_with(prefix) && !removed.contains(index)
+                });
+                assert_eq!([hits.len(), BTreeSet::from_iter(indexes).len()], [expected_count; 2]);
+            }
+        }
+    }
 }
 
 #[test]

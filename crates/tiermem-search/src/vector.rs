@@ -12,7 +12,8 @@ use tiermem_proto::api::Metric;
 
 use crate::document::decode_floats;
 use crate::kernels::{
-    compute_dot, compute_hamming_distances, compute_signs, sum_pairs, transform_block,
+    compare_with_centroid, compute_dot, compute_hamming_distances, compute_signs, sum_pairs,
+    transform_block,
 };
 
 /// Covers the effect on a cosine of all computations in single precision.
@@ -60,7 +61,7 @@ impl QuantizedVector {
 }
 
 /// The vectors of a page that have one dimension count, in the order of their rows.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct VectorBlock<Column> {
     /// The mean direction. The signs are relative to it, because embeddings share a large component.
     centroid: Column,
@@ -120,7 +121,15 @@ impl<'a> VectorBlock<&'a [u8]> {
         self.entries.as_chunks().0.iter().map(Entry)
     }
 
-    pub fn get_codes(&self, index: usize) -> &'a [i8] {
+    pub fn get_vector_count(&self) -> usize {
+        self.entries.len() / ENTRY_BYTES
+    }
+
+    pub fn get_entry(&self, index: usize) -> Entry<'a> {
+        Entry(&self.entries.as_chunks().0[index])
+    }
+
+    fn get_codes(&self, index: usize) -> &'a [i8] {
         let dimension_count = self.get_dimension_count();
         bytemuck::cast_slice(&self.codes[index * dimension_count..][..dimension_count])
     }
@@ -194,8 +203,8 @@ impl VectorQuery {
     pub fn estimate_max_scores(&self, block: &VectorBlock<&[u8]>) -> Option<Vec<f64>> {
         self.max_cosines.first()?;
         let (centroid, direction) = (decode_floats(block.centroid), &self.quantized.direction);
-        let query_distance = self.quantized.compute_distance(&centroid);
-        let base = sum_pairs(direction, &centroid, |a, b| (a - b) * b) + ROUNDING_MARGIN;
+        let [square, product] = compare_with_centroid(direction, &centroid).map(f64::from);
+        let (query_distance, base) = (square.sqrt(), product + ROUNDING_MARGIN);
         let bit_counts =
             compute_hamming_distances(&compute_signs(direction, &centroid), block.signs);
         let step_exponent = self.bit_step.ilog2();
@@ -209,7 +218,13 @@ impl VectorQuery {
     }
 
     /// The lower and the upper bound of the score of a vector; `None` if it is below `min_score`.
-    pub fn compute_bounds(&self, entry: &Entry, codes: &[i8], min_score: f64) -> Option<[f64; 2]> {
+    pub fn compute_bounds(
+        &self,
+        block: &VectorBlock<&[u8]>,
+        index: usize,
+        min_score: f64,
+    ) -> Option<[f64; 2]> {
+        let (entry, codes) = (block.get_entry(index), block.get_codes(index));
         let (query, norm, [scale, error, ..]) =
             (&self.quantized, entry.get_norm(), entry.get_factors());
         let compute_margin = |error: f64| error * self.error_factor + ROUNDING_MARGIN;

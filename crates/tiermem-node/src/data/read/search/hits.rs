@@ -6,7 +6,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::SMALL_CALL_BYTES;
 use tiermem_proto::{Error, Result, api, limits};
 use tiermem_search::{Document, DocumentKey, Ranked, Scan, decode_document};
-use tiermem_shard::query::Slice;
+use tiermem_shard::query::{ReadPlan, Slice};
 use tiermem_shard::search::select_fields;
 
 use super::super::bulk::Parts;
@@ -29,6 +29,37 @@ impl SearchedGroup {
         let fields = slice.and_then(|slice| select_fields(slice.slot, slice.payload));
         fields.ok_or_else(|| create_mismatch_error(key))
     }
+
+    /// The response of the plan has exactly the objects of `keys`, in their order.
+    async fn plan_objects(
+        &self,
+        keys: &[&DocumentKey],
+        metadata_only: bool,
+        permits: &mut ReadPermits<'_>,
+    ) -> Result<ReadPlan> {
+        let mut read = api::ReadRequest::default();
+        for DocumentKey { name, .. } in keys {
+            let name = name.clone();
+            read.objects.push(api::ObjectRead { name, metadata_only, ..Default::default() });
+        }
+        let plan = self.reader.plan_read(&self.rows, &read, LargeData::Inline, permits).await?;
+        let plan = plan.expect("an inline read is never omitted");
+        for (index, key) in keys.iter().enumerate() {
+            let object = plan.response.objects.get(index);
+            if object.is_none_or(|o| o.name != key.name || o.version != key.slot.version) {
+                return Err(create_mismatch_error(key));
+            }
+        }
+        Ok(plan)
+    }
+}
+
+/// The objects of the hits of one group.
+struct GroupResponse {
+    name: String,
+    response: api::ReadResponse,
+    /// The number of the slices with their data.
+    slice_count: usize,
 }
 
 /// Fetches `slices`, each with the index of its group, and returns their bytes in the same order.
@@ -57,7 +88,7 @@ impl Search<'_> {
         bytes: usize,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        match bytes as u64 <= SMALL_CALL_BYTES / 4 {
+        match bytes as u64 <= SMALL_CALL_BYTES / 2 {
             true => work(),
             false => run_step(self.node, self.flow, work).await,
         }
@@ -97,40 +128,37 @@ impl Search<'_> {
         let mut remaining = ranked.into_iter().peekable();
         while remaining.peek().is_some() {
             // The fields of a hit may be much larger than what it returns, so they are fetched in batches.
-            let (mut plans, mut slices, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+            let (mut batch, mut slices, mut field_bytes) = (Vec::new(), Vec::new(), 0);
             while let Some(ranked) =
-                remaining.next_if(|_| batch_bytes < BATCH_BYTES && plans.len() < BATCH_LENGTH)
+                remaining.next_if(|_| field_bytes < BATCH_BYTES && batch.len() < BATCH_LENGTH)
             {
-                let (key, group) = (&ranked.item, &groups[ranked.item.group_index]);
-                let (name, metadata_only) = (key.name.clone(), self.request.metadata_only);
-                let objects = vec![api::ObjectRead { name, metadata_only, ..Default::default() }];
-                let read = api::ReadRequest { objects, ..Default::default() };
-                let plan =
-                    group.reader.plan_read(&group.rows, &read, LargeData::Inline, permits).await?;
-                let has_version =
-                    |objects: &[api::Object]| objects.iter().any(|o| o.version == key.slot.version);
-                let plan = plan.filter(|plan| has_version(&plan.response.objects));
-                let mut plan = plan.ok_or_else(|| create_mismatch_error(key))?;
-                response_bytes += measure_slices(&plan.slices)
-                    + prost::Message::encoded_len(&plan.response) as u64;
+                let group_index = ranked.item.group_index;
+                let fields = groups[group_index].select_document(&ranked.item)?;
+                field_bytes += fields.range.len() as u64;
+                slices.push((group_index, fields));
+                batch.push(ranked);
+            }
+            let mut keys_by_group = BTreeMap::<_, Vec<_>>::new();
+            for Ranked { item: key, .. } in &batch {
+                keys_by_group.entry(key.group_index).or_default().push(key);
+            }
+            let (mut responses, mut batch_bytes) = (BTreeMap::new(), field_bytes);
+            for (group_index, keys) in keys_by_group {
+                let group = &groups[group_index];
+                let plan = group.plan_objects(&keys, self.request.metadata_only, permits).await?;
+                let data_bytes = measure_slices(&plan.slices);
+                batch_bytes += data_bytes;
+                response_bytes += data_bytes + prost::Message::encoded_len(&plan.response) as u64;
                 check_response_size(response_bytes)?;
-                plan.slices.push(group.select_document(key)?);
-                batch_bytes += measure_slices(&plan.slices);
-                let ([_, _, group_name], slice_count) =
-                    (group.reader.group.decode_names(), plan.slices.len());
-                slices.extend(plan.slices.into_iter().map(|slice| (key.group_index, slice)));
-                plans.push((ranked, group_name, plan.response, slice_count));
+                let [_, _, name] = group.reader.group.decode_names();
+                let (response, slice_count) = (plan.response, plan.slices.len());
+                responses.insert(group_index, GroupResponse { name, response, slice_count });
+                slices.extend(plan.slices.into_iter().map(|slice| (group_index, slice)));
             }
             permits.reserve_memory(reserved_bytes + response_bytes + batch_bytes).await?;
             let Some(parts) = fetch_from_groups(groups, slices).await? else { return Ok(None) };
-            let create_hits = move || {
-                let mut parts = parts.into_iter();
-                let create = |(ranked, group, response, slice_count)| {
-                    create_hit(ranked, group, response, parts.by_ref().take(slice_count).collect())
-                };
-                plans.into_iter().map(create).collect::<Result<Vec<_>>>()
-            };
-            let batch = self.decode_fields(batch_bytes as usize, create_hits).await?;
+            let create = move || create_hits(batch, responses, parts);
+            let batch = self.decode_fields(batch_bytes as usize, create).await?;
             response_bytes += batch
                 .iter()
                 .map(|hit| (hit.attributes_json.len() + hit.text.len()) as u64)
@@ -150,26 +178,32 @@ fn check_response_size(bytes: u64) -> Result<()> {
     limits::check_limit(quantity, bytes, limits::MAX_MESSAGE_BYTES as u64)
 }
 
-/// `parts` are the data of the one object of `response`, and then its search fields.
-fn create_hit(
-    Ranked { score, vector_score, text_score, .. }: Ranked<DocumentKey>,
-    group: String,
-    mut response: api::ReadResponse,
+/// `parts` are the search fields of `batch`, and then the data of `responses`.
+fn create_hits(
+    batch: Vec<Ranked<DocumentKey>>,
+    mut responses: BTreeMap<usize, GroupResponse>,
     mut parts: Vec<bytes::Bytes>,
-) -> Result<api::SearchHit> {
-    let Document { attributes_json, text, write_time_us, .. } =
-        decode_document(&parts.pop().unwrap_or_default())?;
-    fill_response(&mut response, parts.into());
-    let (group_version, object) = (response.version, response.objects.pop());
-    Ok(api::SearchHit {
-        group,
-        group_version,
-        object,
-        score,
-        vector_score,
-        text_score,
-        attributes_json,
-        text,
-        write_time_us,
-    })
+) -> Result<Vec<api::SearchHit>> {
+    let mut data = parts.split_off(batch.len()).into_iter();
+    for GroupResponse { response, slice_count, .. } in responses.values_mut() {
+        fill_response(response, data.by_ref().take(*slice_count).collect());
+        response.objects.reverse();
+    }
+    let create_hit = |(ranked, fields): (Ranked<DocumentKey>, _)| {
+        let Ranked { item: key, score, vector_score, text_score } = ranked;
+        let Document { attributes_json, text, write_time_us, .. } = decode_document(&fields)?;
+        let group = responses.get_mut(&key.group_index).expect("each group of a hit is planned");
+        Ok(api::SearchHit {
+            group: group.name.clone(),
+            group_version: group.response.version,
+            object: group.response.objects.pop(),
+            score,
+            vector_score,
+            text_score,
+            attributes_json,
+            text,
+            write_time_us,
+        })
+    };
+    batch.into_iter().zip(parts).map(create_hit).collect()
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::{FlowId, Resource, SEARCH_STEP_COST};
 use tiermem_proto::search_limits::encode_search_start;
-use tiermem_proto::{Error, GroupKey, Result, api};
+use tiermem_proto::{GroupKey, Result, api};
 use tiermem_replica::Shard;
 use tiermem_search::{PageInput, Query, Scan, count_terms};
 use tiermem_shard::search::{find_next_shard_cursor, has_other_objects};
@@ -109,9 +109,10 @@ impl Search<'_> {
         let mut statistics = request.shard.as_ref().and_then(|shard| shard.statistics.clone());
         if statistics.is_none() && query.has_text() {
             let counted_query = query.clone();
-            let count =
-                move |statistics: &mut _, page: &_| count_terms(&counted_query, page, statistics);
-            statistics = self.visit_pages(&groups, query.create_statistics(), count).await?;
+            let count = self.visit_pages(&groups, query.create_statistics(), move |sums, pages| {
+                count_terms(&counted_query, pages, sums)
+            });
+            statistics = count.await?;
             if statistics.is_none() {
                 return Ok(None);
             }
@@ -121,7 +122,7 @@ impl Search<'_> {
             }
         }
         let scan = Scan::new(query.clone(), &statistics.unwrap_or_default());
-        let Some(scan) = self.visit_pages(&groups, scan, Scan::add_page).await? else {
+        let Some(scan) = self.visit_pages(&groups, scan, Scan::add_pages).await? else {
             return Ok(None);
         };
         let Some(scan) = self.rescore_candidates(&groups, scan).await? else { return Ok(None) };
@@ -196,14 +197,17 @@ impl Search<'_> {
         Ok(groups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    /// Calls `visit` for each page of `groups`, outside the request workers.
+    /// Calls `visit` for each window of the pages of `groups`, outside the request workers.
     async fn visit_pages<State: Send + 'static>(
         &self,
         groups: &[SearchedGroup],
         mut state: State,
-        visit: impl Fn(&mut State, &PageInput) -> Result<()> + Send + Sync + 'static,
+        visit: impl Fn(&mut State, &mut dyn Iterator<Item = &PageInput>) -> Result<()>
+        + Send
+        + Sync
+        + 'static,
     ) -> Result<Option<State>> {
-        let (visit, mut spans) = (Arc::new(visit), Vec::new());
+        let (visit, caller, mut spans) = (Arc::new(visit), Arc::new(()), Vec::new());
         for (group_index, group) in groups.iter().enumerate() {
             let (scope, sizes) = (group.create_scope(group_index), group.list_load_sizes());
             spans.extend(sizes.enumerate().map(|(index, size)| (scope.clone(), index, size)));
@@ -232,15 +236,12 @@ impl Search<'_> {
                     pages.push(page);
                 }
             }
-            // The step ends at the next page if this future is dropped.
-            let visit = Arc::downgrade(&visit);
+            // If this future is dropped, the step ends at the next page, and nothing reads its result.
+            let (visit, caller) = (visit.clone(), Arc::downgrade(&caller));
             let step = move || {
                 let _memory = memory;
-                for page in &pages {
-                    let create_error = || Error::unavailable("the search was cancelled");
-                    visit.upgrade().ok_or_else(create_error)?(&mut state, page)?;
-                }
-                Ok(state)
+                let mut pages = pages.iter().take_while(|_| caller.strong_count() > 0);
+                visit(&mut state, &mut pages).map(|()| state)
             };
             state = run_step(self.node, self.flow, step).await?;
         }
