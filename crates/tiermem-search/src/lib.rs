@@ -12,6 +12,7 @@ mod filter;
 mod kernels;
 mod layout;
 mod page;
+mod prefetch;
 mod query;
 mod ranking;
 mod scan;
