@@ -59,7 +59,7 @@ A graph index would need its own deletion, filter and page logic, and a scan of 
 ## Namespaces
 
 Scores of different groups are comparable only with the same BM25 statistics, and rank fusion needs global ranks. A shard therefore ranks all its groups of a namespace together.
-If a namespace spans shards, the node collects the statistics of all of them first, and then merges their rankings.
+If a namespace spans shards, the node merges their rankings. With text, the shards [pass the statistics along](../bugs/search-3-statistics-of-another-snapshot.md) while they keep their snapshots.
 
 ## Measurements
 

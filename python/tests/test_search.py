@@ -4,6 +4,7 @@ import asyncio
 import json
 import math
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -134,6 +135,31 @@ def test_namespace_has_the_same_hits_in_one_shard_and_in_three():
         for name in ("g2", "g4"):
             run_command("shard", "split", "--at", f"split/{name}", "--endpoints", cluster.endpoints)
         compare_searches()
+
+
+def test_text_scores_of_a_split_namespace_belong_to_the_snapshots_of_its_hits():
+    with run_cluster() as cluster:
+        client = tiermem.Client(cluster.endpoints, timeout=60)
+        for name in ("h", "p"):
+            run_command("shard", "split", "--at", f"split/{name}", "--endpoints", cluster.endpoints)
+
+        def toggle_text(group_name, commit_count):
+            for index in range(commit_count):
+                put = Put(b"", text=["Porto", "Lisbon"][index % 2])
+                client.group("split", group_name).commit({"fact": put})
+
+        for name in "amz":
+            toggle_text(name, 1)
+        with ThreadPoolExecutor() as executor:
+            writers = [executor.submit(toggle_text, name, 400) for name in "amz"]
+            is_finished = False
+            while not is_finished:
+                is_finished = all(writer.done() for writer in writers)
+                scores = [hit.score for hit in client.search("split", text="lisbon").hits]
+                # All three texts have one word, so the number of hits determines their score.
+                expected = math.log(4 / (len(scores) + 0.5))
+                assert scores == pytest.approx([expected] * len(scores))
+        assert ([writer.result() for writer in writers], len(scores)) == ([None] * 3, 3)
 
 
 def test_export_and_command_line_keep_the_fields(cluster, group, tmp_path):

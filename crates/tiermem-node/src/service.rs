@@ -129,7 +129,18 @@ impl NodeService {
         request: &api::SearchRequest,
     ) -> Result<api::SearchResponse> {
         // Without the type erasure, the `Send` check of a caller exceeds the recursion limit.
-        futures::FutureExt::boxed(data::search(self.get_node()?, tenant, request)).await
+        futures::FutureExt::boxed(data::search(self.get_node()?, tenant, request, None)).await
+    }
+
+    /// As [`Self::search`], also for a request with `shard` and `text`, which calls the next shard.
+    pub async fn search_with_sender(
+        &self,
+        tenant: &str,
+        request: &api::SearchRequest,
+        send_to_shard: &data::SendToShard,
+    ) -> Result<api::SearchResponse> {
+        let search = data::search(self.get_node()?, tenant, request, Some(send_to_shard));
+        futures::FutureExt::boxed(search).await
     }
 
     /// Serves `Memory.ReadStream`. The stream is present if the response is `streamed`.

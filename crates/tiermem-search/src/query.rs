@@ -38,7 +38,12 @@ impl Query {
         terms.dedup();
         check_limit("the count of distinct words in text", terms.len() as u64, MAX_TERM_COUNT)?;
         let statistics = request.shard.as_ref().and_then(|shard| shard.statistics.as_ref());
-        if statistics.is_some_and(|statistics| statistics.term_object_counts.len() != terms.len()) {
+        let is_invalid = |statistics: &api::TextStatistics| {
+            let api::TextStatistics { object_count, token_count, term_object_counts } = statistics;
+            let mut counts = term_object_counts.iter().chain([object_count, token_count]);
+            term_object_counts.len() != terms.len() || counts.any(|count| *count > u64::MAX / 2)
+        };
+        if statistics.is_some_and(is_invalid) {
             return Err(Error::invalid_argument("shard.statistics do not belong to this text"));
         }
         let (start_us, end_us) = (request.written_after_us, request.written_before_us);

@@ -1,59 +1,56 @@
 //! Searches a namespace that spans shards.
+//!
+//! BM25 needs the statistics of exactly the snapshots that are ranked. In a search with text, each shard
+//! therefore keeps its snapshot, adds its statistics to those in the request, and calls the next shard.
+//! The response has the totals and the rankings of all later shards.
 
 use tiermem_proto::Result;
-use tiermem_proto::api::{SearchRequest, SearchResponse, ShardSearch};
+use tiermem_proto::api::{SearchHit, SearchRequest, SearchResponse, ShardSearch};
 
 use crate::query::Query;
-use crate::ranking::Ranked;
+use crate::ranking::{Ranked, TopList};
 
-/// Collects the text statistics of all shards, and then merges their rankings. `send` passes a request
-/// to the shard that its `shard` field selects.
+/// Merges the rankings of all shards. `send` passes a request to the shard that its `shard` field selects.
+/// Each response names the start of the next shard, so a concurrent split skips and repeats no group.
 pub async fn search_shards<Call: Future<Output = Result<SearchResponse>>>(
     request: &SearchRequest,
     send: impl Fn(SearchRequest) -> Call,
 ) -> Result<SearchResponse> {
     let query = Query::compile(request)?;
-    let mut statistics = query.create_statistics();
-    if query.has_text() {
-        let responses = visit_shards(request, ShardSearch::default(), &send).await?;
-        for part in responses.into_iter().filter_map(|response| response.shard?.statistics) {
-            statistics.object_count += part.object_count;
-            statistics.token_count += part.token_count;
-            let counts = statistics.term_object_counts.iter_mut().zip(part.term_object_counts);
-            counts.for_each(|(sum, count)| *sum += count);
-        }
+    let (mut shard, mut items, mut partial_groups) =
+        (Some(ShardSearch::default()), Vec::new(), Vec::new());
+    while shard.is_some() {
+        let response = send(SearchRequest { shard, ..request.clone() }).await?;
+        shard = response.shard.filter(|next| !next.cursor.is_empty());
+        partial_groups.extend(response.partial_groups);
+        items.extend(response.hits.into_iter().map(|item| Ranked {
+            vector_score: item.vector_score,
+            text_score: item.text_score,
+            score: None,
+            item,
+        }));
     }
-    let shard = ShardSearch { statistics: Some(statistics), ..Default::default() };
-    let responses = visit_shards(request, shard, &send).await?;
-    let partial_groups = responses.iter().flat_map(|r| r.partial_groups.clone()).collect();
-    let items = responses.into_iter().flat_map(|response| response.hits).map(|item| Ranked {
-        vector_score: item.vector_score,
-        text_score: item.text_score,
-        score: None,
-        item,
-    });
-    let hits =
-        query.select_hits(items.collect()).into_iter().map(|Ranked { mut item, score, .. }| {
-            item.score = score;
-            item
-        });
+    let hits = query.select_hits(items).into_iter();
+    let hits = hits.map(|Ranked { item, score, .. }| SearchHit { score, ..item });
     Ok(SearchResponse { hits: hits.collect(), partial_groups, ..Default::default() })
 }
 
-/// Each response names the start of the next shard, so a concurrent split skips and repeats no group.
-async fn visit_shards<Call: Future<Output = Result<SearchResponse>>>(
-    request: &SearchRequest,
-    mut shard: ShardSearch,
-    send: &impl Fn(SearchRequest) -> Call,
-) -> Result<Vec<SearchResponse>> {
-    let mut responses = Vec::new();
-    loop {
-        let response =
-            send(SearchRequest { shard: Some(shard.clone()), ..request.clone() }).await?;
-        shard.cursor = response.shard.as_ref().map(|next| next.cursor.clone()).unwrap_or_default();
-        responses.push(response);
-        if shard.cursor.is_empty() {
-            return Ok(responses);
+impl Query {
+    /// Keeps those `hits` that are within the depth of a ranking. They are in the order of groups and names.
+    pub fn truncate_rankings(&self, hits: &mut Vec<SearchHit>) {
+        let depth = self.get_depth();
+        let mut is_kept =
+            Vec::from_iter((0..hits.len()).map(|index| self.includes_unranked && index < depth));
+        for get_score in [|hit: &SearchHit| hit.vector_score, |hit: &SearchHit| hit.text_score] {
+            let mut best = TopList::new(depth);
+            for (index, hit) in hits.iter().enumerate() {
+                if let Some(score) = get_score(hit) {
+                    best.insert(score, index);
+                }
+            }
+            best.into_items().for_each(|(_, index)| is_kept[index] = true);
         }
+        let mut is_kept = is_kept.into_iter();
+        hits.retain(|_| is_kept.next() == Some(true));
     }
 }

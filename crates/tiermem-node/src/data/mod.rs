@@ -24,7 +24,7 @@ pub(crate) use read::export::export_group;
 pub(crate) use read::read_inline;
 pub use read::read_small;
 pub(crate) use read::read_stream;
-pub use read::search::PageWriter;
 pub(crate) use read::search::search;
+pub use read::search::{PageWriter, SendToShard};
 pub use upload::CommitUpload;
 pub(crate) use write::delete_namespace;

@@ -1,5 +1,6 @@
 //! `Memory.Search`.
 
+use futures::future::BoxFuture;
 use tiermem_client::Client;
 use tiermem_node::NodeService;
 use tiermem_proto::{Result, api};
@@ -19,8 +20,8 @@ impl DataService {
         let Some(request) = namespace_request.filter(|_| response.shard.is_some()) else {
             return Ok(response);
         };
-        let options = CallOptions { may_forward: true, ..options };
-        Box::pin(search_shards(&request, |request| self.search_shard(options, request))).await
+        let send = |request| self.clone().send_to_shard(options, request);
+        Box::pin(search_shards(&request, send)).await
     }
 
     async fn search_shard(
@@ -29,6 +30,21 @@ impl DataService {
         request: api::SearchRequest,
     ) -> Result<api::SearchResponse> {
         let forward = async |client: Client, request| client.search(request).await;
-        self.dispatch_query(options, request, NodeService::search, forward).await
+        let sender = self.clone();
+        let send_to_shard = move |request| sender.clone().send_to_shard(options, request);
+        let run_locally =
+            async |service: &NodeService, tenant: &str, request: &api::SearchRequest| {
+                service.search_with_sender(tenant, request, &send_to_shard).await
+            };
+        self.dispatch_query(options, request, run_locally, forward).await
+    }
+
+    fn send_to_shard(
+        self,
+        options: CallOptions,
+        request: api::SearchRequest,
+    ) -> BoxFuture<'static, Result<api::SearchResponse>> {
+        let options = CallOptions { may_forward: true, ..options };
+        Box::pin(async move { self.search_shard(options, request).await })
     }
 }

@@ -37,6 +37,11 @@ impl<'a> ReadPermits<'a> {
         Ok(())
     }
 
+    /// Ends the reservation, so that the next one waits again.
+    pub fn release_memory(&mut self) {
+        self.memory = None;
+    }
+
     /// The bytes that [`Self::reserve_memory`] has reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.memory.as_ref().map_or(0, Permit::get_cost)

@@ -173,7 +173,7 @@ impl Search<'_> {
     }
 }
 
-fn check_response_size(bytes: u64) -> Result<()> {
+pub(super) fn check_response_size(bytes: u64) -> Result<()> {
     let quantity = "the hits are too large; lower limit or set metadata_only. Their size in bytes";
     limits::check_limit(quantity, bytes, limits::MAX_MESSAGE_BYTES as u64)
 }

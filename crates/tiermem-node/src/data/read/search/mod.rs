@@ -8,10 +8,11 @@ mod page_writer;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::{FlowId, Resource, SEARCH_STEP_COST};
 use tiermem_proto::search_limits::encode_search_start;
-use tiermem_proto::{GroupKey, Result, api};
+use tiermem_proto::{Error, GroupKey, Result, api};
 use tiermem_replica::Shard;
 use tiermem_search::{PageInput, Query, Scan, count_terms};
 use tiermem_shard::search::{find_next_shard_cursor, has_other_objects};
@@ -21,9 +22,11 @@ use tiermem_transport::split_by_size;
 
 pub(in crate::data) use self::fields::encode_search_fields;
 use self::group::SearchedGroup;
+use self::hits::check_response_size;
 pub use self::page_writer::PageWriter;
 use super::permits::ReadPermits;
 use super::{MAX_RESTARTS, Reader, create_overwritten_error};
+use crate::data::subtask::Subtask;
 use crate::node::Node;
 
 /// The pages that a search holds at a time, and scans in one step.
@@ -36,6 +39,10 @@ const LISTING_LENGTH: usize = 256;
 const RANKED_DOCUMENT_BYTES: u64 = 1 << 10;
 /// The memory of the fields that a small search fetches.
 const MIN_SEARCH_BYTES: u64 = 1 << 20;
+
+/// Passes a request to the shard that its `shard` field selects, on any node.
+pub type SendToShard =
+    dyn Fn(api::SearchRequest) -> BoxFuture<'static, Result<api::SearchResponse>> + Sync;
 
 /// Runs `work` outside the request workers, in the share of `flow`.
 async fn run_step<T: Send + 'static>(
@@ -61,6 +68,7 @@ struct Search<'a> {
     request: &'a api::SearchRequest,
     query: Arc<Query>,
     flow: FlowId,
+    send_to_shard: Option<&'a SendToShard>,
 }
 
 /// A response with `shard` to a request without it means that the namespace spans shards.
@@ -68,15 +76,15 @@ pub(crate) async fn search(
     node: &Arc<Node>,
     tenant: &str,
     request: &api::SearchRequest,
+    send_to_shard: Option<&SendToShard>,
 ) -> Result<api::SearchResponse> {
     let query = Arc::new(Query::compile(request)?);
     let (key, flow) = (encode_search_start(tenant, request), FlowId::of_tenant(tenant));
     let shard = node.replicas.find_key_leader(&key)?;
     node.store.admission.check_delay(Resource::SearchSteps, flow)?;
     let mut permits = ReadPermits::admit(&node.store.admission, flow).await?;
-    let ranking_bytes = query.get_depth() as u64 * RANKED_DOCUMENT_BYTES;
-    permits.reserve_memory(MIN_SEARCH_BYTES + ranking_bytes).await?;
-    let search = Search { node, shard, tenant, request, query, flow };
+    let search = Search { node, shard, tenant, request, query, flow, send_to_shard };
+    permits.reserve_memory(search.estimate_ranking_bytes()).await?;
     for _ in 0..MAX_RESTARTS {
         let rows = search.shard.take_owning_snapshot(&key).await?.rows;
         if let Some(response) = search.run_attempt(&rows, &mut permits).await? {
@@ -106,22 +114,18 @@ impl Search<'_> {
         }
         let records = self.list_groups(rows, &mut response.partial_groups).await?;
         let groups = self.open_groups(rows, records).await?;
-        let mut statistics = request.shard.as_ref().and_then(|shard| shard.statistics.clone());
-        if statistics.is_none() && query.has_text() {
+        let mut statistics = (request.shard.as_ref())
+            .and_then(|shard| shard.statistics.clone())
+            .unwrap_or_else(|| query.create_statistics());
+        if query.has_text() {
             let counted_query = query.clone();
-            let count = self.visit_pages(&groups, query.create_statistics(), move |sums, pages| {
+            let count = self.visit_pages(&groups, statistics, move |sums, pages| {
                 count_terms(&counted_query, pages, sums)
             });
-            statistics = count.await?;
-            if statistics.is_none() {
-                return Ok(None);
-            }
-            if let Some(shard) = &mut response.shard {
-                shard.statistics = statistics;
-                return Ok(Some(response));
-            }
+            let Some(sums) = count.await? else { return Ok(None) };
+            statistics = self.search_later_shards(sums, &mut response, permits).await?;
         }
-        let scan = Scan::new(query.clone(), &statistics.unwrap_or_default());
+        let scan = Scan::new(query.clone(), &statistics);
         let Some(scan) = self.visit_pages(&groups, scan, Scan::add_pages).await? else {
             return Ok(None);
         };
@@ -135,7 +139,45 @@ impl Search<'_> {
         if request.group.is_some() {
             response.version = groups.first().map_or(0, |group| group.record.version);
         }
-        Ok(Some(api::SearchResponse { hits, ..response }))
+        let later_hits = std::mem::replace(&mut response.hits, hits);
+        if !later_hits.is_empty() {
+            response.hits.extend(later_hits);
+            query.truncate_rankings(&mut response.hits);
+            check_response_size(prost::Message::encoded_len(&response) as u64)?;
+        }
+        Ok(Some(response))
+    }
+
+    fn estimate_ranking_bytes(&self) -> u64 {
+        MIN_SEARCH_BYTES + self.query.get_depth() as u64 * RANKED_DOCUMENT_BYTES
+    }
+
+    /// `statistics` cover this shard and the earlier ones. Returns those of the whole search, and adds
+    /// the results of the later shards to `response`.
+    async fn search_later_shards(
+        &self,
+        statistics: api::TextStatistics,
+        response: &mut api::SearchResponse,
+        permits: &mut ReadPermits<'_>,
+    ) -> Result<api::TextStatistics> {
+        let Some(shard) = &mut response.shard else { return Ok(statistics) };
+        shard.statistics = Some(statistics);
+        if !shard.cursor.is_empty() {
+            let send =
+                self.send_to_shard.ok_or_else(|| Error::internal("send_to_shard is unset"))?;
+            let call =
+                send(api::SearchRequest { shard: Some(shard.clone()), ..self.request.clone() });
+            // The next shard may need the same memory, so waiting searches must not hold it.
+            permits.release_memory();
+            // In a task, so that the depth of the stack does not grow with the shards of this node.
+            let later = Subtask::spawn(&self.node.member.tasks, call).join().await??;
+            let later_bytes = prost::Message::encoded_len(&later) as u64;
+            permits.reserve_memory(self.estimate_ranking_bytes() + later_bytes).await?;
+            (*shard, response.hits) = (later.shard.unwrap_or_default(), later.hits);
+            response.partial_groups.extend(later.partial_groups);
+        }
+        let totals = shard.statistics.clone().filter(|_| shard.cursor.is_empty());
+        totals.ok_or_else(|| Error::internal("the next shard has returned no total statistics"))
     }
 
     fn encode_prefix(&self) -> Vec<u8> {

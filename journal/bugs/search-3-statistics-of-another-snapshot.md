@@ -1,0 +1,15 @@
+# SEARCH-3: a search of a split namespace took its text statistics from other snapshots
+
+The first round collected the BM25 statistics of all shards, and the second took new snapshots and ranked them. A commit between the rounds gave scores, and so an order, that no
+version of the groups has: 124 of 19,360 searches under load, and 260 of 457 beside one writer that toggles a text. The history checker searches only single groups.
+
+| Option | Result |
+|---|---|
+| Repeat until both rounds have the same statistics | Rejected on paper: each commit changes them, so a busy namespace would starve its searches. |
+| Rescore the hits with the statistics of the second round | Rejected on paper: the shards have selected the hits by the old weights, and ties defeat a bound on the omitted ones. |
+| Keep the snapshots under a token between the rounds | Rejected on paper: new state with an expiry, for which erasure would wait after a lost caller. |
+| **Each shard keeps its snapshot and calls the next one** | The statistics accumulate on the way there, and each shard ranks with the totals on the way back. It has half of the calls and no retry. |
+
+A waiting shard returns its memory reservation, because the next shard may be on the same node. A search now holds one snapshot of each shard until it ends.
+
+**Test.** `test_text_scores_of_a_split_namespace_belong_to_the_snapshots_of_its_hits`.
