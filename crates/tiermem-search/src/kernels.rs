@@ -3,8 +3,6 @@
 
 use multiversion::multiversion;
 
-use crate::prefetch::{PREFETCH_DISTANCE, prefetch_range};
-
 /// The separate sums let the compiler use SIMD instructions.
 const LANE_COUNT: usize = 16;
 
@@ -79,15 +77,19 @@ pub fn compute_signs(values: &[f32], means: &[f32]) -> Vec<u8> {
 /// Returns the Hamming distance between `query` and each part of `signs` with its length.
 #[multiversion(targets("x86_64+avx512f+avx512vpopcntdq+popcnt", "x86_64+popcnt"))]
 pub fn compute_hamming_distances(query: &[u8], signs: &[u8]) -> Vec<u16> {
-    let (query_words, query_bytes) = query.as_chunks::<8>();
+    let (query_blocks, query_rest) = query.as_chunks::<64>();
+    let (query_words, query_bytes) = query_rest.as_chunks::<8>();
     let count_bits = |a, b| u64::from((u64::from_le_bytes(a) ^ u64::from_le_bytes(b)).count_ones());
     let mut distances = vec![0; signs.len() / query.len()];
-    let mut prefetch_offset = PREFETCH_DISTANCE;
     for (distance, vector) in distances.iter_mut().zip(signs.chunks_exact(query.len())) {
-        prefetch_range(signs, prefetch_offset, query.len());
-        prefetch_offset += query.len();
-        let (words, bytes) = vector.as_chunks::<8>();
+        let (blocks, rest) = vector.as_chunks::<64>();
+        let (words, bytes) = rest.as_chunks::<8>();
         let mut sum = 0;
+        for (a, b) in query_blocks.iter().zip(blocks) {
+            for lane in 0..8 {
+                sum += count_bits(a.as_chunks().0[lane], b.as_chunks().0[lane]);
+            }
+        }
         for (a, b) in query_words.iter().zip(words) {
             sum += count_bits(*a, *b);
         }

@@ -12,7 +12,6 @@ mod filter;
 mod kernels;
 mod layout;
 mod page;
-mod prefetch;
 mod query;
 mod ranking;
 mod scan;

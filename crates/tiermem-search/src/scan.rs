@@ -13,7 +13,6 @@ use tiermem_shard::{GroupRecord, Slot};
 
 use crate::document::decode_document;
 use crate::page::Page;
-use crate::prefetch::PREFETCH_DISTANCE;
 use crate::query::Query;
 use crate::ranking::{DocumentKey, Ranked, TopList};
 use crate::text::Bm25;
@@ -214,10 +213,8 @@ impl Scan {
                 }
             }
         }
-        let best = Vec::from_iter(best.into_items().map(|(_, position)| position));
-        best.iter().for_each(|(page_index, index)| pages[*page_index].block.prefetch_codes(*index));
         let mut bounds_by_document = BTreeMap::new();
-        for (page_index, index) in best {
+        for (_, (page_index, index)) in best.into_items() {
             let EstimatedPage { block, max_scores, .. } = &mut pages[page_index];
             // A vector that raises the minimum must be a candidate, even if its estimate is too low.
             max_scores[index] = f64::INFINITY;
@@ -265,16 +262,12 @@ impl Scan {
         vector: &VectorQuery,
         indexes: impl Iterator<Item = usize>,
     ) {
-        let get_row = |index| block.get_entry(index).get_row();
-        let indexes =
-            Vec::from_iter(indexes.filter(|i| open.is_selected(&self.query, get_row(*i))));
-        let prefetch_count = PREFETCH_DISTANCE.div_ceil(block.get_dimension_count());
-        let mut prefetches = indexes.iter().map(|index| block.prefetch_codes(*index));
-        prefetches.by_ref().take(prefetch_count).for_each(drop);
         let mut candidate_row = None;
-        for &index in &indexes {
-            prefetches.next();
-            let row = get_row(index);
+        for index in indexes {
+            let row = block.get_entry(index).get_row();
+            if !open.is_selected(&self.query, row) {
+                continue;
+            }
             let Some([lower, upper]) = vector.compute_bounds(block, index, self.min_vector_score)
             else {
                 continue;

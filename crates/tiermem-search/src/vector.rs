@@ -15,7 +15,6 @@ use crate::kernels::{
     compare_with_centroid, compute_dot, compute_hamming_distances, compute_signs, sum_pairs,
     transform_block,
 };
-use crate::prefetch::{PREFETCH_DISTANCE, prefetch_range};
 
 /// Covers the effect on a cosine of all computations in single precision.
 const ROUNDING_MARGIN: f64 = 1e-5;
@@ -130,11 +129,6 @@ impl<'a> VectorBlock<&'a [u8]> {
         Entry(&self.entries.as_chunks().0[index])
     }
 
-    pub fn prefetch_codes(&self, index: usize) {
-        let dimension_count = self.get_dimension_count();
-        prefetch_range(self.codes, index * dimension_count, dimension_count);
-    }
-
     fn get_codes(&self, index: usize) -> &'a [i8] {
         let dimension_count = self.get_dimension_count();
         bytemuck::cast_slice(&self.codes[index * dimension_count..][..dimension_count])
@@ -208,9 +202,6 @@ impl VectorQuery {
     /// exact search.
     pub fn estimate_max_scores(&self, block: &VectorBlock<&[u8]>) -> Option<Vec<f64>> {
         self.max_cosines.first()?;
-        prefetch_range(block.centroid, 0, block.centroid.len());
-        prefetch_range(block.signs, 0, PREFETCH_DISTANCE);
-        prefetch_range(block.entries, 0, 4 * PREFETCH_DISTANCE);
         let (centroid, direction) = (decode_floats(block.centroid), &self.quantized.direction);
         let [square, product] = compare_with_centroid(direction, &centroid).map(f64::from);
         let (query_distance, base) = (square.sqrt(), product + ROUNDING_MARGIN);
