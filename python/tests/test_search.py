@@ -137,13 +137,13 @@ def test_namespace_has_the_same_hits_in_one_shard_and_in_three():
         compare_searches()
 
 
-def test_text_scores_of_a_split_namespace_belong_to_the_snapshots_of_its_hits():
+def test_text_scores_of_a_split_namespace_belong_to_the_snapshots_of_its_hits() -> None:
     with run_cluster() as cluster:
         client = tiermem.Client(cluster.endpoints, timeout=60)
         for name in ("h", "p"):
             run_command("shard", "split", "--at", f"split/{name}", "--endpoints", cluster.endpoints)
 
-        def toggle_text(group_name, commit_count):
+        def toggle_text(group_name: str, commit_count: int) -> None:
             for index in range(commit_count):
                 put = Put(b"", text=["Porto", "Lisbon"][index % 2])
                 client.group("split", group_name).commit({"fact": put})

@@ -30,8 +30,9 @@ impl DataService {
         request: api::SearchRequest,
     ) -> Result<api::SearchResponse> {
         let forward = async |client: Client, request| client.search(request).await;
-        let sender = self.clone();
-        let send_to_shard = move |request| sender.clone().send_to_shard(options, request);
+        // Each forwarding would shorten the deadline by a tenth. The nested call ends with this one.
+        let (sender, nested_options) = (self.clone(), CallOptions { deadline: None, ..options });
+        let send_to_shard = move |request| sender.clone().send_to_shard(nested_options, request);
         let run_locally =
             async |service: &NodeService, tenant: &str, request: &api::SearchRequest| {
                 service.search_with_sender(tenant, request, &send_to_shard).await
