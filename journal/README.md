@@ -138,3 +138,4 @@ The journal records how each decision was reached, with the options that failed.
 - [Several event loops on a node](design/event-loops.md)
 - [Hand-offs, socket writes and read rounds](design/request-path.md)
 - [The CPU time of a turn at the load of a wave](design/turn-cpu-time.md)
+- [Long polls and the p99 of recalls](design/long-polls.md)
