@@ -101,6 +101,22 @@ pub fn compute_hamming_distances(query: &[u8], signs: &[u8]) -> Vec<u16> {
     distances
 }
 
+/// Returns the indexes of the `scores` that are at least `min_score`. It is fastest if they are few.
+#[multiversion(targets("x86_64+avx2"))]
+pub fn find_scores_from(scores: &[f64], min_score: f64) -> Vec<usize> {
+    let mut indexes = Vec::new();
+    for (chunk, start) in scores.chunks(LANE_COUNT).zip((0..).step_by(LANE_COUNT)) {
+        let has_match = |chunk: &[f64; LANE_COUNT]| {
+            chunk.iter().fold(false, |has_match, score| has_match | (*score >= min_score))
+        };
+        if chunk.first_chunk().is_none_or(has_match) {
+            indexes
+                .extend((start..start + chunk.len()).filter(|index| scores[*index] >= min_score));
+        }
+    }
+    indexes
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

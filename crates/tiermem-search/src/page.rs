@@ -1,6 +1,7 @@
 //! The format of a page: columns of bytes with one row for each document, which a search reads in
 //! place. Integers are little-endian. The checksum of its payload protects a stored page.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -45,14 +46,18 @@ impl<'a> Strings<&'a [u8]> {
     }
 }
 
-/// Finds the index of `key` among `count` sorted keys.
-fn find_sorted<K: Ord>(count: usize, key: K, get_key: impl Fn(usize) -> K) -> Option<usize> {
+/// A binary search among `count` sorted items. `compare` orders an item relative to the expected one.
+fn find_sorted(count: usize, compare: impl Fn(usize) -> Ordering) -> Option<usize> {
     let (mut low, mut high) = (0, count);
     while low < high {
         let middle = usize::midpoint(low, high);
-        (low, high) = if get_key(middle) < key { (middle + 1, high) } else { (low, middle) };
+        match compare(middle) {
+            Ordering::Less => low = middle + 1,
+            Ordering::Equal => return Some(middle),
+            Ordering::Greater => high = middle,
+        }
     }
-    (low < count && get_key(low) == key).then_some(low)
+    None
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -106,7 +111,7 @@ impl<'a> Page<&'a [u8]> {
     }
 
     pub fn find_row(&self, slot: Slot) -> Option<usize> {
-        find_sorted(self.get_row_count(), slot, |row| self.get_slot(row))
+        find_sorted(self.get_row_count(), |row| self.get_slot(row).cmp(&slot))
     }
 
     /// The rows that have `term`, with its frequency in each.
@@ -115,7 +120,9 @@ impl<'a> Page<&'a [u8]> {
         term: &str,
     ) -> impl ExactSizeIterator<Item = (usize, u16)> + use<'a> {
         let term_count = self.terms.ends.len() / size_of::<u32>();
-        let index = find_sorted(term_count, term.as_bytes(), |index| self.terms.get(index));
+        // Terms differ within a few bytes, so a loop is faster than a call of `memcmp`.
+        let index =
+            find_sorted(term_count, |index| self.terms.get(index).iter().cmp(term.as_bytes()));
         let postings = index.map_or(&[][..], |index| self.postings.get(index));
         postings
             .as_chunks::<POSTING_BYTES>()

@@ -12,6 +12,7 @@ use tiermem_proto::{Error, GroupKey, Result};
 use tiermem_shard::{GroupRecord, Slot};
 
 use crate::document::decode_document;
+use crate::kernels::find_scores_from;
 use crate::page::Page;
 use crate::query::Query;
 use crate::ranking::{DocumentKey, Ranked, TopList};
@@ -186,8 +187,7 @@ impl Scan {
         if let Some(vector) = &query.vector {
             self.probe_best_estimates(&mut estimated_pages, vector);
             for EstimatedPage { open, block, max_scores } in &estimated_pages {
-                let min_score = self.min_vector_score;
-                let indexes = (0..max_scores.len()).filter(|i| max_scores[*i] >= min_score);
+                let indexes = find_scores_from(max_scores, self.min_vector_score).into_iter();
                 self.add_vectors(open, block, vector, indexes);
             }
         }
@@ -201,7 +201,8 @@ impl Scan {
         let (mut best, mut min_estimate) = (TopList::new(2 * depth), self.min_vector_score);
         for (page_index, EstimatedPage { open, block, max_scores }) in pages.iter_mut().enumerate()
         {
-            for (index, max_score) in max_scores.iter_mut().enumerate() {
+            for index in find_scores_from(max_scores, min_estimate) {
+                let max_score = &mut max_scores[index];
                 if *max_score <= min_estimate {
                     continue;
                 }
@@ -241,13 +242,18 @@ impl Scan {
 
     fn add_texts(&mut self, open: &OpenPage<'_>, terms: &[String]) {
         let mut scores = vec![0.0; open.page.get_row_count()];
+        let token_counts = (0..scores.len()).map(|row| open.page.get_token_count(row).into());
+        let saturations =
+            Vec::from_iter(token_counts.map(|n| self.weights.compute_half_saturation(n)));
         for (term_index, term) in terms.iter().enumerate() {
             for (row, frequency) in open.page.list_postings(term) {
-                let token_count = open.page.get_token_count(row).into();
-                scores[row] += self.weights.score_term(term_index, frequency.into(), token_count);
+                scores[row] +=
+                    self.weights.score_term(term_index, frequency.into(), saturations[row]);
             }
         }
-        for (row, score) in scores.into_iter().enumerate().filter(|(_, score)| *score > 0.0) {
+        let min_score = self.by_text.get_min_score().max(f64::MIN_POSITIVE);
+        for row in find_scores_from(&scores, min_score) {
+            let score = scores[row];
             if score >= self.by_text.get_min_score() && open.is_selected(&self.query, row) {
                 self.by_text.insert(score, open.create_key(row));
             }

@@ -37,11 +37,15 @@ impl Bm25 {
         }
     }
 
-    /// The score of a query term that occurs `frequency` times in a text of `token_count` tokens.
-    pub fn score_term(&self, term_index: usize, frequency: f64, token_count: f64) -> f64 {
-        let length_factor = 1.0 + LENGTH_WEIGHT * (token_count / self.mean_token_count - 1.0);
+    /// The term frequency at which a text of `token_count` tokens gets half of the highest score.
+    pub fn compute_half_saturation(&self, token_count: f64) -> f64 {
+        SATURATION * (1.0 + LENGTH_WEIGHT * (token_count / self.mean_token_count - 1.0))
+    }
+
+    /// The score of a query term that occurs `frequency` times in a text with `half_saturation`.
+    pub fn score_term(&self, term_index: usize, frequency: f64, half_saturation: f64) -> f64 {
         self.inverse_frequencies[term_index] * frequency * (SATURATION + 1.0)
-            / (frequency + SATURATION * length_factor)
+            / (frequency + half_saturation)
     }
 }
 
