@@ -21,8 +21,8 @@ struct Window {
     sample_count: u32,
     /// The duration so far of an operation that was running at the end of the window.
     running_duration: Option<Duration>,
-    /// The completed operations that took longer than a window.
-    stall_count: u32,
+    /// An operation has ended that took longer than a window, and overlaps no earlier such operation.
+    ends_stall: bool,
 }
 
 impl Window {
@@ -39,10 +39,14 @@ pub(super) struct LatencyHistory(BTreeMap<Option<NodeId>, [Window; WINDOW_COUNT]
 
 impl LatencyHistory {
     pub fn record_latency(&mut self, peer: Option<NodeId>, latency: Duration) {
-        let window = &mut self.0.entry(peer).or_default()[0];
+        let windows = self.0.entry(peer).or_default();
+        let spanned_count = (latency.as_millis() / SLOWNESS_WINDOW.as_millis()) as usize;
+        // Concurrent operations wait for the same stall.
+        let is_counted = windows.iter().take(spanned_count).any(|window| window.ends_stall);
+        let window = &mut windows[0];
         window.total = window.total.saturating_add(latency);
         window.sample_count += 1;
-        window.stall_count += u32::from(latency >= SLOWNESS_WINDOW);
+        window.ends_stall |= spanned_count > 0 && !is_counted;
     }
 
     pub fn record_running_duration(&mut self, duration: Duration) {
@@ -86,7 +90,7 @@ impl LatencyHistory {
 /// A stall counts in each window that it spans, unless it has ended and is the only one.
 fn compute_window_means(windows: &[Window; WINDOW_COUNT]) -> [Option<Duration>; WINDOW_COUNT] {
     let includes_running = windows[0].running_duration >= Some(SLOWNESS_WINDOW)
-        || windows.iter().map(|window| window.stall_count).sum::<u32>() > 1;
+        || windows.iter().filter(|window| window.ends_stall).count() > 1;
     windows.each_ref().map(|window| window.compute_mean(includes_running))
 }
 

@@ -180,6 +180,26 @@ fn fsync_that_spans_windows_makes_a_node_slow_only_if_it_hangs_or_recurs() {
 }
 
 #[test]
+fn concurrent_fsyncs_that_end_together_are_one_stall() {
+    let mut model = Model::new(5);
+    for index in 0..5 {
+        let condition =
+            Condition { sync_ms: 250 + 500 * index, is_sync_running: true, ..SLOW_DISK };
+        model.run_windows(1, &[(2, condition)]);
+    }
+    // The second pair ends in the next window.
+    for latencies_ms in [[2700, 2500], [2400, 1200]] {
+        let detector = model.detectors.get_mut(&NodeId(2)).unwrap();
+        for latency in latencies_ms.map(Duration::from_millis) {
+            detector.record_latency(LatencySignal::LogSync, None, latency);
+        }
+        model.run_windows(1, &[]);
+    }
+    model.run_windows(6, &[]);
+    assert_eq!(model.change_times, []);
+}
+
+#[test]
 fn node_that_is_slow_only_under_load_returns_ever_more_rarely() {
     let mut model = Model::new(5);
     while model.change_times.len() < 12 {
