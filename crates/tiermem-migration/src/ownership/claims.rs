@@ -362,11 +362,17 @@ impl ClaimKeeper {
             self.refresh_claims(manager, Instant::now()).await?;
         }
         let is_clone = manager.member.get_map().is_clone();
-        let claims = get_ownership(manager).select_forgotten_claims(selected, is_clone);
+        let ownership = get_ownership(manager);
+        let claims = ownership.select_forgotten_claims(selected, is_clone);
         let claims = claims.map_err(create_forget_error)?;
         try_join_all(claims.iter().map(|id| manager.store.packs.delete_claim(*id))).await?;
-        Ok(propose_command(manager, OwnershipCommand::ForgetClaims { claims, takes_ownership })
-            .await?)
+        propose_command(manager, OwnershipCommand::ForgetClaims { claims, takes_ownership })
+            .await?;
+        // The stored claim still has the role of a copy, so a restore would not replace it.
+        if takes_ownership && ownership.is_copy && !is_archive_full {
+            self.refresh_claims(manager, Instant::now()).await?;
+        }
+        Ok(())
     }
 
     /// Lists the claims if that is due, or if the claim of this cluster is outdated, challenged or gone.

@@ -41,6 +41,23 @@ fn moved_cluster_deletes_only_its_own_sequence_markers() -> Result<()> {
 }
 
 #[test]
+fn take_ownership_returns_after_the_archive_has_the_claim_of_the_owner() -> Result<()> {
+    run_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        archive_groups(scenario, 0..1).await?;
+        move_cluster(cluster).await?;
+        sleep_seconds(10).await;
+        scenario.get_service(0)?.take_archive_ownership().await?;
+        let claims = list_claims(cluster.archive.objects()).await?;
+        // The control leader would replace a claim with the role of a copy within this time.
+        sleep_seconds(15).await;
+        let later_claims = list_claims(cluster.archive.objects()).await?;
+        ensure!(claims == later_claims, "claims={claims:?}, later_claims={later_claims:?}");
+        Ok(())
+    })
+}
+
+#[test]
 fn operator_calls_succeed_on_a_slow_archive() -> Result<()> {
     run_script(async |scenario| {
         let cluster = &scenario.cluster;
