@@ -17,3 +17,17 @@ Both entries match the diff of bdab3fff, which changes no other script. The revi
 That tester moved two scripts from fixed to open IDs in bugs.toml: BACKUP-37 to BACKUP-54, and SERVER-12 to SERVER-16.
 They are now expected failures, so they do not detect a return of the two fixed bugs. Nobody else has checked that change.
 The script of BACKUP-54 now exits with 1 instead of 2 if a read raises `UnavailableError`, because pytest would skip it as a failed set-up.
+
+## Changes for one harness, compression and AIO
+
+`python/regressions/harness` replaced 13 copies of the cluster class. A program converted the scripts, and kept their faults, limits, timeouts and poll intervals.
+These details of the set-up are now the same for all: the ports and directories of nodes, two worker threads for an archive service, the wait for listening nodes before `init`,
+and 0.2 s between two polls of the health. A command of `history/` that exceeds its 60 s now fails the script, instead of returning exit code 124.
+
+| Scripts | Reason | Replacement |
+|---|---|---|
+| All that search stored files or packs for a value, but one whose value is random | Compression could hide a value that erasure has missed. | The search also decompresses each zstd frame. |
+| 16 scripts, `monitoring/_load.py` and `write_values`, whose constant values stood for a size | Compression had shrunk their load. | Random bytes of the same length |
+| Six in `quorums/` with `fsfreeze` | With [DISK-15](../attempts/disk-15-frozen-file-system.md), the stalled disk had become a paused node. The set-ups of QUORUM-2 and QUORUM-63 failed. | The nodes on those file systems run without AIO, which restores the fault. DISK-15 has its own script. |
+| `client_refuses_upgraded_nodes`, `third_declaration_refused_during_upgrade`, `upgraded_node_cannot_replace_missing_log` | Nodes of 86a5a7f no longer run beside this build. | They upgrade from f5579644. Their bugs needed the older peers, so they now check only the promise. |
+| `late_token_create_revives_revoked_secret`, `finalize_ends_accepted_loss`, `retry_with_set_is_refused_before_finalize`, `log_reserve_takes_compaction_space` | The same, but they need only the data of 86a5a7f. | All nodes stop before the upgrade. |

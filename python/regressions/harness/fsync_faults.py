@@ -15,9 +15,14 @@ from harness.servers import Node
 def build_library(name: str, output_directory: Path) -> str:
     path = output_directory / f"{name}.so"
     if not path.exists():
-        sources = [Path(__file__).with_name(f"{stem}.c") for stem in (name, "disable_aio")]
+        sources = [Path(__file__).with_name(f"{stem}.c") for stem in {name, "disable_aio"}]
         run_checked("cc", "-shared", "-fPIC", "-o", path, *sources)
     return str(path)
+
+
+def disable_aio(node: Node) -> None:
+    """From the next start of `node`, a frozen file system stalls only its writes; see DISK-15."""
+    node.environment = {"LD_PRELOAD": build_library("disable_aio", node.cluster.directory)}
 
 
 @contextlib.contextmanager
