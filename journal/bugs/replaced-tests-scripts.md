@@ -31,3 +31,11 @@ and 0.2 s between two polls of the health. A command of `history/` that exceeds 
 | Six in `quorums/` with `fsfreeze` | With [DISK-15](../attempts/disk-15-frozen-file-system.md), the stalled disk had become a paused node. The set-ups of QUORUM-2 and QUORUM-63 failed. | The nodes on those file systems run without AIO, which restores the fault. DISK-15 has its own script. |
 | `client_refuses_upgraded_nodes`, `third_declaration_refused_during_upgrade`, `upgraded_node_cannot_replace_missing_log` | Nodes of 86a5a7f no longer run beside this build. | They upgrade from f5579644. Their bugs needed the older peers, so they now check only the promise. |
 | `late_token_create_revives_revoked_secret`, `finalize_ends_accepted_loss`, `retry_with_set_is_refused_before_finalize`, `log_reserve_takes_compaction_space` | The same, but they need only the data of 86a5a7f. | All nodes stop before the upgrade. |
+
+### Independent review
+
+Accepted. The review read parts of the diffs of bd608422 and a1a54cc6, and the harness. It did not read the generated conversion in d2ad271a, or run the scripts.
+
+- Random values and the search of decompressed frames are stricter.
+- Without AIO, the six scripts have their original fault and unchanged assertions. They no longer run the default write path on the frozen nodes.
+- The three scripts that upgrade from f5579644 are weaker, because their bugs cannot recur with that release.

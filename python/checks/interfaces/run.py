@@ -31,7 +31,7 @@ from anomalies import ANOMALIES, list_undetected_anomalies
 from history._volatile_disk import VolatileDisk
 from items import Json
 from outages import OutageInjector
-from transports import HttpTransport, PythonTransport, TypescriptTransport
+from transports import UNKNOWN, HttpTransport, PythonTransport, TypescriptTransport
 from verification import Checker
 
 from harness import ArchiveService, Cluster
@@ -153,8 +153,15 @@ def load_events(directory: Path) -> list[Json]:
     return [json.loads(line) for path in paths for line in path.read_bytes().splitlines()]
 
 
-def read_final_state(options: argparse.Namespace, hosts: list[str]) -> None:
-    events = load_events(options.output_directory)
+def resolve_probes(client: clients.RecordingClient, events: list[Json]) -> None:
+    """A failed probe is a violation by itself, but the model also needs its outcome."""
+    for event in events:
+        if event.get("is_required") and event.get("error") == UNKNOWN:
+            fields = {"request_id": event["request_id"], "timeout": 60}
+            client.record_call("commit", (event["namespace"], "g"), event["request"], **fields)
+
+
+def read_final_state(options: argparse.Namespace, hosts: list[str], events: list[Json]) -> None:
     addresses = sorted({(item["namespace"], item["group"]) for item in events if item["group"]})
     for index, name in enumerate(TRANSPORT_NAMES):
         with (
@@ -193,7 +200,9 @@ def record_history(options: argparse.Namespace, cleanup: contextlib.ExitStack) -
             process.join(60)
     if (exit_codes := {process.exitcode for process in processes}) != {0}:
         raise RuntimeError(f"the clients ended with {exit_codes=}")
-    read_final_state(options, hosts)
+    events = load_events(options.output_directory)
+    resolve_probes(prober, events)
+    read_final_state(options, hosts, events)
 
 
 def check_history(events: list[Json]) -> bool:
