@@ -11,7 +11,11 @@ version of the groups has: 124 of 19,360 searches under load, and 260 of 457 bes
 | **Each shard keeps its snapshot and calls the next one** | The statistics accumulate on the way there, and each shard ranks with the totals on the way back. It has half of the calls and no retry. |
 
 A waiting shard returns its memory reservation, because the next shard may be on the same node. A search now holds one snapshot of each shard until it ends.
+
 The first version passed the deadline on, which each forwarding shortens by a tenth; with 25 shards, later ones rejected the search. Nested calls now have none, and end with their caller.
+
+The candidates of all shards then shared one message, so a hybrid search for 3 of 120 objects of 700 kB exceeded its 64 MiB. Such a search is now repeated without data, and reads its hits
+afterwards. If one has another version by then, the client searches again.
 
 **The price.** The timeout of a forwarded call, 10 s, now covers all later shards instead of one. With 81 shards on five nodes of a loaded machine, a development build served 100 concurrent searches
 in 17 s, but none of 400 in 30 s. A release build of the two rounds took 8 and 16 s.

@@ -162,6 +162,19 @@ def test_text_scores_of_a_split_namespace_belong_to_the_snapshots_of_its_hits() 
         assert ([writer.result() for writer in writers], len(scores)) == ([None] * 3, 3)
 
 
+def test_size_limit_of_a_split_namespace_counts_only_the_hits() -> None:
+    values = {f"{index:02}": bytes([index]) * (4 << 20) for index in range(18)}
+    with run_cluster() as cluster:
+        client = tiermem.Client(cluster.endpoints, timeout=60)
+        run_command("shard", "split", "--at", "split/09", "--endpoints", cluster.endpoints)
+        for name, data in values.items():
+            client.group("split", name).commit({"file": Put(data, embedding=[1], text="map")})
+        hits = client.search("split", vector=[1], text="map", offset=8, limit=2).hits
+        assert [hit.group for hit in hits if hit.data == values[hit.group]] == ["08", "09"]
+        with pytest.raises(LimitExceededError, match="the hits are too large"):
+            client.search("split", text="map", limit=18)
+
+
 def test_export_and_command_line_keep_the_fields(cluster, group, tmp_path):
     address, endpoints = f"{group.namespace}/{group.name}", ("--endpoints", cluster.endpoints)
     group.commit(FACTS | {"large": Put(bytes(range(251)) * 70_000, embedding=[1, 1])})

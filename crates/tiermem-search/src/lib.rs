@@ -24,7 +24,7 @@ mod vector;
 pub use document::{Document, decode_document, encode_document, normalize_attributes};
 pub use layout::{Layout, PageSpan, plan_stored_page};
 pub use page::{PageBuilder, has_documents};
-pub use query::Query;
+pub use query::{Query, check_response_size};
 pub use ranking::{DocumentKey, Ranked};
 pub use scan::{GroupScope, PageInput, Scan, count_terms};
 pub use shards::search_shards;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tiermem_proto::limits::check_limit;
+use tiermem_proto::limits::{MAX_MESSAGE_BYTES, check_limit};
 use tiermem_proto::search_limits::{DEFAULT_HIT_COUNT, MAX_TERM_COUNT, validate_search};
 use tiermem_proto::{Error, Result, api};
 
@@ -85,4 +85,10 @@ impl Query {
             && (name_prefix.is_empty() || page.get_name(row).starts_with(name_prefix.as_bytes()))
             && filter.as_ref().is_none_or(|filter| filter.matches(Some(page.get_attributes(row))))
     }
+}
+
+/// Fails with `LimitExceeded` if a response of `bytes` does not fit into one message.
+pub fn check_response_size(bytes: u64) -> Result<()> {
+    let quantity = "the hits are too large; lower limit or set metadata_only. Their size in bytes";
+    check_limit(quantity, bytes, MAX_MESSAGE_BYTES as u64)
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::SMALL_CALL_BYTES;
-use tiermem_proto::{Error, Result, api, limits};
-use tiermem_search::{Document, DocumentKey, Ranked, Scan, decode_document};
+use tiermem_proto::{Error, Result, api};
+use tiermem_search::{Document, DocumentKey, Ranked, Scan, check_response_size, decode_document};
 use tiermem_shard::query::{ReadPlan, Slice};
 use tiermem_shard::search::select_fields;
 
@@ -171,11 +171,6 @@ impl Search<'_> {
         }
         Ok(Some(hits))
     }
-}
-
-pub(super) fn check_response_size(bytes: u64) -> Result<()> {
-    let quantity = "the hits are too large; lower limit or set metadata_only. Their size in bytes";
-    limits::check_limit(quantity, bytes, limits::MAX_MESSAGE_BYTES as u64)
 }
 
 /// `parts` are the search fields of `batch`, and then the data of `responses`.

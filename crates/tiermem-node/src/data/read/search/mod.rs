@@ -14,7 +14,7 @@ use tiermem_admission::{FlowId, Resource, SEARCH_STEP_COST};
 use tiermem_proto::search_limits::encode_search_start;
 use tiermem_proto::{Error, GroupKey, Result, api};
 use tiermem_replica::Shard;
-use tiermem_search::{PageInput, Query, Scan, count_terms};
+use tiermem_search::{PageInput, Query, Scan, check_response_size, count_terms};
 use tiermem_shard::search::{find_next_shard_cursor, has_other_objects};
 use tiermem_shard::{GroupRecord, query};
 use tiermem_storage::index::Keyspace;
@@ -22,7 +22,6 @@ use tiermem_transport::split_by_size;
 
 pub(in crate::data) use self::fields::encode_search_fields;
 use self::group::SearchedGroup;
-use self::hits::check_response_size;
 pub use self::page_writer::PageWriter;
 use super::permits::ReadPermits;
 use super::{MAX_RESTARTS, Reader, create_overwritten_error};
