@@ -27,3 +27,14 @@ Four nodes reported themselves as slow at some time. Every pack was read back. N
 
 Then all five nodes lost their power four times within 95 s, beside `record` and 1,000 turns/s. The history was valid, no turn failed, and the final read was complete. Requests resumed 3.9 to 5.6 s after
 each loss, of which the nodes were off for 2 s. `scale` counted 943 errors; the ten that it printed were TCP exchanges with the stopped machines.
+
+## Questions for thirty machines
+
+Thirty local processes serve a few hundred turns a second, and share one disk and one loopback interface. One machine therefore cannot answer these:
+
+5. Does the loss of one of three zones at 5,000 turns/s cost no turn, with a recall p99 under 50 ms from 2 s on?
+6. Does each machine demote 139 MB/s in a wave?
+7. Does the repair of one machine reach 500 MB/s?
+8. Does the first month-old read of a new client take under 50 ms?
+
+The targets name about 30 nodes: at 133 turns/s for each, fewer are not meant to serve that rate, and the rate of a repair grows with the nodes.

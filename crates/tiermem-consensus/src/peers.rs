@@ -60,6 +60,8 @@ pub(crate) struct Peer {
     /// 1 if it granted its vote in the running election.
     pub vote: Report,
     pub attachments: AttachmentsInFlight,
+    /// The index of the latest `Rejoin` entry that this leader has proposed for it in this term.
+    pub rejoin_index: u64,
 }
 
 impl Peer {
@@ -74,12 +76,13 @@ impl Peer {
             read_round: Report::default(),
             vote: Report::default(),
             attachments: AttachmentsInFlight::default(),
+            rejoin_index: 0,
         }
     }
 
     /// Forgets what belongs to an earlier term or role.
     pub fn reset_reports(&mut self) {
-        self.attachments = AttachmentsInFlight::default();
+        (self.attachments, self.rejoin_index) = Default::default();
         (self.acknowledged, self.heartbeat_tick, self.read_round, self.vote) = Default::default();
     }
 }

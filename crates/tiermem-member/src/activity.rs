@@ -10,6 +10,8 @@ use tiermem_consensus::TICK_INTERVAL;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep_until};
 
+use crate::tick_lag::TickLag;
+
 /// Several ticks, so that a delayed event loop still sees the demand.
 const DEMAND_DURATION: Duration = TICK_INTERVAL.saturating_mul(4);
 /// The shortest period of a polling loop on an idle node.
@@ -31,6 +33,7 @@ pub struct Activity {
     has_tickers: AtomicBool,
     /// Wakes the polling loops and the other event loops.
     idleness_end: Notify,
+    tick_lag: TickLag,
 }
 
 /// The clock of one event loop.
@@ -39,6 +42,8 @@ pub struct Ticker {
     idle_ticks: Interval,
     /// Whether the loop counts in `busy_loop_count`.
     is_busy: bool,
+    /// The node has been idle since the last of `normal_ticks`, so the next one is overdue without a lag.
+    was_idle: bool,
 }
 
 impl Default for Activity {
@@ -50,6 +55,7 @@ impl Default for Activity {
             busy_loop_count: AtomicUsize::new(0),
             has_tickers: AtomicBool::new(false),
             idleness_end: Notify::new(),
+            tick_lag: TickLag::default(),
         }
     }
 }
@@ -64,6 +70,11 @@ impl Activity {
     /// Whether [`Self::record_demand`] was called within the last few ticks.
     pub fn has_demand(&self) -> bool {
         self.demand_time.lock().elapsed() < DEMAND_DURATION
+    }
+
+    /// The factor by which this node extends the timeouts for its peers. It exceeds 1 while ticks run late.
+    pub fn get_timeout_factor(&self) -> u32 {
+        self.tick_lag.get_timeout_factor()
     }
 
     /// Sleeps until a multiple of `interval` since the start of the node, and for at least half of
@@ -117,7 +128,7 @@ impl Activity {
         });
         self.busy_loop_count.fetch_add(1, Ordering::SeqCst);
         self.has_tickers.store(true, Ordering::SeqCst);
-        Ticker { normal_ticks, idle_ticks, is_busy: true }
+        Ticker { normal_ticks, idle_ticks, is_busy: true, was_idle: true }
     }
 
     /// Waits for the next tick of an event loop, and returns how many ticks have passed. While
@@ -133,9 +144,13 @@ impl Activity {
         }
         let idleness_end = self.idleness_end.notified();
         if !self.is_idle() {
-            ticker.normal_ticks.tick().await;
+            let lag = ticker.normal_ticks.tick().await.elapsed();
+            let was_idle = std::mem::take(&mut ticker.was_idle);
+            self.tick_lag.record_lag(if was_idle { Duration::ZERO } else { lag });
             return 1;
         }
+        ticker.was_idle = true;
+        self.tick_lag.record_lag(Duration::ZERO);
         tokio::select! {
             biased;
             _ = ticker.idle_ticks.tick() => TICKS_PER_IDLE_POLL,

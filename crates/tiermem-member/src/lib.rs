@@ -19,6 +19,7 @@ mod prepared_loss;
 mod probes;
 mod senders;
 mod slowness;
+mod tick_lag;
 mod view;
 mod warnings;
 

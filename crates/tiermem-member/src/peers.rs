@@ -69,8 +69,9 @@ impl Member {
     /// longer.
     pub fn record_contact(&self, batch: &RaftBatch) {
         let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
-        let divisor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
-        let deadline = Instant::now() + INACTIVITY_LIMIT * divisor;
+        let min_factor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
+        let factor = self.activity.get_timeout_factor().max(min_factor);
+        let deadline = Instant::now() + INACTIVITY_LIMIT * factor;
         let mut contacts = self.peer_contacts.lock();
         let contact = contacts.entry(batch.route.from.id).or_insert((deadline, batch.sender_state));
         contact.0 = deadline;

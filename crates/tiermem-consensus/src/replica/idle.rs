@@ -57,6 +57,7 @@ impl Replica {
     /// The peers that this awake replica is about to count as failed. Each is listed for one tick.
     pub fn list_new_suspects(&self) -> impl Iterator<Item = NodeId> {
         let members = self.applied.membership.members.keys().copied();
+        let members = members.filter(|_| self.timeouts.skipped_tick_count == 0);
         members.filter(|node| match self.is_leader() {
             true => self.measure_inactivity(*node) == ABSENCE_TICKS - 1,
             false => {

@@ -271,7 +271,7 @@ impl Replica {
         count_zone_excess: &dyn Fn(&[NodeId]) -> usize,
     ) {
         self.send_due_appends();
-        if !self.admit_tick(desired_voters) {
+        if !self.admit_tick(desired_voters) || self.skip_lagging_tick() {
             return;
         }
         self.tick_count += 1;

@@ -167,9 +167,15 @@ impl Replica {
     }
 
     pub(super) fn propose_rejoin(&mut self, node: NodeId, boot: BootId, observed_index: u64) {
-        if self.is_leader() && !self.applied.membership.has_rejoined(node, boot) {
+        // `node` repeats its request, and each further entry would delay the first one.
+        let is_pending =
+            self.peers.get(&node).is_some_and(|peer| peer.rejoin_index > self.applied.index);
+        if self.is_leader() && !is_pending && !self.applied.membership.has_rejoined(node, boot) {
             let context = codec::encode(&Rejoin { node, boot, observed_index }).into();
-            self.propose_entries(vec![Entry { context, ..Entry::default() }]);
+            let index = self.propose_entries(vec![Entry { context, ..Entry::default() }]);
+            if let (Some(index), Some(peer)) = (index, self.peers.get_mut(&node)) {
+                peer.rejoin_index = index;
+            }
         }
     }
 

@@ -1,9 +1,9 @@
-//! The timeouts that raft-rs cannot decide: that of an election on slow disks, and that of a leader
-//! whose responsive followers are no quorum.
+//! The timeouts that raft-rs cannot decide: that of an election on slow disks, that of a leader
+//! whose responsive followers are no quorum, and all timeouts on a node that lacks CPU time.
 
 use raft::StateRole;
 
-use super::{ELECTION_TICKS, Replica};
+use super::{ELECTION_TICKS, HEARTBEAT_TICKS, Replica};
 use crate::RecoveryState;
 
 /// A leader steps down after this many ticks without heartbeat responses of a quorum.
@@ -22,9 +22,37 @@ pub(super) struct Timeouts {
     pub election_count: u32,
     /// The tick of the election, or a later one in which a quorum had answered heartbeats.
     pub quorum_tick: u64,
+    /// See [`Replica::set_timeout_factor`].
+    factor: u32,
+    /// The ticks that `factor` has skipped since the last performed one.
+    pub skipped_tick_count: u32,
 }
 
 impl Replica {
+    /// Makes an awake replica perform only one tick in `factor`, which extends its timeouts and the
+    /// intervals of its retries. A leader still sends heartbeats in the other ticks, because the
+    /// factors of its followers may be lower.
+    pub fn set_timeout_factor(&mut self, factor: u32) {
+        self.timeouts.factor = factor;
+    }
+
+    /// Skips this tick if the timeout factor requires that, and returns whether it has.
+    pub(super) fn skip_lagging_tick(&mut self) -> bool {
+        self.timeouts.skipped_tick_count += 1;
+        let Timeouts { factor, skipped_tick_count, .. } = self.timeouts;
+        if skipped_tick_count >= factor || self.is_idle() || self.tick_count == 0 {
+            self.timeouts.skipped_tick_count = 0;
+            return false;
+        }
+        // These delays wait for no peer, and the group stays awake until they end.
+        self.next_transfer_tick = self.next_transfer_tick.saturating_sub(1);
+        self.core.advance_delay(1);
+        if self.is_leader() && skipped_tick_count % HEARTBEAT_TICKS as u32 == 1 {
+            self.raw.ping();
+        }
+        true
+    }
+
     /// Whether this tick counts toward the election timeout.
     ///
     /// An election takes the fsync of the candidate and then those of the voters. A timeout below

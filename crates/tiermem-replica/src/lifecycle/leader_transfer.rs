@@ -79,7 +79,10 @@ impl LeaderTransfer {
             let can_return = preferred.can_lead() && targets.contains(&voters[0]);
             let is_substitute = has_data && voters[0] != member.id && !can_return;
             totals.is_substitute |= is_substitute;
-            let may_balance = is_substitute && now < led.election_time + BALANCING_PERIOD;
+            // A transfer costs CPU time, and that of a shard without requests saves none.
+            let is_affordable = rate > 0.0 || member.activity.get_timeout_factor() == 1;
+            let may_balance =
+                is_substitute && is_affordable && now < led.election_time + BALANCING_PERIOD;
             led.eviction_time = is_slow.then(|| led.eviction_time.unwrap_or(now));
             if led.eviction_time.is_some_and(|time| now >= time + FORCED_TRANSFER_DELAY) {
                 // Behind a saturated link, no peer appears responsive.

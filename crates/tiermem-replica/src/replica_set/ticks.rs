@@ -117,6 +117,7 @@ impl ReplicaSet {
             if is_slow {
                 hosted.replica.delay_campaign();
             }
+            hosted.replica.set_timeout_factor(member.activity.get_timeout_factor());
             hosted.tick(&self.host, &map);
             let is_awake = !hosted.replica.is_idle();
             // The start hold drops the messages of the data shards, but not those of the control group.

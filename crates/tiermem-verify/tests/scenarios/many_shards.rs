@@ -132,3 +132,72 @@ fn most_groups_resume_within_a_second_of_a_restart_of_all_nodes() -> Result<()> 
             .await
     })
 }
+
+/// Each group exchanges four heartbeats and four responses in two seconds.
+#[test]
+fn nodes_that_tick_at_different_times_return_to_the_idle_message_count() -> Result<()> {
+    run_on_idle_shards(SHARD_COUNT, async |scenario| {
+        scenario.cluster.power_off_all();
+        for index in 0..NODE_COUNT {
+            scenario.cluster.power_on(index);
+            tokio::time::sleep(Duration::from_millis(117)).await;
+        }
+        scenario.wait_until_healthy().await?;
+        // Each node wakes at another offset from its slow tick.
+        for index in 0..NODE_COUNT {
+            tokio::time::sleep(Duration::from_millis(1370)).await;
+            let service = scenario.get_service(index)?;
+            service.get_node().iter().for_each(|node| node.member.activity.record_demand());
+        }
+        sleep_seconds(10).await;
+        let expected_count = 16 * (SHARD_COUNT as usize + 1);
+        for _ in 0..5 {
+            let count = count_messages(scenario, false).await;
+            ensure!(count <= expected_count * 5 / 4, "{count} messages, expected {expected_count}");
+        }
+        Ok(())
+    })
+}
+
+/// The sum over all replicas, which each election raises.
+fn sum_terms(scenario: &Scenario) -> u64 {
+    let services = scenario.cluster.list_machines().into_iter().filter_map(|m| m.get_service());
+    services.flat_map(|service| observe_node(&service).replicas).map(|replica| replica.term).sum()
+}
+
+/// Lets each node run for 10 ms of each 130 ms, except for `stalled_index`, which does not run.
+async fn run_with_cpu_shortage(
+    scenario: &Scenario,
+    period_count: u32,
+    stalled_index: Option<usize>,
+) {
+    for _ in 0..period_count {
+        for (is_paused, duration_ms) in [(true, 120), (false, 10)] {
+            for (index, machine) in scenario.cluster.list_machines().iter().enumerate() {
+                machine.set_paused(is_paused || stalled_index == Some(index));
+            }
+            scenario.cluster.collect_statuses();
+            tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+        }
+    }
+}
+
+/// QUORUM-81.
+#[test]
+fn nodes_that_lack_cpu_time_replace_only_failed_leaders() -> Result<()> {
+    run_on_idle_shards(SHARD_COUNT, async |scenario| {
+        let initial_sum = sum_terms(scenario);
+        for index in 0..3 {
+            run_with_cpu_shortage(scenario, 10, None).await;
+            run_with_cpu_shortage(scenario, 10, Some(index)).await;
+        }
+        let sum = sum_terms(scenario);
+        ensure!(sum == initial_sum, "the sum of the terms rose from {initial_sum} to {sum}");
+        FIRST_ZONE.into_iter().for_each(|index| scenario.cluster.power_off(index));
+        run_with_cpu_shortage(scenario, 100, None).await;
+        let count = count_stopped_groups(scenario);
+        ensure!(count <= SHARD_COUNT as usize / 6, "{count} groups have no leader");
+        wait_until("all groups have a leader", 10, async || count_stopped_groups(scenario) == 0)
+            .await
+    })
+}
