@@ -130,6 +130,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Demotion waves with the earlier data path](design/wave-with-earlier-data-path.md)
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
+- [A wave on a disk that stalls in episodes](design/wave-write-cache.md)
 - [The TypeScript package](design/typescript-package.md)
 - [The MCP server and the Claude session store](design/mcp-and-claude-store.md)
 - [The requests of an upload](design/upload-requests.md)

@@ -168,6 +168,8 @@ Between them, f5579644 ran one wave of 4 GB with short quiet periods: recall p99
 
 ## What remains
 
+[A later entry](wave-write-cache.md) explains the stalls and the missed gates, and covers the first item.
+
 1. Make up for the time that a wave loses to a stall. The limit recovers by 15% a second, or 1.25% after a recurrence, and nothing catches up. Count its decreases in the report.
 2. Spread segment compaction: while it runs at the full rate, it adds 2 ms to recall p99.
 3. `--kill-node` was not measured, the test for a quota ran only against a model, and 5,000 turns/s ran only on a disk that the turns alone saturated.
