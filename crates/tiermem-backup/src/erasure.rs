@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tiermem_proto::{KeyRange, PackId, Result};
 use tiermem_replica::{ReplicaHost, Shard};
 use tiermem_shard::backup::{Backup, BackupRecord, BackupStep, get_backups};
-use tiermem_shard::erasure::{get_erasure, get_garbage_queue};
-use tiermem_shard::{Command, query};
+use tiermem_shard::erasure::{ArchivePass, get_erasure, get_garbage_queue};
+use tiermem_shard::{Command, Lineage, query};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::{BackupCall, call_owners};
@@ -73,16 +74,27 @@ pub async fn wait_for_row_collection(replicas: &ReplicaHost, shard: &Shard) -> R
     Ok(())
 }
 
-/// Returns once the backups of `shard` with numbers up to `counter` are deleted, and so are those of its
-/// relatives that may have its groups.
-pub async fn erase_backups(replicas: &ReplicaHost, shard: &Shard, counter: u64) -> Result<()> {
+/// Returns once no backup of `shard` or of a relative can have the deletions of `pass`. A split during
+/// the pass adds no backup to those of its two halves.
+pub async fn erase_backups(
+    replicas: &ReplicaHost,
+    shard: &Shard,
+    pass: &ArchivePass,
+) -> Result<()> {
     let record = replicas.member.check_index(query::get_shard(&shard.take_snapshot().rows))?;
-    let create_call = |is_forced| BackupCall::EraseThrough { counter, is_forced };
-    let erase_own = repeat_call(replicas, shard, record.range, create_call);
-    let Some(lineage) = record.lineage else { return erase_own.await };
-    let create_call = |is_forced| BackupCall::EraseShared { is_forced };
-    let erase_shared = repeat_call(replicas, shard, lineage.root_range, create_call);
-    futures::try_join!(erase_own, erase_shared).map(drop)
+    let create_call = |is_forced| BackupCall::EraseThrough { counter: pass.counter, is_forced };
+    let erase_own = repeat_call(replicas, shard, pass.range.clone(), create_call);
+    let Some(Lineage { root_range, .. }) = record.lineage else { return erase_own.await };
+    let erase_shared = |start: Bytes, end: Bytes| async move {
+        let create_call = |is_forced| BackupCall::EraseShared { is_forced };
+        match start == end {
+            true => Ok(()),
+            false => repeat_call(replicas, shard, KeyRange { start, end }, create_call).await,
+        }
+    };
+    let erase_lower = erase_shared(root_range.start, pass.range.start.clone());
+    let erase_upper = erase_shared(pass.range.end.clone(), root_range.end);
+    futures::try_join!(erase_own, erase_lower, erase_upper).map(drop)
 }
 
 /// Returns once `shard` has no backup, or has written one that shares no object with those up to `counter`.

@@ -32,6 +32,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 const STABLE_LIVE_RATIO: f64 = 0.98;
 /// The copies of held segments take at most the capacity divided by this, or those of one segment.
 const HELD_COPY_DIVISOR: u64 = 32;
+/// The urgency of a late erasure, at which no congestion lowers the background rate below `scheduler.rate`.
+const ERASURE_URGENCY: f64 = 1.0 / 3.0;
 
 /// Asks the leader of `shard` to move the live payloads of `groups` out of `file`.
 #[allow(missing_docs)]
@@ -152,7 +154,8 @@ impl Compactor {
             available_bytes,
             pending_bytes: 0,
         };
-        store.segments.scheduler().set_space_urgency(space.compute_urgency());
+        let min_urgency = if store.erasure.is_urgent() { ERASURE_URGENCY } else { 0.0 };
+        store.segments.scheduler().set_space_urgency(space.compute_urgency().max(min_urgency));
         // The directories are read in sequence, so when space is short they must not each wait
         // behind the queued reads of the running compactions.
         let priority = if space.is_short() { Priority::Repair } else { Priority::Compaction };

@@ -48,6 +48,7 @@ pub fn start_holder(store: &Arc<PayloadStore>) {
     tasks.spawn_background(check::run_scrub(store.clone()));
     tasks.spawn_background(scrub::run_metadata_scrub(store.clone()));
     tasks.spawn_background(erasure::run(store.clone()));
+    tasks.spawn_background(erasure::track_urgency(store.clone()));
     tasks.spawn(devices::run_device_checks(store.clone()));
     tasks.spawn_background(reclaim::run(store.clone()));
 }

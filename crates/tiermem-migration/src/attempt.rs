@@ -27,6 +27,10 @@ impl Claims {
         self.groups.contains_key(group)
     }
 
+    pub fn is_compacting(&self, group: &GroupKey) -> bool {
+        self.groups.get(group).is_some_and(|(_, purpose)| *purpose == Purpose::SegmentCompaction)
+    }
+
     pub fn list_groups(&self) -> Vec<GroupKey> {
         self.groups.keys().cloned().collect()
     }

@@ -51,8 +51,9 @@ impl Engine {
             *start_time = has_cause.then(|| start_time.unwrap_or_else(Instant::now));
             start_time.is_some_and(|time| time.elapsed() < timeout)
         };
-        let (states, has_backlog) =
-            (&self.task_states, self.has_upload_backlog.load(Ordering::Relaxed));
+        let states = &self.task_states;
+        let has_backlog =
+            self.has_upload_backlog.load(Ordering::Relaxed) && !self.store.erasure.is_urgent();
         let backlog_timeout = self.member.policy.get_config().erasure.deadline / 8;
         continue_wait(&states.move_wait_start_time, self.is_moving_copies(), MOVE_WAIT_TIMEOUT)
             | continue_wait(&states.backlog_wait_start_time, has_backlog, backlog_timeout)

@@ -211,7 +211,7 @@ impl Engine {
     }
 
     /// Whether work for `purpose` only moves intact copies, for a join or a drain.
-    fn is_rebalancing(&self, purpose: Purpose) -> bool {
+    pub fn is_rebalancing(&self, purpose: Purpose) -> bool {
         purpose == Purpose::Repair && !self.is_restoring_redundancy.load(Ordering::Relaxed)
     }
 

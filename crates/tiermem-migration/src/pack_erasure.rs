@@ -3,13 +3,14 @@
 //! The leader has the live payloads moved out of each pack that has a dead payload of a group with a
 //! deletion, and waits until `packs` has deleted it under the deletion rule.
 //!
-//! Invariant: a pass keeps its bounds after an error and, from cluster version 6 on, after a change of the
-//! leader. Later writes therefore add no pack and no backup to it, and each attempt has less to do.
+//! Invariant: a pass keeps its bounds and its selection of packs after an error and, from cluster version 6
+//! on, after a split or a change of the leader. Later writes therefore add no pack and no backup to it, and
+//! each attempt has less to do.
 
 mod rewrite;
 mod selection;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tiermem_backup::{
@@ -25,6 +26,7 @@ use tiermem_shard::erasure::{
 };
 use tiermem_shard::uploads::find_oldest_uploading_epoch;
 use tiermem_shard::{Command, query};
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use self::selection::DirectoryContents;
@@ -32,6 +34,8 @@ use crate::engine::{Engine, RETRY_DELAY};
 use crate::ownership::describe_erasure_hold;
 
 const MAX_POLLED_COUNT: usize = 4096;
+/// Bounds the size of the entry that records a pass. A longer selection is repeated after an interruption.
+const MAX_RECORDED_PACK_COUNT: usize = 2048;
 const BACKUP_ACTIVITY: &str = "waits until the backups with deleted data have expired";
 const HOLD_POLL_INTERVAL: Duration = Duration::from_secs(4);
 
@@ -106,18 +110,21 @@ impl Engine {
             let poll_delay = self.member.cluster.find_held_term_sum().map(|_| HOLD_POLL_INTERVAL);
             return Ok(TaskReport::DONE.run_after(poll_delay.or(sweep_timeout)));
         }
-        let last_pass = state.pass.or(self.member.check_index(find_resumable_pass(&rows))?);
+        let last_pass =
+            state.pass.clone().or(self.member.check_index(find_resumable_pass(&rows))?);
         drop(rows);
         let pass = match last_pass.filter(|pass| pass.deletion_count > archive_count) {
-            Some(pass) => pass,
+            Some(pass) => state.pass.insert(pass).clone(),
             None => self.begin_pass(state).await?,
         };
         let mut start_time_us = pass.start_time_us;
         tokio::select! {
             biased;
-            result = self.run_pass(pass, state) => result?,
-            Err(error) = self.track_next_deletion(pass, &mut start_time_us) => return Err(error),
+            result = self.run_pass(&pass, state) => result?,
+            Err(error) = self.track_next_deletion(&pass, &mut start_time_us) => return Err(error),
         }
+        let age = archive_wait_start_us.map(|time_us| measure_age(&self.store, time_us));
+        tracing::debug!(shard = %self.shard.id, ?age, "a pass has erased its deletions");
         self.report_activity("records the end of a pass".to_owned());
         let step = ErasureStep::ConfirmArchive { count: pass.deletion_count, start_time_us };
         self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
@@ -125,7 +132,7 @@ impl Engine {
 
     /// Advances `time_us` until the shard has a deletion that `pass` does not cover. The deadline of such
     /// deletions counts from that time.
-    async fn track_next_deletion(&self, pass: ArchivePass, time_us: &mut u64) -> Result<()> {
+    async fn track_next_deletion(&self, pass: &ArchivePass, time_us: &mut u64) -> Result<()> {
         loop {
             let now_us = self.member.get_confirmed_time_us();
             let record = self.member.check_index(get_erasure(&self.shard.take_snapshot().rows))?;
@@ -151,14 +158,17 @@ impl Engine {
         self.report_activity("waits until the rows of deleted data are removed".to_owned());
         wait_for_row_collection(&self.replicas, &self.shard).await?;
         let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
+        let record = self.get_shard_record()?;
         let pass = ArchivePass {
             deletion_count,
             start_time_us,
-            counter: self.get_shard_record()?.counter,
+            counter: record.counter,
+            range: record.range,
             resume_term: self.member.check_index(extension)?.resume_term,
             has_erased_backups: false,
+            selected_packs: None,
         };
-        self.record_pass(pass, &mut state.pass).await.map(|()| pass)
+        self.record_pass(pass.clone(), &mut state.pass).await.map(|()| pass)
     }
 
     async fn record_pass(
@@ -169,10 +179,22 @@ impl Engine {
         let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
         if self.member.check_index(extension)?.cluster_version.supports(Feature::RESUMABLE_ERASURE)
         {
-            self.propose_erasure_step(ErasureStep::RecordArchivePass(pass)).await?;
+            self.propose_erasure_step(ErasureStep::RecordArchivePass(pass.clone())).await?;
         }
         *last_pass = Some(pass);
         Ok(())
+    }
+
+    /// Records the progress of the running pass, whose concurrent steps share `last_pass`.
+    async fn update_pass(
+        &self,
+        last_pass: &Mutex<&mut Option<ArchivePass>>,
+        update: impl FnOnce(&mut ArchivePass),
+    ) -> Result<()> {
+        let mut last_pass = last_pass.lock().await;
+        let mut pass = last_pass.clone().expect("last_pass is set before run_pass");
+        update(&mut pass);
+        self.record_pass(pass, &mut last_pass).await
     }
 
     /// Returns once no attempt up to `last_epoch`, and no attempt of an ancestor from before the split,
@@ -198,40 +220,57 @@ impl Engine {
         Ok(())
     }
 
-    async fn run_pass(&self, pass: ArchivePass, state: &mut PackErasureState) -> Result<()> {
+    async fn run_pass(&self, pass: &ArchivePass, state: &mut PackErasureState) -> Result<()> {
         let rows = self.shard.take_snapshot().rows;
         let archive_count = self.member.check_index(get_erasure(&rows))?.archive_count;
         let hashes = load_hashes(&self.store, &rows, archive_count..pass.deletion_count).await?;
         drop(rows);
         let has_deletion = |data: UnrestoredData| hashes.contains(&data.compute_hash());
-        let mut visited_packs = None;
-        if !pass.has_erased_backups {
+        let PackErasureState { pass: last_pass, contents } = state;
+        let last_pass = Mutex::new(last_pass);
+        let mut visited_packs = pass.selected_packs.clone().map(BTreeSet::from_iter);
+        let remove_packs = async {
+            let packs = match &pass.selected_packs {
+                Some(packs) => packs.clone(),
+                None => {
+                    let packs = self
+                        .find_affected_packs(pass, &hashes, contents, &mut visited_packs)
+                        .await?;
+                    if packs.len() <= MAX_RECORDED_PACK_COUNT {
+                        self.update_pass(&last_pass, |pass| {
+                            pass.selected_packs = Some(packs.clone())
+                        })
+                        .await?;
+                    }
+                    packs
+                }
+            };
+            self.rewrite_packs(&self.select_inventory(pass)?.0, packs).await
+        };
+        if pass.has_erased_backups {
+            remove_packs.await?;
+        } else {
             self.wait_for_uploads(pass.counter).await?;
             self.report_activity(BACKUP_ACTIVITY.to_owned());
             if has_deletion(UnrestoredData::Dropped) {
                 self.register_dropped_objects().await?;
             }
             let remove_backups = async {
-                erase_backups(&self.replicas, &self.shard, pass.counter).await?;
-                self.record_pass(ArchivePass { has_erased_backups: true, ..pass }, &mut state.pass)
-                    .await
+                erase_backups(&self.replicas, &self.shard, pass).await?;
+                self.update_pass(&last_pass, |pass| pass.has_erased_backups = true).await
             };
             // The packs are rewritten during the retention of the old backups. The new backup comes first,
             // because no pack can be deleted if the new packs leave no space for it.
             let remove_packs = async {
                 wait_for_later_backup(&self.replicas, &self.shard, pass.counter).await?;
-                let packs = self
-                    .find_affected_packs(pass, &hashes, &mut state.contents, &mut visited_packs)
-                    .await?;
-                self.rewrite_packs(&self.select_inventory(pass)?.0, packs).await?;
+                remove_packs.await?;
                 self.report_activity(BACKUP_ACTIVITY.to_owned());
                 Ok(())
             };
             futures::try_join!(remove_backups, remove_packs)?;
         }
-        let mut packs = self
-            .find_affected_packs(pass, &hashes, &mut state.contents, &mut visited_packs)
-            .await?;
+        let mut packs =
+            self.find_affected_packs(pass, &hashes, contents, &mut visited_packs).await?;
         let ((root_range, query), range) =
             (self.select_inventory(pass)?, self.get_shard_record()?.range);
         if has_deletion(UnrestoredData::Dropped) || has_deletion(UnrestoredData::InAncestorPacks) {

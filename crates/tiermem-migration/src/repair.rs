@@ -303,6 +303,11 @@ impl Engine {
         record: &GroupRecord,
         batch: &mut RepairBatch,
     ) -> Result<()> {
+        // The compaction may be moving the same copies, and a fence would discard them. The retry of the
+        // task moves the rest.
+        if self.is_rebalancing(Purpose::Repair) && self.claims.lock().is_compacting(group) {
+            return Ok(());
+        }
         let (rows, scope, topology) = (&view.rows, scope.clone(), &view.topology);
         let job = Job::plan_maintenance(rows, group, record, Purpose::Repair, scope, topology);
         if let Some(job) = self.member.check_index(job)? {

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{GroupKey, NodeId, codec};
+use tiermem_proto::{GroupKey, KeyRange, NodeId, PackId, codec};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,7 +55,7 @@ pub struct NodeErasure {
 ///
 /// The bounds exclude all later packs and backups, so the remaining work only shrinks, however often
 /// the pass is interrupted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivePass {
     /// The pass covers the first `deletion_count` deletions.
     pub deletion_count: u64,
@@ -64,10 +64,15 @@ pub struct ArchivePass {
     /// The counter after the rows of those deletions were collected. No backup with a higher number
     /// and no pack with a higher epoch has their data.
     pub counter: u64,
+    /// The range of the shard at `counter`, which bounds the backups of its later children too.
+    pub range: KeyRange,
     /// The `resume_term` of the shard at the start of the pass.
     pub resume_term: u64,
     /// Whether the deletions have left all backups, and no upload can still add them to the archive.
     pub has_erased_backups: bool,
+    /// The packs that may have deleted payloads, once they are known. A second selection would add the
+    /// packs whose payloads have been overwritten or moved since, and wait for another backup.
+    pub selected_packs: Option<Vec<PackId>>,
 }
 
 /// A change of the [`ErasureRecord`]. Each may be delayed or repeated, and none holds a name.

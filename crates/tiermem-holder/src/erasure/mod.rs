@@ -9,6 +9,7 @@
 //!   `reclaim` has deleted the file under the deletion rule.
 //! - A pass can be interrupted at any step. Only its end is recorded, so the next one repeats it.
 
+mod deadline;
 mod exports;
 mod live_bytes;
 mod metadata;
@@ -17,6 +18,7 @@ mod segments;
 mod trims;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -35,6 +37,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::pins::HoldLimits;
 use crate::store::PayloadStore;
 
+pub(crate) use deadline::{describe_overdue_erasures, track_urgency};
 pub use exports::ExportLease;
 pub use live_bytes::LiveBytes;
 pub use metadata::wait_for_index_purge;
@@ -56,6 +59,7 @@ const RECENT_CALL_AGE: Duration = Duration::from_secs(10);
 pub struct ErasureState {
     progress: Mutex<Progress>,
     request: Notify,
+    is_urgent: AtomicBool,
     export_leases: Mutex<Vec<Weak<ExportLease>>>,
     pub(crate) hold_limits: HoldLimits,
 }
@@ -110,6 +114,11 @@ fn get_deletion_holds(member: &Member) -> DeletionHolds {
 }
 
 impl ErasureState {
+    /// Whether this node, or a shard of which it has a replica, has used half of `erasure.deadline`.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent.load(Ordering::Relaxed)
+    }
+
     /// Whether a caller of `Admin.Erase` has polled this node within `RECENT_CALL_AGE`, and during the
     /// current holds of `member`. A call that has ended before a hold began must not end it.
     pub fn has_call_during_hold(&self, member: &Member) -> bool {
@@ -309,35 +318,6 @@ fn describe_archive_activity(store: &PayloadStore, shard: ShardId) -> String {
         .filter(|_| store.replicas.get_led_shard(shard).is_ok());
     let detail = activity.map_or(String::new(), |activity| format!(": {activity}"));
     format!("shard {shard} erases its packs in the archive{detail}")
-}
-
-/// One message for each part of `store` that has missed `erasure.deadline`.
-pub(crate) fn describe_overdue_erasures(store: &PayloadStore) -> Vec<String> {
-    if store.member.get_confirmed_time_us().is_none() {
-        return Vec::new();
-    }
-    let deadline = store.member.policy.get_config().erasure.deadline;
-    let (mut activities, caught_up_time) =
-        (Vec::new(), store.erasure.progress.lock().caught_up_time);
-    if matches!(load_pass_time(store), Ok(Some(_)))
-        && measure_pass_age(store).is_ok_and(|age| age > deadline)
-        && caught_up_time.is_none_or(|time| time.elapsed() > deadline)
-    {
-        activities.push(describe_node_activity(store));
-    }
-    // The warning `archive_shared` reports a held erasure. Only an operator ends it, so it must not
-    // block `tiermem up` or a rolling restart, which wait until the cluster is healthy.
-    let is_held = store.member.is_archive_shared();
-    for shard in
-        store.replicas.list_data_shards().iter().filter(|shard| !is_held && shard.is_leading())
-    {
-        let record = get_erasure(&shard.take_snapshot().rows).unwrap_or_default();
-        if record.archive_wait_start_us.is_some_and(|time| measure_age(store, time) > deadline) {
-            activities.push(describe_archive_activity(store, shard.id));
-        }
-    }
-    let describe = |activity| format!("erasure is behind its deadline of {deadline:?}: {activity}");
-    activities.into_iter().map(describe).collect()
 }
 
 /// Requests a pass that begins after the first call with `token`, and lists what that pass and the

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::stream::{self, Stream, StreamExt};
 use tiermem_holder::LiveBytes;
-use tiermem_proto::{FileId, GroupKey, KeyRange, PackId, Result};
+use tiermem_proto::{BootId, Epoch, FileId, GroupKey, KeyRange, PackId, Result, ShardId};
 use tiermem_shard::Lineage;
 use tiermem_shard::erasure::{ArchivePass, hash_group_scopes};
 use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
@@ -23,7 +23,10 @@ pub(super) type DirectoryContents = BTreeMap<PackId, Option<PackContents>>;
 
 impl Engine {
     /// Returns the range of the shards that may have a row of a pack of `pass`, and the query for those packs.
-    pub(super) fn select_inventory(&self, pass: ArchivePass) -> Result<(KeyRange, InventoryQuery)> {
+    pub(super) fn select_inventory(
+        &self,
+        pass: &ArchivePass,
+    ) -> Result<(KeyRange, InventoryQuery)> {
         let record = self.get_shard_record()?;
         let Lineage { root_range, split_counter } =
             record.lineage.unwrap_or(Lineage { root_range: record.range, split_counter: 0 });
@@ -40,14 +43,21 @@ impl Engine {
     /// the sweep of unknown backups has registered since.
     pub(super) async fn find_affected_packs(
         &self,
-        pass: ArchivePass,
+        pass: &ArchivePass,
         hashes: &BTreeSet<u64>,
         contents: &mut DirectoryContents,
         visited_packs: &mut Option<BTreeSet<PackId>>,
     ) -> Result<Vec<PackId>> {
         self.report_activity("reads their directories".to_owned());
         self.complete_inventory().await?;
-        let (root_range, query) = self.select_inventory(pass)?;
+        let (root_range, mut query) = self.select_inventory(pass)?;
+        // With a cursor, the shards do not look for their removed packs in the archive again.
+        query.after = visited_packs.is_some().then(|| PackId {
+            shard: ShardId::CONTROL,
+            epoch: Epoch(0),
+            boot: BootId::default(),
+            ordinal: 0,
+        });
         let mut candidates =
             self.find_candidate_packs(&root_range, query, hashes, contents).await?;
         match visited_packs {

@@ -153,6 +153,11 @@ impl PackStore {
         self.client.upload_limiter.acquire_permit().await
     }
 
+    /// While `is_urgent`, an overload of the archive leaves several concurrent upload permits.
+    pub fn set_upload_urgency(&self, is_urgent: bool) {
+        self.client.upload_limiter.set_urgency(is_urgent);
+    }
+
     /// Uploads a pack and returns its size. After an error the pack may exist, now or later.
     pub async fn upload(&self, pack: PackId, builder: PackBuilder) -> Result<u64> {
         self.upload_counted(pack, builder, &OpenRequests::default()).await

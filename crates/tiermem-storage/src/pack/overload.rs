@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 /// At this concurrency, no limit applies.
 const MAX_CONCURRENCY: f64 = 16.0;
 const MIN_CONCURRENCY: f64 = 0.125;
+/// The minimum while an erasure is about to miss its deadline.
+const URGENT_CONCURRENCY: f64 = 8.0;
 const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// The time in which the concurrency doubles without an overload.
 const DOUBLING_TIME: Duration = Duration::from_secs(10);
@@ -42,6 +44,7 @@ pub(super) struct UploadLimiter {
 #[derive(Default)]
 struct State {
     running_count: usize,
+    is_urgent: bool,
     /// The time of the latest decrease, and the concurrency after it.
     decrease: Option<(Instant, f64)>,
     pause_end: Option<Instant>,
@@ -59,7 +62,8 @@ impl State {
     fn get_concurrency(&self) -> f64 {
         self.decrease.map_or(MAX_CONCURRENCY, |(time, concurrency)| {
             let growth = time.elapsed().div_duration_f64(DOUBLING_TIME).exp2();
-            (concurrency * growth).min(MAX_CONCURRENCY)
+            let min_concurrency = if self.is_urgent { URGENT_CONCURRENCY } else { MIN_CONCURRENCY };
+            (concurrency * growth).clamp(min_concurrency, MAX_CONCURRENCY)
         })
     }
 
@@ -108,6 +112,10 @@ impl UploadLimiter {
             sleep(POLL_INTERVAL).await;
         }
         UploadPermit { limiter: self, start_time: Instant::now() }
+    }
+
+    pub fn set_urgency(&self, is_urgent: bool) {
+        self.state.lock().is_urgent = is_urgent;
     }
 
     /// Whether an upload has a permit or waits for one.
@@ -161,6 +169,17 @@ mod tests {
     const UPLOAD_DURATION: Duration = Duration::from_millis(500);
     const READ_INTERVAL: Duration = Duration::from_millis(100);
     const UPLOADER_COUNT: usize = 6;
+
+    #[tokio::test(start_paused = true)]
+    async fn urgency_suspends_the_limit() {
+        let limiter = UploadLimiter::default();
+        limiter.record_read(Duration::from_millis(50), 0);
+        for (is_urgent, expected_rates) in [(true, 11.0..13.0), (false, 0.0..4.0)] {
+            limiter.set_urgency(is_urgent);
+            let (upload_rate, _) = run_traffic(&limiter, Duration::from_secs(30), |_, _| 900).await;
+            assert!(expected_rates.contains(&upload_rate), "upload_rate={upload_rate}");
+        }
+    }
 
     /// Runs six uploaders and a reader. `get_latency_ms` receives the index of the read and the
     /// number of running uploads. Returns the uploads each second and the mean latency in ms.

@@ -69,12 +69,7 @@ async fn wait_for_balance(scenario: &Scenario, machine: usize) -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "moved (61000, 171892) bytes, expected (58500,")] // PLACEMENT-15
-fn join_and_drain_move_only_the_necessary_bytes() {
-    check_bytes_of_join_and_drain().unwrap();
-}
-
-fn check_bytes_of_join_and_drain() -> Result<()> {
+fn join_and_drain_move_only_the_necessary_bytes() -> Result<()> {
     run_on_many_shards(async |scenario| {
         for group in 0..GROUP_COUNT / 2 {
             scenario.move_group(group, Tier::Archive).await?;

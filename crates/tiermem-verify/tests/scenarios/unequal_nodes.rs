@@ -13,13 +13,17 @@ use crate::placement::{build_put, create_options};
 /// With some seeds, the leaderships alone balance the nodes.
 #[test]
 fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
-    (1..3).try_for_each(|seed| check_utilizations(seed, 32, 400, 14))
+    check_utilizations(0, 32, 400, 14)?;
+    (1..3).try_for_each(|seed| check_equal_nodes(&check_utilizations(seed, 32, 400, 14)?))
 }
 
+/// Five of six seeds exceed the limit with 16 MiB. With 32 MiB, few do.
 #[test]
 #[should_panic(expected = "nodes of one capacity differ")] // PLACEMENT-12
 fn small_nodes_of_one_capacity_fill_equally() {
-    check_utilizations(0, 32, 400, 14).unwrap();
+    for utilizations in (0..6).filter_map(|seed| check_utilizations(seed, 16, 500, 100).ok()) {
+        check_equal_nodes(&utilizations).unwrap();
+    }
 }
 
 /// The reserve and the copies that await their upload take a larger share of a small node. With
@@ -30,13 +34,21 @@ fn utilizations_of_unequal_nodes_differ_by_at_most_ten_points() {
     check_utilizations(0, 16, 500, 10).unwrap();
 }
 
-/// The files are too large for inline commits.
+fn check_equal_nodes(utilizations: &[f64]) -> Result<()> {
+    for equal_nodes in [&utilizations[..2], &utilizations[2..]] {
+        let is_even = equal_nodes.iter().all(|a| equal_nodes.iter().all(|b| a - b <= 0.08));
+        ensure!(is_even, "nodes of one capacity differ: utilizations={utilizations:.2?}");
+    }
+    Ok(())
+}
+
+/// Returns the utilization of each node. The files are too large for inline commits.
 fn check_utilizations(
     seed: u64,
     small_capacity_mib: u64,
     file_count: usize,
     max_spread_points: u64,
-) -> Result<()> {
+) -> Result<Vec<f64>> {
     let mut options = create_options(3600);
     options.seed = seed;
     options.shard_count = 10;
@@ -45,6 +57,7 @@ fn check_utilizations(
     options.config.nvme.capacity = ByteSize::mib(small_capacity_mib);
     options.initial_configs = vec![options.config.clone(); 2];
     options.config.nvme.capacity = ByteSize::mib(128);
+    let mut utilizations = Vec::new();
     run_script_once(options, async |scenario| {
         scenario.cluster.skip_deletion_audits();
         // With small_capacity_mib=32, 400 files take 45% of the total capacity.
@@ -62,7 +75,7 @@ fn check_utilizations(
             .map(|size| ByteSize::mib(size).as_u64() as f64);
         let used_bytes = statuses.iter().map(|status| status.nvme_bytes as f64);
         let total_utilization = used_bytes.clone().sum::<f64>() / usable_bytes.iter().sum::<f64>();
-        let utilizations =
+        utilizations =
             Vec::from_iter(used_bytes.zip(usable_bytes).map(|(used, usable)| used / usable));
         let max_excess = utilizations.iter().copied().fold(0.0, f64::max) - total_utilization;
         let result = format!(
@@ -78,10 +91,7 @@ fn check_utilizations(
         );
         // A holder is avoided from 0.05 above the emptiest, and one file is 0.018 of a small node.
         ensure!(cold_bytes == 0 && max_excess <= 0.07, "{result}");
-        for equal_nodes in [&utilizations[..2], &utilizations[2..]] {
-            let is_even = equal_nodes.iter().all(|a| equal_nodes.iter().all(|b| a - b <= 0.08));
-            ensure!(is_even, "nodes of one capacity differ: {result}");
-        }
         Ok(())
-    })
+    })?;
+    Ok(utilizations)
 }

@@ -1,8 +1,10 @@
 //! The duration of an erasure depends neither on the history of the cluster nor on later activity.
 
 use futures::future::try_join_all;
+use tiermem_verify::workload::Store;
 
 use super::*;
+use crate::placement::build_put;
 
 fn create_deadline_options(deadline_seconds: u64) -> ClusterOptions {
     let mut options = create_options();
@@ -78,13 +80,31 @@ fn new_leader_resumes_the_pass() -> Result<()> {
     })
 }
 
+/// Each term empties another pack of the group, which the backups pin until after the end of that term.
 #[test]
-#[should_panic(expected = "erases its packs in the archive")] // ERASE-36
-fn deadline_is_met_under_writes_deletions_splits_and_restarts() {
-    check_deadline_under_faults().unwrap();
+fn new_leader_adds_no_pack_to_the_pass() -> Result<()> {
+    run_script_once(create_deadline_options(320), async |scenario| {
+        let names = Vec::from_iter((0..12).map(|index| format!("object-{index}")));
+        for name in &names {
+            scenario.client.commit(build_put("files", name, 1000)).await?;
+            sleep_seconds(10).await;
+        }
+        let pack_count = scenario.list_referenced_packs().len();
+        ensure!(pack_count == names.len(), "pack_count={pack_count}");
+        for name in names {
+            let (puts, deletes) = (Vec::new(), vec![name]);
+            let request = api::CommitRequest { puts, deletes, ..build_put("files", "", 0) };
+            scenario.client.commit(request).await?;
+            restart_leader(scenario).await?;
+            sleep_seconds(30).await;
+            check_deadline(scenario)?;
+        }
+        Ok(())
+    })
 }
 
-fn check_deadline_under_faults() -> Result<()> {
+#[test]
+fn deadline_is_met_under_writes_deletions_splits_and_restarts() -> Result<()> {
     let mut options = create_deadline_options(90);
     options.config.backup.retention = Duration::from_secs(5);
     options.config.policy = Default::default();
