@@ -48,6 +48,26 @@ average of about 100. It stayed unhealthy for 150 s. The runs differ in their wo
 A step of a shard includes any time in which another node led it. No single step is stuck: the late nodes were each at another one, and after the load had ended,
 `erase` took 6 s in the development build. A pass is a chain of waits for background work, which the scheduler slows on a busy node, and two passes of 45 s miss the deadline.
 
-## Next step
+## Urgency
 
-Raise the priority of the work of a pass once it has used a third of the deadline. A deadline of 90 s is far below the default.
+On a saturated machine, the congestion limit held background work at 16 MiB/s, and the upload limit fell to 0.5. Erasure waited behind both.
+A node is now *urgent* while its own pass, or that of one of its shards, has used half of the deadline. It then keeps `scheduler.rate` and
+eight upload permits, and a backlog of uploads defers no compaction.
+
+One history check of each kind ran at the same time, with seed 91001, a development build and a load average of about 160 on 18 cores. Their faults differed, because they depend on timing.
+
+| Seconds | Without urgency | With urgency |
+|---|---|---|
+| Oldest deletion at the end of a pass of a shard | 106 | 77 |
+| The same for a node | 126 | 102 |
+| Sum of the segment compactions and pack rewrites that took over 3 s | 108 | 10 |
+
+The cost in foreground latency was not measured. With the default deadline, a node becomes urgent four hours into a pass.
+
+`check_upgrade.py --seed 1` passed once before this change, with waits for health of up to 54 s. With the change, a development build and a higher load, it failed during the
+rollback. All three late passes at the end were on the two nodes that still ran f5579644.
+
+## What remains
+
+- A node that restarts repeats its pass, so frequent restarts still make it miss 90 s.
+- A node does not learn that the pass of another node waits for its compactions.

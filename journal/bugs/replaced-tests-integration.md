@@ -18,10 +18,8 @@ A model reviewer confirmed those two as weaker, and also these replacements of o
 
 ## Scenarios that became expected failures with the sentinel groups
 
-Their seeds and limits are unchanged. No cause is known, and nobody has reviewed these changes. Any change of the simulated timing may make them pass again.
+Two are plain tests again, with their seeds and limits: see [ERASE-36](erase-36-archive-pass-after-splits.md) and [PLACEMENT-15](placement-15-drain-fences-compaction.md).
 
-| Scenario | Failure | Other seeds |
-|---|---|---|
-| `deadline_is_met_under_writes_deletions_splits_and_restarts` | [ERASE-36](erase-36-archive-pass-after-splits.md) | Five of six pass. |
-| `join_and_drain_move_only_the_necessary_bytes` | PLACEMENT-15: 61,000 bytes instead of 58,500. Segment compactions ran just before the drain. | Five of five pass. |
-| Seed 0 of `warm_files_fill_nodes_in_proportion_to_their_capacity` | PLACEMENT-12: two small nodes differ by 9 points, and the limit is 8. | Seeds 1 and 2 pass, and remain in that test. |
+With seed 0 of `warm_files_fill_nodes_in_proportion_to_their_capacity`, two nodes of 32 MiB differ by 9 points, and the limit is 8. That is the open
+[PLACEMENT-12](../attempts/placement-12-unequal-nodes.md); five other seeds gave 0 to 7. The test applies that limit to seeds 1 and 2, and its other limits to all three.
+The expected failure `small_nodes_of_one_capacity_fill_equally` now uses nodes of 16 MiB, where five of its six seeds exceed the limit, so it does not depend on the timing of one.

@@ -19,7 +19,7 @@ deadline, and at once if it was down for longer than that interval:
 
 The leader of each shard does step 3 for packs, a third of the deadline after a deletion. Files are
 deleted only under the [deletion rule](../../docs/internals/architecture.md#deleting-files), so erasure cannot lose other
-data. A pass of a shard covers only the packs and backups that existed at its start, and the shard records those bounds.
+data. A pass of a shard covers only the packs and backups that existed at its start, and the shard records those bounds and the packs that it has selected.
 After an error, a change of the leader or a split, the pass continues with the same bounds, so later writes add no file to it.
 A node that restarts repeats its own pass.
 
