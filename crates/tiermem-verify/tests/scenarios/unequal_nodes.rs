@@ -21,8 +21,12 @@ fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
 #[test]
 #[should_panic(expected = "nodes of one capacity differ")] // PLACEMENT-12
 fn small_nodes_of_one_capacity_fill_equally() {
-    for utilizations in (0..6).filter_map(|seed| check_utilizations(seed, 16, 500, 100).ok()) {
-        check_equal_nodes(&utilizations).unwrap();
+    for seed in 0..6 {
+        match check_utilizations(seed, 16, 500, 100) {
+            // With some seeds, such small tiers evict files.
+            Err(error) if error.to_string().starts_with("cold_bytes=") => {}
+            result => check_equal_nodes(&result.unwrap()).unwrap(),
+        }
     }
 }
 
