@@ -68,6 +68,26 @@ impl RouterState {
         let replica_ids = self.map.find_shard(target).into_iter().flat_map(|s| &s.replica_ids);
         replica_ids.filter_map(|id| Some((*id, self.peers_by_node.get(id)?)))
     }
+
+    /// The connections to the nodes that report a leader of `target`, and so are not cut off from it.
+    fn list_forwarders(&self, target: Target<'_>) -> Vec<Connection> {
+        let reports = self.map.list_reports(target).iter().filter(|report| report.leader_id != 0);
+        reports
+            .filter_map(|report| self.peers.iter().find(|peer| peer.address == report.reporter))
+            .filter_map(Peer::get_connection)
+            .collect()
+    }
+
+    /// Whether `forwarder` knows no leader of `target`, while another reachable node does.
+    fn has_better_forwarder(&self, target: Target<'_>, forwarder: &Peer) -> bool {
+        let mut reports = self.map.list_reports(target).iter();
+        let may_know_leader = match reports.find(|report| report.reporter == forwarder.address) {
+            Some(report) => report.leader_id != 0,
+            // The report of a replica expires while its probe waits behind a large transfer.
+            None => self.iterate_replicas(target).any(|(_, peer)| peer.address == forwarder.address),
+        };
+        !may_know_leader && !self.list_forwarders(target).is_empty()
+    }
 }
 
 pub(crate) struct Router {
@@ -224,8 +244,12 @@ impl Router {
             Target::AnyNode => return select_any(&state.peers),
             Target::Key(_) | Target::Shard(_) => state.map.find_shard(target)?,
         };
+        let select_forwarder = || match rotate(&state.list_forwarders(target), attempt_index).next() {
+            Some(connection) => Some(Route { connection: connection.clone(), leader_id: None }),
+            None => select_any(&state.peers),
+        };
         if matches!(target, Target::Key(key) if is_owner_hidden(&shard.start_key, key)) {
-            return select_any(&state.peers);
+            return select_forwarder();
         }
         let select_direct = |(leader_id, peer): (u32, &Arc<Peer>)| {
             let connection = peer.get_connection()?;
@@ -249,7 +273,7 @@ impl Router {
         if !self.allows_forwarding || !candidates.iter().all(|(_, peer)| is_cut_off(peer)) {
             return None;
         }
-        let route = select_any(&state.peers)?;
+        let route = select_forwarder()?;
         drop(state);
         self.probe_target(target, FORWARDED_PROBE_INTERVAL);
         Some(route)
@@ -262,9 +286,17 @@ impl Router {
             return Some(format!("{} stopped responding", peer.address));
         }
         self.start_probe(peer, 2 * PROBE_INTERVAL);
-        let presumed_leader_id = route.leader_id?;
+        if matches!(target, Target::AnyNode | Target::Seed) {
+            return None;
+        }
         self.probe_target(target, 2 * PROBE_INTERVAL);
-        let leader_id = self.state.read().map.find_shard(target)?.leader_id;
+        let state = self.state.read();
+        let Some(presumed_leader_id) = route.leader_id else {
+            return state
+                .has_better_forwarder(target, peer)
+                .then(|| format!("{} knows no leader to forward the call to", peer.address));
+        };
+        let leader_id = state.map.find_shard(target)?.leader_id;
         (leader_id != 0 && leader_id != presumed_leader_id)
             .then(|| format!("{} lost the leadership before it replied", peer.address))
     }

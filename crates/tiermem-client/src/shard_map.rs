@@ -36,9 +36,11 @@ pub(crate) enum Target<'a> {
 }
 
 #[derive(Clone)]
-struct LeaderReport {
-    reporter: Arc<str>,
-    leader_id: u32,
+pub(crate) struct LeaderReport {
+    /// The address of the peer.
+    pub reporter: Arc<str>,
+    /// 0 if it knows no leader.
+    pub leader_id: u32,
     time: Instant,
 }
 
@@ -195,6 +197,11 @@ impl ShardMap {
 
     pub fn find_shard(&self, target: Target<'_>) -> Option<&routing::Shard> {
         self.find_index(target).map(|index| &self.shards[index].route)
+    }
+
+    /// The latest report of each peer about the leader of `target`.
+    pub fn list_reports(&self, target: Target<'_>) -> &[LeaderReport] {
+        self.find_index(target).map_or(&[], |index| &self.shards[index].reports)
     }
 
     fn find_index(&self, target: Target<'_>) -> Option<usize> {

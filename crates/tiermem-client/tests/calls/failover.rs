@@ -92,6 +92,29 @@ async fn unreachable_advertised_endpoints_are_bypassed_except_by_nodes() {
 }
 
 #[tokio::test]
+async fn forwarded_call_leaves_an_isolated_node() {
+    for isolated_node_id in [1, 2] {
+        let cluster = MockCluster::start([]).await;
+        cluster.elect(3);
+        cluster.proxies[2].kill();
+        let client = cluster.connect();
+        commit_value(&client).await.unwrap();
+        cluster.state.lock().isolated_node_id = isolated_node_id;
+        let result = commit_value(&client).await;
+        assert_eq!(result.map(|result| result.version), Ok(2), "node {isolated_node_id}");
+    }
+}
+
+#[tokio::test]
+async fn slow_call_at_a_healthy_forwarder_is_sent_once() {
+    let cluster = MockCluster::start([Fault::Delay(Duration::from_millis(1500))]).await;
+    cluster.elect(3);
+    cluster.proxies[2].kill();
+    commit_value(&cluster.connect()).await.unwrap();
+    assert_eq!(cluster.state.lock().calls, [false]);
+}
+
+#[tokio::test]
 async fn unreachable_cluster_is_unavailable_and_named() {
     let cluster = MockCluster::start([]).await;
     cluster.proxies[0].kill();

@@ -42,6 +42,8 @@ pub struct State {
     pub ignores_probes: bool,
     /// This node belongs to no cluster.
     pub empty_node_id: u32,
+    /// This node reaches no other: it reports no leader, and never answers a forwarded commit.
+    pub isolated_node_id: u32,
     /// This node has an unconfirmed time, which is far ahead.
     pub unconfirmed_node_id: u32,
     /// How far the time of each of the nodes 1, 2 and 3 has advanced. `verify_time` yields the greatest value.
@@ -121,6 +123,10 @@ struct MockNode {
 }
 
 impl MockNode {
+    fn is_isolated(&self) -> bool {
+        self.cluster.state.lock().isolated_node_id == self.node_id
+    }
+
     /// A request that is not direct is served as if it had been forwarded.
     fn admit<T>(&self, request: &Request<T>) -> Result<Option<Fault>, Status> {
         let is_direct = request.metadata().contains_key(DIRECT_METADATA_KEY);
@@ -224,6 +230,7 @@ impl Memory for MockNode {
             endpoint: proxy.endpoint.clone(),
         });
         let (replica_ids, leader_id) = (vec![1, 2, 3], self.cluster.state.lock().leader_id);
+        let leader_id = if self.is_isolated() { 0 } else { leader_id };
         let shards =
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
         let nodes = nodes.collect();
@@ -262,6 +269,9 @@ impl Memory for MockNode {
     }
 
     async fn commit(&self, request: Request<CommitRequest>) -> Reply<CommitResponse> {
+        if self.is_isolated() && !request.metadata().contains_key(DIRECT_METADATA_KEY) {
+            return std::future::pending().await;
+        }
         let fault = self.admit(&request)?;
         self.apply(request.into_inner(), fault).await
     }
