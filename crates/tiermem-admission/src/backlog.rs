@@ -1,8 +1,9 @@
 //! Finds the tenants whose small calls exceed what the node serves without queueing.
 //!
 //! The criterion is the demand of a tenant, not its rate: a throttled client sends only as fast as it is
-//! served, but its demand stays high. A stall also raises the demand of an innocent tenant, so each
-//! backlogged tenant keeps the rate that it had before its backlog.
+//! served, but its demand stays high. A stall raises the demand of every tenant. One whose mean demand
+//! is low and far below that of another is therefore not backlogged, and each backlogged tenant keeps
+//! the rate that it had before its backlog.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,8 @@ const RATE_TIME_CONSTANT: Duration = Duration::from_secs(2);
 const RATE_DECAY_TIME_CONSTANT: Duration = Duration::from_secs(10);
 /// The time constant of the current rate of a tenant.
 const CURRENT_RATE_TIME_CONSTANT: Duration = Duration::from_millis(250);
+/// The time constant of the mean demand of a tenant.
+const DEMAND_TIME_CONSTANT: Duration = Duration::from_secs(2);
 /// The guaranteed rate over the earlier rate. The surplus drains the backlog of a stall.
 const GUARANTEE_FACTOR: f64 = 1.5;
 /// The cost each second that the backlogged tenants of a node always get together.
@@ -37,6 +40,9 @@ struct Tenant {
     /// The mean cost each second outside of backlogs.
     rate: f64,
     current_rate: f64,
+    /// The cost of its running and waiting calls at its latest arrival.
+    demand: u64,
+    mean_demand: f64,
 }
 
 /// The tenants that have recently sent small calls.
@@ -44,6 +50,8 @@ struct Tenant {
 pub(crate) struct Backlogs {
     tenants: BTreeMap<FlowId, Tenant>,
     update_time: Option<Instant>,
+    /// A tenant with a lower mean demand is not backlogged.
+    min_mean_demand: f64,
 }
 
 impl Backlogs {
@@ -62,11 +70,16 @@ impl Backlogs {
             recent_cost: 0,
             rate: 0.0,
             current_rate: 0.0,
+            demand: 0,
+            mean_demand: 0.0,
         };
         let tenant = self.tenants.entry(flow).or_insert(new_tenant);
         let was_backlogged = tenant.backlog_time.is_some();
         (tenant.call_time, tenant.recent_cost) = (now, tenant.recent_cost + cost);
-        if used_cost + queued_cost >= BACKLOG_COST || was_backlogged && queued_cost > 0 {
+        tenant.demand = used_cost + queued_cost;
+        if tenant.mean_demand >= self.min_mean_demand
+            && (tenant.demand >= BACKLOG_COST || was_backlogged && queued_cost > 0)
+        {
             tenant.backlog_time = Some(now);
         }
         let elapsed = now - *self.update_time.get_or_insert(now);
@@ -111,8 +124,12 @@ impl Backlogs {
                 Some(_) => update_mean(tenant.rate, 0, RATE_DECAY_TIME_CONSTANT),
                 None => update_mean(tenant.rate, recent_cost, RATE_TIME_CONSTANT),
             };
+            let weight = elapsed.div_duration_f64(DEMAND_TIME_CONSTANT + elapsed);
+            tenant.mean_demand += (tenant.demand as f64 - tenant.mean_demand) * weight;
             tenant.backlog_time.take_if(|time| now >= *time + BACKLOG_TIMEOUT);
             now < tenant.call_time + ACTIVITY_TIMEOUT
         });
+        let max_demand = self.tenants.values().map(|tenant| tenant.mean_demand).fold(0.0, f64::max);
+        self.min_mean_demand = (max_demand / 2.0).min(BACKLOG_COST as f64);
     }
 }

@@ -132,6 +132,32 @@ async fn slowdown_does_not_take_the_earlier_rate_from_the_largest_tenant() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stalls_do_not_throttle_a_light_tenant_beside_an_overload() {
+    let (server, mut calls) = (Server::new(), JoinSet::new());
+    let mut _clients = None;
+    for time_ms in 0..20_000 {
+        if time_ms == 5000 {
+            _clients = Some(
+                server.spawn_loops(1000, |server, _| async move { _ = server.serve_call("busy").await }),
+            );
+        }
+        // Beside the overload, calls take 8 ms, and stall for 80 ms in every 2 s.
+        let duration_ms = if time_ms < 5000 { 2 } else { 80u32.saturating_sub(time_ms % 2000).max(8) };
+        let admission = server.admission.clone();
+        calls.spawn(async move {
+            let (start_time, flow) = (Instant::now(), FlowId::of_tenant("quiet"));
+            let permit = admission.admit(Resource::Calls, flow, 1).await;
+            let delay = start_time.elapsed();
+            sleep(duration_ms * MILLISECOND).await;
+            permit.into_iter().for_each(|permit| permit.finish_call(CallKind::Commit));
+            delay
+        });
+        sleep(MILLISECOND).await;
+    }
+    assert_eq!(calls.join_all().await.into_iter().max(), Some(Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
 async fn rejections_have_their_reason_and_leak_nothing() {
     let (admission, flow) = (Admission::default(), FlowId::NODE);
     let admit = async |call_timeout: Option<Duration>, cost| {
