@@ -39,10 +39,11 @@ impl StepThrottle {
     }
 }
 
-impl<W> Default for Controller<W> {
-    fn default() -> Self {
+impl<W> Controller<W> {
+    pub fn new(memory_budget_bytes: u64) -> Self {
         Self {
-            queues: Resource::ALL.map(|resource| Queue::new(resource.get_limits())),
+            queues: Resource::ALL
+                .map(|resource| Queue::new(resource.scale_limits(memory_budget_bytes))),
             step_throttles: [
                 StepThrottle::new(Resource::Bulk, BULK_STEP_BYTES),
                 StepThrottle::new(Resource::SearchSteps, SEARCH_STEP_COST),
@@ -56,9 +57,7 @@ impl<W> Default for Controller<W> {
             backlogs: Backlogs::default(),
         }
     }
-}
 
-impl<W> Controller<W> {
     /// The queue of `resource`, with the limits that apply at `now`.
     pub fn get_queue(&mut self, resource: Resource, now: Instant) -> &mut Queue<W> {
         let queue = &mut self.queues[resource as usize];

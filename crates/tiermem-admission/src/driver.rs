@@ -24,7 +24,7 @@ const MAX_HOLD_DURATION: Duration = Duration::from_millis(250);
 const MAX_BUFFERING_DELAY: Duration = Duration::from_millis(50);
 
 /// The admission control of one node. Clones share it.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Admission(Arc<Mutex<Controller<oneshot::Sender<Permit>>>>);
 
 /// A part of a resource, which is released when the permit is dropped.
@@ -48,7 +48,18 @@ struct QueuedRequest<'a> {
     expiry_reason: Option<RejectionReason>,
 }
 
+impl Default for Admission {
+    fn default() -> Self {
+        Self::new(None)
+    }
+}
+
 impl Admission {
+    /// `memory_budget_bytes` is the memory that admitted work may take, if that is limited.
+    pub fn new(memory_budget_bytes: Option<u64>) -> Self {
+        Self(Arc::new(Mutex::new(Controller::new(memory_budget_bytes.unwrap_or(u64::MAX)))))
+    }
+
     /// Admits a new call. It waits until the deadline of the call, or for the delay limit of `resource`.
     ///
     /// A call with a short deadline is kept until then, even if it will probably not be served: a

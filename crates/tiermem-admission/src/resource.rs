@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, MAX_READ_PLAN_BYTES};
+use tiermem_proto::limits::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, MAX_READ_PLAN_BYTES};
 
 use crate::queue::Limits;
 
@@ -15,6 +15,11 @@ pub const SMALL_CALL_BYTES: u64 = 256 << 10;
 pub const BULK_STEP_BYTES: u64 = MAX_PAYLOAD_BYTES as u64;
 /// The cost of one computation of a search. It is above 1, so that a throttle can allow a part of a thread.
 pub const SEARCH_STEP_COST: u64 = 100;
+
+/// The sum of the hard limits and reserves of all memory resources.
+const FULL_BUDGET_BYTES: u64 = 4096 * MIB;
+/// With a lower budget, one message of the largest size would fill a resource.
+const MIN_BUDGET_BYTES: u64 = FULL_BUDGET_BYTES / 4;
 
 /// The slots of [`Resource::Calls`] or [`Resource::Forwards`] for a call that moves `bytes`.
 pub fn compute_call_cost(bytes: u64) -> u64 {
@@ -136,6 +141,32 @@ impl Resource {
         }
     }
 
+    /// As [`Self::get_limits`], but the memory of clients shrinks in proportion to `budget_bytes`.
+    pub(crate) fn scale_limits(self, budget_bytes: u64) -> Limits {
+        let limits = self.get_limits();
+        let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, FULL_BUDGET_BYTES);
+        let scale = |bytes: u64| bytes * (budget_bytes / MIB) / (FULL_BUDGET_BYTES / MIB);
+        let scaled = Limits {
+            capacity: scale(limits.capacity),
+            min_share: scale(limits.min_share),
+            hard_limit: scale(limits.hard_limit),
+            ..limits
+        };
+        match self {
+            Self::CallMemory => {
+                Limits { hard_limit: scaled.capacity + MAX_READ_PLAN_BYTES, ..scaled }
+            }
+            // The last message below the hard limit must not use up the reserve.
+            Self::RequestMemory | Self::MetadataMemory | Self::ResponseMemory => {
+                let message_bytes = MAX_MESSAGE_BYTES as u64;
+                Limits { reserve: message_bytes + scale(limits.reserve - message_bytes), ..scaled }
+            }
+            Self::StreamBuffers | Self::StalledMemory | Self::SearchMemory => scaled,
+            _ => limits,
+        }
+    }
+
+    /// The limits on a node with enough memory.
     pub(crate) fn get_limits(self) -> Limits {
         match self {
             // The capacity is several times the concurrency at which a node reaches its peak rate.

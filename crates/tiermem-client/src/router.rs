@@ -84,7 +84,9 @@ impl RouterState {
         let may_know_leader = match reports.find(|report| report.reporter == forwarder.address) {
             Some(report) => report.leader_id != 0,
             // The report of a replica expires while its probe waits behind a large transfer.
-            None => self.iterate_replicas(target).any(|(_, peer)| peer.address == forwarder.address),
+            None => {
+                self.iterate_replicas(target).any(|(_, peer)| peer.address == forwarder.address)
+            }
         };
         !may_know_leader && !self.list_forwarders(target).is_empty()
     }
@@ -244,7 +246,8 @@ impl Router {
             Target::AnyNode => return select_any(&state.peers),
             Target::Key(_) | Target::Shard(_) => state.map.find_shard(target)?,
         };
-        let select_forwarder = || match rotate(&state.list_forwarders(target), attempt_index).next() {
+        let select_forwarder = || match rotate(&state.list_forwarders(target), attempt_index).next()
+        {
             Some(connection) => Some(Route { connection: connection.clone(), leader_id: None }),
             None => select_any(&state.peers),
         };

@@ -60,9 +60,10 @@ impl PayloadStore {
         replicas: Arc<ReplicaHost>,
         dram: Arc<DramTier>,
         segments: Arc<SegmentStore>,
+        admission: Admission,
     ) -> Arc<Self> {
         let member = replicas.member.clone();
-        let (archive, admission) = (member.environment.archive.clone(), Admission::default());
+        let archive = member.environment.archive.clone();
         let owner = member.clone();
         let get_expected_archive = move || {
             let map = owner.get_map();

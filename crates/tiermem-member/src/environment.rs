@@ -67,4 +67,6 @@ pub struct NodeOptions {
     pub stored_addresses: Vec<String>,
     /// The configuration file.
     pub config: Config,
+    /// The memory for calls and streams in progress; `None` if it is not limited.
+    pub memory_budget_bytes: Option<u64>,
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tiermem_admission::Admission;
 use tiermem_backup::BackupService;
 use tiermem_holder::PayloadStore;
 use tiermem_member::{ClusterRecord, Environment, Member, NodeOptions};
@@ -57,9 +58,10 @@ impl Node {
         segments.scheduler().apply_config(&config.scheduler);
         let dram = DramTier::new(config.dram.capacity.as_u64());
         let dram = Arc::new(dram.with_probation(config.damping.dram_probation));
+        let admission = Admission::new(options.memory_budget_bytes);
         let member = Member::new(options, environment, record, segments.clone())?;
         let replicas = ReplicaHost::new(member.clone(), dram.clone(), segments.clone());
-        let store = PayloadStore::new(replicas.clone(), dram, segments);
+        let store = PayloadStore::new(replicas.clone(), dram, segments, admission);
         let migrator = Migrator::new(store.clone());
         Ok(Arc::new(Self {
             member,

@@ -42,6 +42,8 @@ pub struct ServerOptions {
     pub archive_addresses: Vec<SocketAddr>,
     /// The configuration. `archive.url` must be set.
     pub config: Config,
+    /// The memory for calls and streams in progress; `None` if it is not limited.
+    pub memory_budget_bytes: Option<u64>,
     /// They turn on TLS and token checks. A `listen_address` beyond loopback requires them.
     pub credentials: Option<Credentials>,
 }
@@ -87,6 +89,7 @@ impl ServerOptions {
             stored_addresses: Vec::new(),
             seed_addresses: seed_addresses.collect::<Result<_, _>>()?,
             config: self.config.clone(),
+            memory_budget_bytes: self.memory_budget_bytes,
         })
     }
 

@@ -56,6 +56,7 @@ impl TestNode {
             moved_from: None,
             archive_addresses: vec![archive_address],
             config: Default::default(),
+            memory_budget_bytes: None,
             credentials: None,
         };
         options.config.archive.url = Some("s3://tiermem".into());

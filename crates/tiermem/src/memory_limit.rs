@@ -1,4 +1,4 @@
-//! Fits `dram.capacity` to the memory that a node may use.
+//! Divides the memory that a node may use between the DRAM tier and the admission control.
 
 use std::path::Path;
 
@@ -40,7 +40,8 @@ fn has_dram_capacity(config_path: &Path) -> Result<bool> {
 }
 
 /// Derives `dram.capacity` unless the file at `config_path` sets it, and refuses an impossible one.
-pub fn fit_dram_capacity(config: &mut Config, config_path: Option<&Path>) -> Result<()> {
+/// Returns the bytes that remain for calls and streams in progress.
+pub fn divide_memory(config: &mut Config, config_path: Option<&Path>) -> Result<u64> {
     let capacity = &mut config.dram.capacity;
     let (limit_bytes, description) = match MemoryLimit::detect()? {
         MemoryLimit::Machine(size) => (size, "the memory of the machine"),
@@ -61,5 +62,5 @@ pub fn fit_dram_capacity(config: &mut Config, config_path: Option<&Path>) -> Res
     if limit_bytes - capacity.as_u64() < MIN_RESERVE_BYTES {
         tracing::warn!(%capacity, %limit, "{description} leaves under 1 GiB beside dram.capacity");
     }
-    Ok(())
+    Ok((limit_bytes - capacity.as_u64()).saturating_sub(MIN_RESERVE_BYTES))
 }

@@ -15,7 +15,7 @@ use tiermem_server::{NodeServer, ServerOptions, Workers};
 
 use crate::connection::DEFAULT_NODE_ADDRESS;
 use crate::logging::{FORMAT_VARIABLE, LogFormat};
-use crate::memory_limit::fit_dram_capacity;
+use crate::memory_limit::divide_memory;
 use crate::output::print_line;
 use crate::signal::listen_for_signals;
 
@@ -111,7 +111,7 @@ impl NodeArguments {
     /// Runs the node until SIGINT or SIGTERM.
     pub async fn run(self) -> Result<()> {
         let (mut config, credentials) = self.server.prepare_process(self.listen)?;
-        fit_dram_capacity(&mut config, self.server.config.as_deref())?;
+        let memory_budget_bytes = divide_memory(&mut config, self.server.config.as_deref())?;
         let has_bundled_key = credentials.as_ref().is_some_and(|credentials| {
             let (_, secret) = credentials.derive_archive_keys();
             std::env::var("AWS_SECRET_ACCESS_KEY").is_ok_and(|key| key.trim() == secret.expose())
@@ -131,6 +131,7 @@ impl NodeArguments {
             seed_endpoints: self.join,
             moved_from: self.moved_from,
             config,
+            memory_budget_bytes: Some(memory_budget_bytes),
             archive_addresses,
             credentials,
         };

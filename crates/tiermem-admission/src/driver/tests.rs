@@ -137,12 +137,14 @@ async fn stalls_do_not_throttle_a_light_tenant_beside_an_overload() {
     let mut _clients = None;
     for time_ms in 0..20_000 {
         if time_ms == 5000 {
-            _clients = Some(
-                server.spawn_loops(1000, |server, _| async move { _ = server.serve_call("busy").await }),
-            );
+            _clients =
+                Some(server.spawn_loops(1000, |server, _| async move {
+                    _ = server.serve_call("busy").await
+                }));
         }
         // Beside the overload, calls take 8 ms, and stall for 80 ms in every 2 s.
-        let duration_ms = if time_ms < 5000 { 2 } else { 80u32.saturating_sub(time_ms % 2000).max(8) };
+        let duration_ms =
+            if time_ms < 5000 { 2 } else { 80u32.saturating_sub(time_ms % 2000).max(8) };
         let admission = server.admission.clone();
         calls.spawn(async move {
             let (start_time, flow) = (Instant::now(), FlowId::of_tenant("quiet"));
@@ -225,4 +227,36 @@ async fn small_messages_pass_the_hard_limit_within_the_reserve() {
     assert_eq!(Vec::from_iter((0..100).flat_map(|_| admit(MIB))).len(), 16);
     let _permit = admission.force_admit(resource, FlowId::NODE, 200 * MIB);
     assert!(admit(MIB).is_err());
+}
+
+#[test]
+fn memory_of_all_clients_follows_the_budget() {
+    use Resource::*;
+    const MIB: u64 = 1 << 20;
+    for (budget_mib, expected_mib) in
+        [(0, 1280), (1024, 1280), (2048, 2112), (4096, 3776), (1 << 20, 3776)]
+    {
+        let (admission, mut permits) = (Admission::new(Some(budget_mib * MIB)), Vec::new());
+        for resource in
+            [RequestMemory, MetadataMemory, CallMemory, StreamBuffers, SearchMemory, ResponseMemory]
+        {
+            let flows = (0..1000).map(|index| FlowId::of_tenant(&index.to_string()));
+            permits.extend(flows.flat_map(|flow| admission.admit_now(resource, flow, MIB)));
+        }
+        assert_eq!(permits.len(), expected_mib, "budget_mib={budget_mib}");
+    }
+}
+
+#[test]
+fn smallest_budget_admits_the_largest_calls_and_small_ones_beside_them() {
+    use tiermem_proto::limits::{MAX_MESSAGE_BYTES, MAX_READ_PLAN_BYTES};
+    let admission = Admission::new(Some(0));
+    let mut read = admission.admit_now(Resource::CallMemory, FlowId::NODE, 1).unwrap();
+    assert_eq!(read.try_grow(MAX_READ_PLAN_BYTES + (64 << 20)), Ok(()));
+    let admit = |tenant, bytes| {
+        admission.admit_now(Resource::RequestMemory, FlowId::of_tenant(tenant), bytes)
+    };
+    let messages = ["a", "b", "c", "d"].map(|tenant| admit(tenant, MAX_MESSAGE_BYTES as u64));
+    assert_eq!(messages.each_ref().map(Result::is_ok), [true, true, true, false]);
+    assert!(admit("light", 1 << 20).is_ok());
 }

@@ -275,6 +275,7 @@ impl Cluster {
             boot: boot.id,
             stored_addresses: self.list_stored_addresses(),
             seed_addresses: self.list_seed_addresses(),
+            memory_budget_bytes: None,
             config: self.configs.lock().get(&index).unwrap_or(&self.options.config).clone(),
         };
         let (cluster, weak_boot) = (Arc::downgrade(self), Arc::downgrade(&boot));
