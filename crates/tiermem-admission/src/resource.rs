@@ -74,11 +74,13 @@ pub enum Resource {
     /// The bytes of the other resources that streams may keep on a saturated node while they wait for
     /// their clients.
     StalledMemory,
+    /// The suspended connection of each tenant that resumes next.
+    Resumptions,
 }
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -99,6 +101,7 @@ impl Resource {
         Self::BackgroundArchiveRequests,
         Self::ResponseMemory,
         Self::StalledMemory,
+        Self::Resumptions,
     ];
 
     /// The value of the label `resource` in the metrics.
@@ -124,6 +127,7 @@ impl Resource {
             Self::BackgroundArchiveRequests => "background_archive_requests",
             Self::ResponseMemory => "response_memory",
             Self::StalledMemory => "stalled_memory",
+            Self::Resumptions => "resumptions",
         }
     }
 
@@ -217,6 +221,7 @@ impl Resource {
             Self::SearchSteps => {
                 Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * SEARCH_STEP_COST) }
             }
+            Self::Resumptions => Limits { min_share: 1, hard_limit: u64::MAX, ..Limits::new(1) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

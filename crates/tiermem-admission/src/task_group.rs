@@ -10,8 +10,9 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
-use crate::{UsageAccount, UsageKind};
+use crate::{FlowId, Overload, UsageAccount, UsageKind};
 
 /// A group stays on the bulk threads for this long after its bulk work. That covers the encoding and the
 /// transfer of the result.
@@ -33,6 +34,7 @@ struct State {
     /// Relative to `creation_time`.
     bulk_end_time_ns: AtomicU64,
     billing: Mutex<Billing>,
+    overload_sender: Mutex<Option<oneshot::Sender<Overload>>>,
 }
 
 #[derive(Debug, Default)]
@@ -40,7 +42,8 @@ struct Billing {
     /// That of the tenant of the latest call.
     account: UsageAccount,
     /// Before the first call, `account` only collects the usage for the tenant of that call.
-    has_tenant: bool,
+    flow: Option<FlowId>,
+    has_several_tenants: bool,
 }
 
 /// Keeps a group on the bulk threads.
@@ -49,9 +52,15 @@ pub struct BulkGuard(TaskGroup);
 
 impl Default for TaskGroup {
     fn default() -> Self {
-        let (bulk_guard_count, bulk_end_time_ns, billing) = Default::default();
+        let (bulk_guard_count, bulk_end_time_ns, billing, overload_sender) = Default::default();
         let creation_time = Instant::now();
-        Self(Arc::new(State { creation_time, bulk_guard_count, bulk_end_time_ns, billing }))
+        Self(Arc::new(State {
+            creation_time,
+            bulk_guard_count,
+            bulk_end_time_ns,
+            billing,
+            overload_sender,
+        }))
     }
 }
 
@@ -71,6 +80,14 @@ impl TaskGroup {
     pub fn begin_bulk_work(&self) -> BulkGuard {
         self.0.bulk_guard_count.fetch_add(1, Relaxed);
         BulkGuard(self.clone())
+    }
+
+    /// Waits until a call of the group is queued for an overloaded tenant. It never returns for a group
+    /// that has served several tenants, such as the connection of a proxy. Only one task may call it.
+    pub async fn wait_for_overload(&self) -> Overload {
+        let (sender, receiver) = oneshot::channel();
+        *self.0.overload_sender.lock() = Some(sender);
+        receiver.await.expect("no other task replaces overload_sender")
     }
 
     /// Runs one `poll` of a task, which has begun at `start_time`. `can_move` is false on the bulk
@@ -121,18 +138,57 @@ pub fn poll_bulk_thread(context: &mut Context<'_>) -> Poll<()> {
     Poll::Pending
 }
 
-/// Charges the group of the running task to `account` from now on.
-pub fn select_usage_account(account: UsageAccount) {
+/// Charges the group of the running task to the `account` of `tenant` from now on.
+pub fn select_usage_account(tenant: &str, account: UsageAccount) {
+    let flow = FlowId::of_tenant(tenant);
     let _ = CURRENT.try_with(|(group, _)| {
         let mut billing = group.0.billing.lock();
-        if !billing.has_tenant {
+        if billing.flow.is_none() {
             account.add_account(&billing.account);
         }
-        *billing = Billing { account, has_tenant: true };
+        billing.has_several_tenants |=
+            billing.flow.replace(flow).is_some_and(|previous| previous != flow);
+        billing.account = account;
     });
 }
 
 /// Charges `amount` of `kind` to the tenant of the running task, if it has one.
 pub fn record_usage(kind: UsageKind, amount: u64) {
     let _ = CURRENT.try_with(|(group, _)| group.add_usage(kind, amount));
+}
+
+/// Ends [`TaskGroup::wait_for_overload`] of the group of the running task.
+pub(crate) fn report_overload(overload: Overload) {
+    let _ = CURRENT.try_with(|(group, _)| {
+        if !group.0.billing.lock().has_several_tenants
+            && let Some(sender) = group.0.overload_sender.lock().take()
+        {
+            let _ = sender.send(overload);
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_is_reported_only_to_a_group_of_one_tenant() {
+        for (tenants, expected) in [(["a", "a", "a"], true), (["b", "a", "a"], false)] {
+            let (group, mut context) =
+                (TaskGroup::default(), Context::from_waker(std::task::Waker::noop()));
+            let mut overload = std::pin::pin!(group.wait_for_overload());
+            assert!(overload.as_mut().poll(&mut context).is_pending());
+            group.run_poll(Instant::now(), false, || {
+                tenants
+                    .iter()
+                    .for_each(|tenant| select_usage_account(tenant, UsageAccount::default()));
+                report_overload(Overload {
+                    admission: Default::default(),
+                    flow: FlowId::of_tenant("a"),
+                });
+            });
+            assert_eq!(overload.poll(&mut context).is_ready(), expected, "{tenants:?}");
+        }
+    }
 }
