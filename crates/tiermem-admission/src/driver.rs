@@ -13,9 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::controller::Controller;
 use crate::queue::{Grant, Request};
-use crate::task_group::{
-    BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread, record_usage, report_overload,
-};
+use crate::task_group::{BulkGuard, TaskGroup, record_usage, report_overload};
 use crate::{
     CallKind, FlowId, Overload, QueueStatus, Rejection, RejectionReason, Resource, Stage,
     UsageKind, begin_stage, get_deadline,
@@ -76,7 +74,7 @@ impl Admission {
         let (now, deadline) = (Instant::now(), get_deadline());
         let request = Request::new(flow, cost, deadline);
         let mut queued = match self.admit_or_enqueue(resource, request, true, now) {
-            Ok(permit) if permit.grant.start_time <= now && !resource.needs_bulk_thread(cost) => {
+            Ok(permit) if permit.grant.start_time <= now && !resource.is_large_work(cost) => {
                 return Ok(permit);
             }
             Ok(permit) => return Ok(Box::pin(permit.wait_for_start()).await),
@@ -193,10 +191,6 @@ impl Admission {
         let queue = controller.get_queue(resource, now);
         if let Some(grant) = queue.try_admit(request, now) {
             return Ok(self.create_permit(resource, grant));
-        }
-        // Such a connection costs CPU time even for the calls that are never admitted.
-        if resource == Resource::SearchSteps || queue.is_throttled(request.flow, now) {
-            demote_task_group();
         }
         if resource.has_call_slots() && queue.is_overloaded(request.flow, now) {
             report_overload(Overload { admission: self.clone(), flow: request.flow });
@@ -334,9 +328,8 @@ impl Permit {
             sleep_until(self.grant.start_time).await;
             self.grant.start_time = Instant::now();
         }
-        if self.resource.needs_bulk_thread(self.get_cost()) {
+        if self.resource.is_large_work(self.get_cost()) {
             self._bulk_guard = TaskGroup::get_current().map(|group| group.begin_bulk_work());
-            std::future::poll_fn(poll_bulk_thread).await;
         }
         self
     }

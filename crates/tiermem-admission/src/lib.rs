@@ -11,7 +11,7 @@
 //! | `driver` | Futures and permits, on Tokio time |
 //! | `overload` | When the suspended connections of an overloaded tenant resume |
 //! | `deadline` | The deadline of the current call |
-//! | `task_group` | The tasks of a connection, which leave the request threads during bulk work |
+//! | `task_group` | The tasks of a connection, which are charged to one tenant |
 //! | `usage` | The counters of a tenant, to which its connections are charged |
 //! | `stages` | The stage times of the current call |
 //!
@@ -40,8 +40,6 @@ pub use resource::{
     BULK_STEP_BYTES, Resource, SEARCH_STEP_COST, SMALL_CALL_BYTES, compute_call_cost,
 };
 pub use stages::{Stage, StageTimer, StageTimes, begin_stage};
-pub use task_group::{
-    BulkGuard, TaskGroup, demote_task_group, poll_bulk_thread, record_usage, select_usage_account,
-};
+pub use task_group::{TaskGroup, record_usage, select_usage_account};
 pub use throttle::CallKind;
 pub use usage::{UsageAccount, UsageKind};

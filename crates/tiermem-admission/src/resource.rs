@@ -136,8 +136,8 @@ impl Resource {
         matches!(self, Self::Forwards | Self::Calls)
     }
 
-    /// Whether work that holds `cost` of the resource runs on the bulk threads.
-    pub(crate) fn needs_bulk_thread(self, cost: u64) -> bool {
+    /// Whether work that holds `cost` of the resource sends its large peer calls over a separate connection.
+    pub(crate) fn is_large_work(self, cost: u64) -> bool {
         match self {
             Self::Bulk => cost > SMALL_CALL_BYTES,
             Self::ArchiveReads | Self::SearchMemory => cost >= BULK_STEP_BYTES,

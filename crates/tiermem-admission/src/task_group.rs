@@ -1,38 +1,27 @@
-//! The tasks of one connection, which move to the bulk threads together and are charged to one tenant.
-//!
-//! They share the lock of their HTTP/2 state. A task on a request thread would block that thread while a
-//! preempted task of the same connection holds the lock, so a group is never split on purpose.
+//! The tasks of one client connection, which are charged to one tenant.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{FlowId, Overload, UsageAccount, UsageKind};
 
-/// A group stays on the bulk threads for this long after its bulk work. That covers the encoding and the
-/// transfer of the result.
-const BULK_LINGER_DURATION: Duration = Duration::from_millis(100);
-
 tokio::task_local! {
-    /// The group of the running task, and whether that task would change its thread for bulk work.
-    static CURRENT: (TaskGroup, bool);
+    /// The group of the running task.
+    static CURRENT: TaskGroup;
 }
 
 /// Clones refer to the same group. The simulation has no groups.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct TaskGroup(Arc<State>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct State {
-    creation_time: Instant,
     bulk_guard_count: AtomicUsize,
-    /// Relative to `creation_time`.
-    bulk_end_time_ns: AtomicU64,
     billing: Mutex<Billing>,
     overload_sender: Mutex<Option<oneshot::Sender<Overload>>>,
 }
@@ -46,38 +35,21 @@ struct Billing {
     has_several_tenants: bool,
 }
 
-/// Keeps a group on the bulk threads.
-#[derive(Debug)]
-pub struct BulkGuard(TaskGroup);
-
-impl Default for TaskGroup {
-    fn default() -> Self {
-        let (bulk_guard_count, bulk_end_time_ns, billing, overload_sender) = Default::default();
-        let creation_time = Instant::now();
-        Self(Arc::new(State {
-            creation_time,
-            bulk_guard_count,
-            bulk_end_time_ns,
-            billing,
-            overload_sender,
-        }))
-    }
-}
+/// Marks a group as one with bulk work.
+pub(crate) struct BulkGuard(TaskGroup);
 
 impl TaskGroup {
     /// The group of the running task, if it has one.
     pub fn get_current() -> Option<Self> {
-        CURRENT.try_with(|(group, _)| group.clone()).ok()
+        CURRENT.try_with(Self::clone).ok()
     }
 
-    /// Whether the tasks belong on the bulk threads at `now`.
-    pub fn is_bulk(&self, now: Instant) -> bool {
+    /// Whether a large step of bulk work of the group is running.
+    pub fn has_bulk_work(&self) -> bool {
         self.0.bulk_guard_count.load(Relaxed) > 0
-            || self.convert_time(now) < self.0.bulk_end_time_ns.load(Relaxed)
     }
 
-    /// Moves each task to the bulk threads before its next poll.
-    pub fn begin_bulk_work(&self) -> BulkGuard {
+    pub(crate) fn begin_bulk_work(&self) -> BulkGuard {
         self.0.bulk_guard_count.fetch_add(1, Relaxed);
         BulkGuard(self.clone())
     }
@@ -90,10 +62,10 @@ impl TaskGroup {
         receiver.await.expect("no other task replaces overload_sender")
     }
 
-    /// Runs one `poll` of a task, which has begun at `start_time`. `can_move` is false on the bulk
-    /// threads, and in a process that has none.
-    pub fn run_poll<T>(&self, start_time: Instant, can_move: bool, poll: impl FnOnce() -> T) -> T {
-        let output = CURRENT.sync_scope((self.clone(), can_move), poll);
+    /// Runs one `poll` of a task, and charges its duration.
+    pub fn run_poll<T>(&self, poll: impl FnOnce() -> T) -> T {
+        let start_time = Instant::now();
+        let output = CURRENT.sync_scope(self.clone(), poll);
         self.add_usage(UsageKind::CpuNanoseconds, start_time.elapsed().as_nanos() as u64);
         output
     }
@@ -101,47 +73,18 @@ impl TaskGroup {
     fn add_usage(&self, kind: UsageKind, amount: u64) {
         self.0.billing.lock().account.add_usage(kind, amount);
     }
-
-    fn extend_bulk_period(&self) {
-        let end_time_ns = self.convert_time(Instant::now() + BULK_LINGER_DURATION);
-        self.0.bulk_end_time_ns.store(end_time_ns, Relaxed);
-    }
-
-    fn convert_time(&self, time: Instant) -> u64 {
-        (time - self.0.creation_time).as_nanos() as u64
-    }
 }
 
 impl Drop for BulkGuard {
     fn drop(&mut self) {
-        self.0.extend_bulk_period();
         self.0.0.bulk_guard_count.fetch_sub(1, Relaxed);
     }
-}
-
-/// Sends the group of the running task to the bulk threads for a short time, from its next polls on.
-/// Returns whether the running task has yet to move.
-pub fn demote_task_group() -> bool {
-    let demote = |(group, can_move): &(TaskGroup, bool)| {
-        group.extend_bulk_period();
-        *can_move
-    };
-    CURRENT.try_with(demote).unwrap_or(false)
-}
-
-/// As [`demote_task_group`], and is ready once the running task has moved.
-pub fn poll_bulk_thread(context: &mut Context<'_>) -> Poll<()> {
-    if !demote_task_group() {
-        return Poll::Ready(());
-    }
-    context.waker().wake_by_ref();
-    Poll::Pending
 }
 
 /// Charges the group of the running task to the `account` of `tenant` from now on.
 pub fn select_usage_account(tenant: &str, account: UsageAccount) {
     let flow = FlowId::of_tenant(tenant);
-    let _ = CURRENT.try_with(|(group, _)| {
+    let _ = CURRENT.try_with(|group| {
         let mut billing = group.0.billing.lock();
         if billing.flow.is_none() {
             account.add_account(&billing.account);
@@ -154,12 +97,12 @@ pub fn select_usage_account(tenant: &str, account: UsageAccount) {
 
 /// Charges `amount` of `kind` to the tenant of the running task, if it has one.
 pub fn record_usage(kind: UsageKind, amount: u64) {
-    let _ = CURRENT.try_with(|(group, _)| group.add_usage(kind, amount));
+    let _ = CURRENT.try_with(|group| group.add_usage(kind, amount));
 }
 
 /// Ends [`TaskGroup::wait_for_overload`] of the group of the running task.
 pub(crate) fn report_overload(overload: Overload) {
-    let _ = CURRENT.try_with(|(group, _)| {
+    let _ = CURRENT.try_with(|group| {
         if !group.0.billing.lock().has_several_tenants
             && let Some(sender) = group.0.overload_sender.lock().take()
         {
@@ -170,6 +113,8 @@ pub(crate) fn report_overload(overload: Overload) {
 
 #[cfg(test)]
 mod tests {
+    use std::task::Context;
+
     use super::*;
 
     #[test]
@@ -179,7 +124,7 @@ mod tests {
                 (TaskGroup::default(), Context::from_waker(std::task::Waker::noop()));
             let mut overload = std::pin::pin!(group.wait_for_overload());
             assert!(overload.as_mut().poll(&mut context).is_pending());
-            group.run_poll(Instant::now(), false, || {
+            group.run_poll(|| {
                 tenants
                     .iter()
                     .for_each(|tenant| select_usage_account(tenant, UsageAccount::default()));

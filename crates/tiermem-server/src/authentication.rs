@@ -116,7 +116,6 @@ impl AcceptedCall {
         let Self { guard, accounting, .. } = self;
         if let Some((method, account)) = accounting {
             let mut charged_body = ResponseBody::new(body, account);
-            charged_body.is_single_response = method != DataMethod::Pipeline;
             // The other writes have empty responses, which are never refused.
             if matches!(method, DataMethod::Read | DataMethod::Other) {
                 charged_body.allow_refusal();

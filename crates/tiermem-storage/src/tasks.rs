@@ -79,21 +79,12 @@ impl Tasks {
         }
     }
 
-    /// As [`Self::spawn`], for a task of `group`.
-    pub fn spawn_in_group(
-        &self,
-        group: Option<TaskGroup>,
-        future: impl Future<Output = ()> + Send + 'static,
-    ) {
-        match self.runtimes.as_ref().zip(group) {
+    /// As [`Self::spawn`], for work that serves only the connection of the running task.
+    pub fn spawn_subtask(&self, future: impl Future<Output = ()> + Send + 'static) {
+        match self.runtimes.as_ref().zip(TaskGroup::get_current()) {
             Some((runtimes, group)) => runtimes.foreground.spawn_in_group(group, self.bind(future)),
             None => self.spawn(future),
         }
-    }
-
-    /// As [`Self::spawn`], for work that serves only the connection of the running task.
-    pub fn spawn_subtask(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.spawn_in_group(TaskGroup::get_current(), future);
     }
 
     /// As [`Self::spawn`], for work that no client waits for. On a foreground worker, each of its
@@ -115,7 +106,7 @@ impl Tasks {
             return Ok(work());
         };
         let group = TaskGroup::get_current().unwrap_or_default();
-        let work = move || group.run_poll(std::time::Instant::now(), false, work);
+        let work = move || group.run_poll(work);
         let result = runtimes.computation.spawn_blocking(work).await;
         result.map_err(|error| StorageError::Unavailable(format!("a computation failed: {error}")))
     }

@@ -1,4 +1,4 @@
-//! The scheduling of the threads for bulk work and computations. See `journal/design/tenant-isolation.md`.
+//! The scheduling of the threads for computations. See `journal/design/tenant-isolation.md`.
 
 #![allow(unsafe_code)]
 

@@ -4,7 +4,6 @@
 //! costs a quarter of the CPU time at usual loads. See `journal/design/worker-threads.md`.
 //!
 //! A task moves between two polls. Its timers wake it from either runtime, and its sockets follow it.
-//! The tasks of a [`TaskGroup`] also move to the bulk threads, which have a lower priority.
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -16,8 +15,6 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tiermem_admission::TaskGroup;
 use tokio::runtime::{Builder, Handle, Runtime};
-
-use crate::thread_priority::lower_thread_priority;
 
 /// Beyond this utilization, requests would queue on one thread. Below it, the thread keeps up
 /// with larger batches. See `journal/design/turn-cpu-time.md`.
@@ -85,8 +82,7 @@ impl Load {
 struct Pool {
     primary: Handle,
     handle: Handle,
-    bulk_handle: Handle,
-    /// Each poll on the pool or on a bulk thread holds it for reading.
+    /// Each poll on the pool holds it for reading.
     is_stopped: RwLock<bool>,
     creation_time: Instant,
     load: Load,
@@ -119,43 +115,18 @@ impl Pool {
         });
         if is_on_pool { &self.handle } else { &self.primary }.spawn(task);
     }
-
-    /// As [`Self::spawn`], but on the bulk threads while `group` has bulk work.
-    fn spawn_in_group(self: Arc<Self>, group: TaskGroup, future: BoxFuture<'static, ()>) {
-        let is_bulk = group.is_bulk(Instant::now());
-        let (pool, mut slot) = (self.clone(), Some(future));
-        let task = std::future::poll_fn(move |context| {
-            let mut future = slot.take().expect("a task is not polled after its completion");
-            let start_time = Instant::now();
-            if group.is_bulk(start_time) != is_bulk {
-                pool.clone().spawn_in_group(group.clone(), future);
-                return Poll::Ready(());
-            }
-            let is_stopped = is_bulk.then(|| pool.is_stopped.read());
-            if is_stopped.as_deref() == Some(&true) {
-                return Poll::Ready(());
-            }
-            let result = group.run_poll(start_time, !is_bulk, || future.as_mut().poll(context));
-            slot = result.is_pending().then_some(future);
-            result
-        });
-        match is_bulk {
-            true => drop(self.bulk_handle.spawn(task)),
-            false => self.spawn(Box::pin(task)),
-        }
-    }
 }
 
 /// Stops the pool when the primary runtime drops its tasks. After that, its timers panic if polled.
 struct PoolGuard {
     pool: Arc<Pool>,
-    runtimes: Vec<Runtime>,
+    runtime: Option<Runtime>,
 }
 
 impl Drop for PoolGuard {
     fn drop(&mut self) {
         *self.pool.is_stopped.write() = true;
-        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
@@ -173,30 +144,26 @@ impl Workers {
     pub const MAX_BLOCKING_THREAD_COUNT: usize = 32;
 
     /// Takes the current runtime, which should have one thread, as the primary one. With a
-    /// `thread_count` above 1, it starts a pool of that size, and as many bulk threads.
+    /// `thread_count` above 1, it starts a pool of that size.
     pub fn start(thread_count: NonZero<usize>) -> std::io::Result<Self> {
         let primary = Handle::current();
         if thread_count.get() == 1 {
             return Ok(Self { primary, pool: None });
         }
-        let mut builder = Builder::new_multi_thread();
-        let runtime = builder
+        let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count.get())
             .max_blocking_threads(Self::MAX_BLOCKING_THREAD_COUNT)
             .enable_all()
             .thread_name("worker")
             .build()?;
-        let bulk_runtime =
-            builder.thread_name("bulk").on_thread_start(lower_thread_priority).build()?;
         let pool = Arc::new(Pool {
             primary: primary.clone(),
             handle: runtime.handle().clone(),
-            bulk_handle: bulk_runtime.handle().clone(),
             is_stopped: RwLock::new(false),
             creation_time: Instant::now(),
             load: Load::default(),
         });
-        let guard = PoolGuard { pool: pool.clone(), runtimes: vec![runtime, bulk_runtime] };
+        let guard = PoolGuard { pool: pool.clone(), runtime: Some(runtime) };
         primary.spawn(async move {
             let _guard = guard;
             std::future::pending::<()>().await;
@@ -225,19 +192,14 @@ impl Workers {
         future: impl Future<Output: Send> + Send + 'static,
     ) {
         let mut future = Box::pin(futures::FutureExt::map(future, drop));
-        match &self.pool {
-            Some(pool) => pool.clone().spawn_in_group(group, future),
-            None => self.spawn(std::future::poll_fn(move |context| {
-                group.run_poll(Instant::now(), false, || future.as_mut().poll(context))
-            })),
-        }
+        self.spawn(std::future::poll_fn(move |context| {
+            group.run_poll(|| future.as_mut().poll(context))
+        }));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tiermem_admission::{Admission, FlowId, Resource};
-
     use super::*;
 
     /// Whether the pool is needed after ten seconds with a poll of `poll_us` in each `period_us`.
@@ -278,30 +240,6 @@ mod tests {
                 pool_time_ms += u64::from(is_on_pool && time_ms >= 5000);
             }
             assert!(expected.contains(&(pool_time_ms / 100)), "{case_name}: {pool_time_ms} ms");
-        }
-    }
-
-    #[tokio::test]
-    async fn only_the_tasks_of_a_group_with_bulk_work_move_to_the_bulk_threads() {
-        let workers = Workers::start(NonZero::new(2).unwrap()).unwrap();
-        let runs_on_bulk_thread = async |group: &TaskGroup| {
-            let (sender, receiver) = tokio::sync::oneshot::channel();
-            let report = async { sender.send(std::thread::current().name() == Some("bulk")) };
-            workers.spawn_in_group(group.clone(), report);
-            receiver.await.unwrap()
-        };
-        let (group, (sender, receiver)) = (TaskGroup::default(), tokio::sync::oneshot::channel());
-        workers.spawn_in_group(group.clone(), async {
-            let admission = Admission::default();
-            let permit = admission.admit_step(Resource::Bulk, FlowId::NODE, 1 << 20).await;
-            sender.send((permit, std::thread::current().name() == Some("bulk"))).is_ok()
-        });
-        let (permit, has_moved) = receiver.await.unwrap();
-        assert!(has_moved && runs_on_bulk_thread(&group).await);
-        assert!(!runs_on_bulk_thread(&TaskGroup::default()).await);
-        drop(permit);
-        while runs_on_bulk_thread(&group).await {
-            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
 

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -66,15 +66,11 @@ impl PeerRequest {
     }
 
     /// Returns the lane of the connection. A large call of bulk work leaves that of the small calls.
-    pub(crate) fn assign_connection_lane(&mut self) -> Lane {
+    pub(crate) fn select_connection_lane(&self) -> Lane {
         let is_bulk = self.lane == Lane::Foreground
             && (self.arguments.len() + self.reply_bytes) as u64 > SMALL_CALL_BYTES
-            && TaskGroup::get_current().is_some_and(|group| group.is_bulk(Instant::now()));
-        if !is_bulk {
-            return self.lane;
-        }
-        self.lane = Lane::Background;
-        Lane::Bulk
+            && TaskGroup::get_current().is_some_and(|group| group.has_bulk_work());
+        if is_bulk { Lane::Bulk } else { self.lane }
     }
 
     /// Returns the call, if it is a valid `C`.

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use tiermem_proto::{Error, Result};
 
 use crate::calls::{PeerCall, PeerRequest, PeerResponse};
-use crate::messages::{Lane, RaftBatch};
+use crate::messages::RaftBatch;
 use crate::tcp::{Protocol, Transport, TransportError, TransportFailure};
 
 /// Why a call to an address has failed.
@@ -98,10 +98,6 @@ impl Protocol for PeerProtocol {
     fn estimate_response_bytes(request: &PeerRequest) -> usize {
         request.reply_bytes
     }
-
-    fn is_bulk_work(request: &PeerRequest) -> bool {
-        request.lane == Lane::Background
-    }
 }
 
 #[async_trait]
@@ -113,12 +109,8 @@ impl Network for Transport<PeerProtocol> {
         }
     }
 
-    async fn call(
-        &self,
-        address: &str,
-        mut request: PeerRequest,
-    ) -> Result<PeerResponse, CallError> {
-        let lane = request.assign_connection_lane();
+    async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse, CallError> {
+        let lane = request.select_connection_lane();
         let response = Transport::call(self, address, lane, request).await?;
         Ok(response?)
     }

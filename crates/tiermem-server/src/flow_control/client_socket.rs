@@ -12,8 +12,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::stall::{CHECK_INTERVAL, STALL_THRESHOLD, TRANSFER_TIMEOUT};
 
-/// The task yields after it has read this much. It can then move to the bulk threads, and
-/// other connections get their turn.
+/// The task yields after it has read this much, so that other connections get their turn.
 const SLICE_BYTES: usize = 256 << 10;
 
 /// One task must both read and write it.

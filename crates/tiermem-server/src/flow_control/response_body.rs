@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::body::{Body as HttpBody, Frame};
 use parking_lot::Mutex;
-use tiermem_admission::{BULK_STEP_BYTES, Resource, demote_task_group};
+use tiermem_admission::Resource;
 use tiermem_proto::Result;
 use tiermem_proto::limits::compute_download_timeout;
 use tonic::Status;
@@ -65,8 +65,6 @@ pub(crate) struct ResponseBody {
     account: Arc<StreamAccount>,
     /// Whether the call has changed no data, and nothing has been sent.
     may_refuse: bool,
-    /// False for a pipeline.
-    pub is_single_response: bool,
     sent_bytes: u64,
     unsent: Bytes,
     tail: Option<Bytes>,
@@ -74,15 +72,7 @@ pub(crate) struct ResponseBody {
 
 impl ResponseBody {
     pub fn new(inner: Body, account: Arc<StreamAccount>) -> Self {
-        Self {
-            inner,
-            account,
-            may_refuse: false,
-            is_single_response: true,
-            sent_bytes: 0,
-            unsent: Bytes::new(),
-            tail: None,
-        }
+        Self { inner, account, may_refuse: false, sent_bytes: 0, unsent: Bytes::new(), tail: None }
     }
 
     /// Replaces a first message above the share of the tenant with the gRPC trailers of a refusal.
@@ -92,10 +82,6 @@ impl ResponseBody {
 
     fn charge_data(&mut self, mut data: Bytes) -> Result<()> {
         let may_refuse = std::mem::take(&mut self.may_refuse);
-        // A forwarded download takes no steps on this node.
-        if self.is_single_response && self.sent_bytes + data.len() as u64 > BULK_STEP_BYTES {
-            demote_task_group();
-        }
         if data.len() > UNCOUNTED_MESSAGE_BYTES {
             let charge = match may_refuse {
                 true => Some(self.account.try_charge(Resource::ResponseMemory, data.len())?),

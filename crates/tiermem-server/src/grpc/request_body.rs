@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use hyper::body::{Body as HttpBody, Frame};
-use tiermem_admission::{Resource, SMALL_CALL_BYTES, demote_task_group};
+use tiermem_admission::Resource;
 use tiermem_proto::Result;
 use tiermem_proto::limits::MAX_MESSAGE_BYTES;
 use tonic::Status;
@@ -98,9 +98,6 @@ impl RequestBody {
     }
 
     fn admit_message(&mut self, length: usize) -> Result<()> {
-        if length as u64 > SMALL_CALL_BYTES {
-            demote_task_group();
-        }
         let needs_charge = match (self.method, length) {
             // The decoder refuses it at its prefix.
             (_, length) if length > MAX_MESSAGE_BYTES => false,

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use hyper::body::Body as _;
 use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE};
-use tiermem_admission::{Resource, SMALL_CALL_BYTES, poll_bulk_thread};
+use tiermem_admission::Resource;
 use tiermem_proto::limits::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, check_limit};
 use tiermem_proto::{Error, Result};
 
@@ -58,9 +58,6 @@ impl RequestBody {
             let Some(frame) = frame.await? else { return Ok(None) };
             timer.record_transfer(frame.len());
             self.received_bytes += frame.len() as u64;
-            if self.declared_bytes.unwrap_or(self.received_bytes) > SMALL_CALL_BYTES {
-                poll_fn(poll_bulk_thread).await;
-            }
             self.unread = frame;
         }
         Ok(Some(self.unread.split_to(self.unread.len().min(max_bytes))))

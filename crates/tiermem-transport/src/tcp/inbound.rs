@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tiermem_admission::TaskGroup;
 use tiermem_security::{Acceptor, ConnectionHandle, LimitedListener};
 use tiermem_storage::Tasks;
 use tokio::net::{TcpListener, TcpStream};
@@ -61,17 +60,14 @@ pub fn serve_peers<P: Protocol>(
                 handler.clone(),
                 connection_tasks.clone(),
             );
-            connection_tasks.spawn_in_group(
-                Some(TaskGroup::default()),
-                permit.run_until_evicted(async move {
-                    let error = connection.await;
-                    if error.kind() == io::ErrorKind::InvalidData {
-                        tracing::warn!(%address, %error, "refused a peer connection");
-                    } else {
-                        tracing::debug!(%address, %error, "a peer connection ended");
-                    }
-                }),
-            );
+            connection_tasks.spawn(permit.run_until_evicted(async move {
+                let error = connection.await;
+                if error.kind() == io::ErrorKind::InvalidData {
+                    tracing::warn!(%address, %error, "refused a peer connection");
+                } else {
+                    tracing::debug!(%address, %error, "a peer connection ended");
+                }
+            }));
         }
     });
 }
@@ -113,7 +109,6 @@ async fn serve_connection<P: Protocol>(
             _reservation: None,
         });
     };
-    let mut bulk_guard = None;
     let handle_frame = |frame, frame_bytes| match frame {
         CallerFrame::Message(IfKnown(Some(message))) => handler.handle_message(message),
         CallerFrame::Message(IfKnown(None)) => {
@@ -133,9 +128,6 @@ async fn serve_connection<P: Protocol>(
                 );
                 return refuse_call(call_id, reason);
             }
-            if bulk_guard.is_none() && P::is_bulk_work(&request) {
-                bulk_guard = TaskGroup::get_current().map(|group| group.begin_bulk_work());
-            }
             let response_bytes = P::estimate_response_bytes(&request);
             let bulk_read = (response_bytes > 0).then(|| {
                 let token = CancellationToken::new();
@@ -143,7 +135,7 @@ async fn serve_connection<P: Protocol>(
                 (token, response_budget.clone())
             });
             let (handler, responses) = (handler.clone(), responses.clone());
-            tasks.spawn_subtask(async move {
+            tasks.spawn(async move {
                 let mut reservation = None;
                 if let Some((token, budget)) = &bulk_read {
                     reservation = token.run_until_cancelled(budget.reserve(response_bytes)).await;

@@ -48,11 +48,6 @@ pub trait Protocol: Send + Sync + 'static {
     fn estimate_response_bytes(_request: &Self::Request) -> usize {
         0
     }
-
-    /// Whether the connection of a request carries only work for the bulk threads.
-    fn is_bulk_work(_request: &Self::Request) -> bool {
-        false
-    }
 }
 
 /// The receiving side of a node.

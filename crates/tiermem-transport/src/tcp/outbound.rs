@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
-use tiermem_admission::{BulkGuard, TaskGroup};
 use tiermem_proto::codec;
 use tiermem_security::{Connector, Stream};
 use tiermem_storage::Tasks;
@@ -52,7 +51,6 @@ struct Link<P: Protocol> {
     writer_slot: Arc<WriterSlot>,
     /// Each frame in `queue` holds one reference.
     queued_frames: Arc<()>,
-    _bulk_guard: Option<BulkGuard>,
 }
 
 impl<P: Protocol> Link<P> {
@@ -165,27 +163,15 @@ impl<P: Protocol> Transport<P> {
         let start_link = || {
             let (queue, receiver) = mpsc::unbounded_channel();
             let writer_slot = Arc::<WriterSlot>::default();
-            let is_bulk = matches!(lane, Lane::Background | Lane::Bulk);
-            let group = is_bulk.then(TaskGroup::default);
-            let _bulk_guard = group.as_ref().map(TaskGroup::begin_bulk_work);
-            self.tasks.spawn_in_group(
-                group,
-                run_link(
-                    address.to_owned(),
-                    self.local_name.clone(),
-                    self.connector.clone(),
-                    writer_slot.clone(),
-                    receiver,
-                ),
-            );
+            self.tasks.spawn(run_link(
+                address.to_owned(),
+                self.local_name.clone(),
+                self.connector.clone(),
+                writer_slot.clone(),
+                receiver,
+            ));
             let budget = ByteBudget::new(QUEUE_BYTES);
-            Arc::new(Link {
-                queue,
-                budget,
-                writer_slot,
-                queued_frames: Arc::default(),
-                _bulk_guard,
-            })
+            Arc::new(Link { queue, budget, writer_slot, queued_frames: Arc::default() })
         };
         links.write().entry(address.to_owned()).or_insert_with(start_link).clone()
     }

@@ -222,9 +222,8 @@ mod tests {
             };
             let mut waiters =
                 Box::pin(futures::future::join(admit(Duration::ZERO), admit(300 * MILLISECOND)));
-            let poll_waiters = std::future::poll_fn(|context| {
-                group.run_poll(std::time::Instant::now(), false, || waiters.as_mut().poll(context))
-            });
+            let poll_waiters =
+                std::future::poll_fn(|context| group.run_poll(|| waiters.as_mut().poll(context)));
             assert!(timeout(310 * MILLISECOND, poll_waiters).await.is_err());
 
             assert!(timeout(50 * MILLISECOND, send_call()).await.is_err());
