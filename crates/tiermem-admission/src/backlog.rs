@@ -2,7 +2,7 @@
 //!
 //! The criterion is the demand of a tenant, not its rate: a throttled client sends only as fast as it is
 //! served, but its demand stays high. A stall raises the demand of every tenant. One whose mean demand
-//! is low and far below that of another is therefore not backlogged, and each backlogged tenant keeps
+//! is low and far below that of a backlogged tenant is therefore exempt, and each backlogged tenant keeps
 //! the rate that it had before its backlog.
 
 use std::collections::BTreeMap;
@@ -129,7 +129,8 @@ impl Backlogs {
             tenant.backlog_time.take_if(|time| now >= *time + BACKLOG_TIMEOUT);
             now < tenant.call_time + ACTIVITY_TIMEOUT
         });
-        let max_demand = self.tenants.values().map(|tenant| tenant.mean_demand).fold(0.0, f64::max);
+        let backlogged = self.tenants.values().filter(|tenant| tenant.backlog_time.is_some());
+        let max_demand = backlogged.map(|tenant| tenant.mean_demand).fold(0.0, f64::max);
         self.min_mean_demand = (max_demand / 2.0).min(BACKLOG_COST as f64);
     }
 }

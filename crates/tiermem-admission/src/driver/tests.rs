@@ -160,6 +160,17 @@ async fn stalls_do_not_throttle_a_light_tenant_beside_an_overload() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn first_burst_of_a_tenant_is_throttled() {
+    let server = Server::new();
+    tokio::join!(server.measure_quiet_tenant(), server.measure_quiet_tenant());
+    let _clients =
+        server.spawn_loops(1000, |server, _| async move { _ = server.serve_call("busy").await });
+    sleep(MILLISECOND).await;
+    let used_cost = server.admission.get_status(Resource::Calls).used_cost;
+    assert!(used_cost < 100, "used_cost: {used_cost}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn rejections_have_their_reason_and_leak_nothing() {
     let (admission, flow) = (Admission::default(), FlowId::NODE);
     let admit = async |call_timeout: Option<Duration>, cost| {
