@@ -20,7 +20,7 @@ Dates were checked at a fixed time, for machines whose clock is at 1970. The tim
 ## Memory
 
 The default is an eighth of the limit of the cgroup, which equals the old 256 MiB at 2 GiB. A quarter would let five nodes in one container exceed its limit.
-The memory limits of admission control do not follow the cgroup.
+The memory limits of admission control add up to 4 GiB, and shrink with what the limit leaves beside that tier and 1 GiB. They stop at a quarter, because one message may have 64 MiB.
 
 ## Chart
 
