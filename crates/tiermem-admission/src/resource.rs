@@ -149,7 +149,8 @@ impl Resource {
     pub(crate) fn scale_limits(self, budget_bytes: u64) -> Limits {
         let limits = self.get_limits();
         let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, FULL_BUDGET_BYTES);
-        let scale = |bytes: u64| bytes * (budget_bytes / MIB) / (FULL_BUDGET_BYTES / MIB);
+        let scale =
+            |bytes: u64| bytes.saturating_mul(budget_bytes / MIB) / (FULL_BUDGET_BYTES / MIB);
         let scaled = Limits {
             capacity: scale(limits.capacity),
             min_share: scale(limits.min_share),
