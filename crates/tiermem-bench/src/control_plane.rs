@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tiermem_client::Client;
 use tiermem_launcher::{ClusterOptions, LocalCluster, NodeOptions};
@@ -112,8 +113,13 @@ async fn measure_phases(cluster: &mut Cluster, window: Duration) -> Result<Contr
         Ok(group.read().object("value").await.map(drop)?)
     };
     let stop_zone = async |local: &mut LocalCluster| {
+        // `Process::kill` blocks the turns until the exit, which takes up to a second on busy CPUs.
+        for pid in local.nodes().iter().step_by(ZONE_COUNT).filter_map(|node| node.pid()) {
+            kill_process(Pid::from_raw(pid as i32).context("a node has the PID 0")?, Signal::KILL)?;
+        }
+        sleep(window).await;
         (0..local.nodes().len()).step_by(ZONE_COUNT).for_each(|index| local.node_mut(index).kill());
-        wait(local).await
+        Ok(())
     };
     let start_nodes = async |local: &mut LocalCluster| {
         local.launch().await?;
