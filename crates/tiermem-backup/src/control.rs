@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, Command, ControlBackup};
 use tiermem_holder::PayloadStore;
 use tiermem_member::get_ownership;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BackupObjectKind, BootId, Error, KeyRange, PackId, Result, ShardId, codec};
 use tiermem_storage::pack::PackBuilder;
 use tiermem_transport::PeerCall;
@@ -30,19 +29,8 @@ use crate::listing::list_objects;
 use crate::map_requests::MapRequests;
 use crate::schedule::{Schedule, check_backups_enabled, is_copy};
 
-/// Exceeds the time after which a request to an unreachable archive fails.
-const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// Asks the control leader for a backup of its map. The reply is the number of that backup.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct BackUpMap;
-
-impl PeerCall for BackUpMap {
-    const NAME: &str = "BackUpMap";
-    type Reply = u64;
-}
-
-/// Replaces [`BackUpMap`] from cluster version 5. The caller repeats it while the reply is `None`.
+/// Asks the control leader for a backup of its map. The reply is the number of that backup, and the
+/// caller repeats the call while it is `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct PollMapBackup {
     request_id: u64,
@@ -106,10 +94,6 @@ impl ControlBackups {
     }
 
     pub fn start(self: &Arc<Self>) {
-        self.store
-            .member
-            .calls
-            .register(self, |backups, BackUpMap| async move { backups.write_backup().await });
         self.store.member.calls.register(
             self,
             |backups, PollMapBackup { request_id }| async move {
@@ -186,14 +170,7 @@ impl ControlBackups {
     /// Returns the number of a backup of the map that the control leader has written or verified since the
     /// first call with the random `request_id`, or `None` while that is in progress.
     pub async fn poll_map_backup(&self, request_id: u64) -> Result<Option<u64>> {
-        let replicas = &self.store.replicas;
-        let version = self.store.member.get_map().extension.cluster_version;
-        if !version.supports(Feature::POLLED_MAP_BACKUPS) {
-            let call =
-                replicas.call_leader_within(ShardId::CONTROL, BackUpMap, LEADER_CALL_TIMEOUT);
-            return call.await.map(Some);
-        }
-        replicas.call_leader(ShardId::CONTROL, PollMapBackup { request_id }).await
+        self.store.replicas.call_leader(ShardId::CONTROL, PollMapBackup { request_id }).await
     }
 
     /// On the control leader: an upper bound of the age of the changes since the last backup of the map.

@@ -200,8 +200,8 @@ pub async fn create_plan(
         counter += COUNTER_STEP / 2 + time_us.saturating_sub(backup_time_us);
     }
     let mut map = state.assign_to_founders(nodes, counter)?;
-    // Below version 5, the cluster would accept the nodes of a source that send no restore ID.
-    let min_version = founders.cluster_version.min(Feature::SENDER_RESTORE_IDS.get_first_version());
+    // Below version 5, the map could not record the hold on deletions that follows a restore.
+    let min_version = founders.cluster_version.min(Feature::LOSS_HOLDS.get_first_version());
     map.extension.cluster_version = map.extension.cluster_version.max(min_version);
     let RestoreOptions { is_clone, .. } = options;
     let mut ownership =

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{
     AcceptedLoss, CommitFloor, CommitFloors, Error, KeyRange, LogPosition, Membership, NodeId,
     ShardId, VOTER_COUNT,
@@ -178,10 +177,8 @@ impl Declaration<'_> {
             candidates.extend(assignment.moves.iter().map(|change| change.source));
             let is_target = |node| assignment.moves.iter().any(|change| change.target == node);
             // The map forgets the target of a redirected move, so any node may be a voter.
-            // At cluster version 4, healthy voters may send no report, so only the map counts.
-            let has_reports = self.map.extension.cluster_version.supports(Feature::LOSS_REPORTS);
             let is_missing = |node: &&NodeId| {
-                self.is_lost(node) && (has_reports || candidates.contains(node))
+                self.is_lost(node)
                     || candidates.contains(node) && is_empty(node) && !is_target(**node)
             };
             is_affected = true;
@@ -297,8 +294,7 @@ impl Declaration<'_> {
             may_be_quorum || record.state == NodeState::Up || unreachable.contains(node)
         });
         let names = Vec::from_iter(required.map(|(_, record)| &record.info.name));
-        // A build of cluster version 4 sends no report.
-        if names.is_empty() || !self.map.extension.cluster_version.supports(Feature::LOSS_REPORTS) {
+        if names.is_empty() {
             return Ok(());
         }
         Err(Error::invalid_argument(format!(
@@ -376,23 +372,6 @@ mod tests {
             Founder { info, boot: BootId([index; 16]) }
         });
         ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap()
-    }
-
-    #[test]
-    fn third_retired_node_needs_no_accepted_loss_during_an_upgrade() {
-        let mut map = create_map();
-        map.extension.cluster_version = ClusterVersion(4);
-        map.shards.values_mut().for_each(|shard| shard.replicas = (1..=5).map(NodeId).collect());
-        let declaration = Declaration {
-            map: &map,
-            unknown_names: &[],
-            named: &[NodeId(8)].into(),
-            lost: &[6, 7].map(NodeId).into(),
-            accept_data_loss: false,
-            first_reports: &ReplicaReports::new(),
-            reports: &ReplicaReports::new(),
-        };
-        declaration.plan_floors().unwrap();
     }
 
     #[test]

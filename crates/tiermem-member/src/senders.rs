@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use tiermem_control::ClusterMap;
 use tiermem_identity::SenderVerdict;
 use tiermem_proto::NodeId;
-use tiermem_proto::codec::version::Feature;
 use tiermem_transport::{Sender, SenderExtension};
 use tokio::sync::Notify;
 
@@ -70,13 +69,7 @@ impl Member {
 
     /// Whether the same restore, or none, created the clusters of this node and of a sender.
     pub fn has_same_restore(&self, extension: SenderExtension) -> bool {
-        match (extension.restore_id, self.cluster.restore_id) {
-            // The sender may be a member that a rolling upgrade has not reached.
-            (None, Some(_)) => {
-                !self.get_map().extension.cluster_version.supports(Feature::SENDER_RESTORE_IDS)
-            }
-            (id, own_id) => id == own_id,
-        }
+        extension.restore_id == self.cluster.restore_id
     }
 
     /// Whether this node may process a message of `sender`.

@@ -115,7 +115,7 @@ impl Migrator {
         while let Some(start) = key.filter(|key| *key < record.range.start) {
             let reply = self.replicas.call_owner(&start, GetOldestAttempt, CALL_TIMEOUT).await?;
             if let Some(epoch) = reply.result.filter(|epoch| epoch.0 <= lineage.split_counter) {
-                // A leader of cluster version 4 does not know the call, so all its attempts count.
+                // While the counter of that shard is unknown, all its attempts count.
                 if !counters.contains_key(&start)
                     && let Ok(reply) =
                         self.replicas.call_owner(&start, GetCounter, CALL_TIMEOUT).await

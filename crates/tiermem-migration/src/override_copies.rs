@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::boundary::resolve_in_namespace;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Result, TtlTime};
 use tiermem_shard::backup::import::get_restore_version;
@@ -72,7 +72,7 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
         |member, shard, ExtendRestoredTtl(extension)| async move {
             let state =
                 member.check_index(query::get_shard_extension(&shard.take_snapshot().rows))?;
-            if state.cluster_version < ClusterVersion::V5 {
+            if !state.cluster_version.supports(Feature::RESTORED_TTL_EXTENSIONS) {
                 return Err(Error::unavailable("extending a restored TTL needs cluster version 5"));
             }
             shard.propose(&Command::ExtendRestoredTtl(extension)).await.map(drop)
@@ -182,7 +182,8 @@ impl Engine {
         // The guard keeps the overrides of a deleted tenant from the next tenant of that name.
         let map = self.member.get_map();
         map.access.get_quota(tenant).map_err(|error| Error::unavailable(error.message))?;
-        let can_store_id = self.get_shard_extension()?.cluster_version >= ClusterVersion::V5;
+        let can_store_id =
+            self.get_shard_extension()?.cluster_version.supports(Feature::TTL_RESTORE_IDS);
         let restore_id = map.get_restore_id().filter(|_| is_ttl_change && can_store_id);
         let guard = WriteGuard { map_version: map.version, restore_id, ..WriteGuard::default() };
         let term = self.shard.get_view().term;
@@ -242,7 +243,7 @@ impl Engine {
         // Cluster version 4 stores no restore IDs. Its only evidence is the start of the TTL, which
         // wrong clocks can move past the backup.
         if self.member.check_index(get_restore_version(&rows))?.is_none()
-            || self.member.get_map().extension.cluster_version < ClusterVersion::V5
+            || !self.member.get_map().extension.cluster_version.supports(Feature::TTL_RESTORE_IDS)
         {
             return Ok(ttl.start_time <= backup_time);
         }

@@ -6,7 +6,6 @@ use tiermem_consensus::RecoveryState;
 use tiermem_control::{NodeState, RepairProgress};
 use tiermem_holder::get_scrub_status;
 use tiermem_member::Warning;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId, api};
 use tiermem_replica::Shard;
 use tiermem_shard::query;
@@ -72,7 +71,6 @@ pub(crate) fn describe_routing(node: &Node, request: api::GetRoutingRequest) -> 
     let mut shards: Vec<_> = shards.collect();
     shards.sort_by(|left, right| left.start_key.cmp(&right.start_key));
     let window = node.member.policy.get_config().cluster.deduplication_window;
-    let can_replace_ids = map.extension.cluster_version.supports(Feature::REQUEST_ID_REPLACEMENT);
     node.member.clock.detect_wall_clock_step();
     let is_time_unconfirmed = !node.member.clock.is_undisputed();
     let time_bounds =
@@ -80,11 +78,7 @@ pub(crate) fn describe_routing(node: &Node, request: api::GetRoutingRequest) -> 
     let unix_time_us = node.member.get_unix_time_us();
     api::Routing {
         map_version: map.version,
-        deduplication_window_us: if can_replace_ids {
-            tiermem_proto::round_up_to_microseconds(window)
-        } else {
-            0
-        },
+        deduplication_window_us: tiermem_proto::round_up_to_microseconds(window),
         is_time_unconfirmed,
         time_bounds: time_bounds.map(Into::into),
         is_time_verifiable: time_bounds.is_some(),

@@ -61,8 +61,7 @@ impl Sender {
 /// names of an `Extension` would take a noticeable share of a slow link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SenderExtension {
-    /// The ID of the restore that created the cluster of the sender. `None` is also the value of a
-    /// build that lacks this field.
+    /// The ID of the restore that created the cluster of the sender.
     pub restore_id: Option<u64>,
     /// A Unix time that the clocks of the sender had reached. `None` takes no byte.
     pub time_us: Option<u64>,

@@ -1,6 +1,5 @@
 //! Expires backups, and deletes the objects that no retained backup uses.
 
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BackupObjectKind, PackId, Result};
 use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
 use tiermem_shard::query;
@@ -25,12 +24,7 @@ pub(super) async fn expire_backups(host: &ShardHost, schedule: Schedule) -> Resu
         // A backup from before a split or a restore may be the only one of the keys of another shard.
         if schedule.is_enabled && backup.range != query::get_shard(&host.take_snapshot())?.range {
             let (counter, is_forced) = (backup.counter, !record.demand.retained.admits(backup));
-            let call = match host.store.member.get_map().extension.cluster_version {
-                version if !version.supports(Feature::ANCESTOR_BACKUP_REPLACEMENT) => {
-                    BackupCall::BackUpAfter { counter }
-                }
-                _ => BackupCall::ReplaceAncestorBackup { counter, is_forced },
-            };
+            let call = BackupCall::ReplaceAncestorBackup { counter, is_forced };
             let pending = call_owners(&host.store.replicas, &backup.range, call).await;
             if !pending.as_ref().is_ok_and(Vec::is_empty) {
                 result = result.and(pending.map(drop));

@@ -11,12 +11,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tiermem_member::{Warning, get_ownership};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, TAKEOVER_DELAY};
-use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim, supports_feature};
+use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim};
 use crate::Migrator;
 
 const PROBLEM_CODE: &str = "copy_unverified";
@@ -55,12 +54,7 @@ async fn run_first_check(migrator: &Migrator) {
         let is_running =
             |id: &&NodeId| **id == member.id || member.get_peer_health(**id).is_responsive;
         shards.retain(|shard| {
-            let caller = match supports_feature(&migrator.ownership, Feature::FOLLOWER_COPY_CHECKS)
-            {
-                true => shard.get_membership().members.keys().find(is_running).copied(),
-                // Another node may not know the call.
-                false => shard.get_leader(),
-            };
+            let caller = shard.get_membership().members.keys().find(is_running).copied();
             !checked_shards.contains(&shard.id)
                 && (caller == Some(member.id) || shard.get_leader().is_none())
         });

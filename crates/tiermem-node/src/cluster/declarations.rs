@@ -221,7 +221,7 @@ pub(super) async fn call_peers<C: PeerCall>(
     join_all(calls).await.into_iter().flatten().collect()
 }
 
-/// Asks all nodes that are not lost for their replicas. A build of cluster version 4 does not answer.
+/// Asks all nodes that are not lost for their replicas.
 pub(crate) async fn collect_replica_reports(node: &Node) -> ReplicaReports {
     let (map, lost) = (node.member.get_map(), node.member.cluster.get_lost_nodes());
     let peers = Vec::from_iter(map.nodes.keys().filter(|id| !lost.contains_key(id)));

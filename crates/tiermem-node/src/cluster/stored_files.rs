@@ -3,16 +3,16 @@
 //! In another cluster, its segments would be unreferenced, and deleted. So such a node neither founds
 //! a cluster nor registers in one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::{RecoveryState, VOTER_COUNT};
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, Network, PeerCall};
 
-use super::join::{Describe, Description};
+use super::join::Describe;
 use crate::service::NodeService;
 
 /// Asks a node without a cluster why it may not found one.
@@ -80,87 +80,14 @@ impl NodeService {
 /// `addresses` and has state.
 pub async fn can_catch_up(network: &Arc<dyn Network>, name: &str, addresses: &[String]) -> bool {
     let calls = addresses.iter().map(|a| network.call_address(a, &ListStoredShards, CALL_TIMEOUT));
-    let (mut members, mut map) = (std::collections::BTreeMap::new(), None);
     let descriptions = addresses.iter().map(|a| network.call_address(a, &Describe, CALL_TIMEOUT));
     let (replies, descriptions) = futures::join!(join_all(calls), join_all(descriptions));
-    for (reply, description) in replies.into_iter().zip(descriptions) {
-        let has_listed = reply.is_ok();
-        members.extend(reply);
-        let Ok(Description { map: Some(peer_map), identity, versions, .. }) = description else {
-            continue;
-        };
-        // An older build lacks the call, so its map must suffice.
-        if !has_listed
-            && !versions.max.supports(Feature::STORED_SHARD_LISTS)
-            && let Some(id) = peer_map.find_node(&identity.info.name)
-        {
-            let shards = peer_map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&id));
-            members.insert(id, shards.map(|(shard, _)| *shard).collect());
-        }
-        map.get_or_insert(peer_map);
-    }
+    let members = BTreeMap::from_iter(replies.into_iter().flatten());
+    let map = descriptions.into_iter().find_map(|description| description.ok()?.map);
     let Some((id, map)) = map.and_then(|map| Some((map.find_node(name)?, map))) else {
         return false;
     };
     map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&id)).all(|(shard, _)| {
         members.values().filter(|shards| shards.contains(shard)).count() > VOTER_COUNT / 2
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use tiermem_control::{ClusterMap, Founder, NodeInfo};
-    use tiermem_proto::BootId;
-    use tiermem_proto::codec::version::get_supported_versions;
-    use tiermem_transport::{CallError, CallRouter, PeerRequest, PeerResponse, RaftBatch};
-
-    use super::*;
-
-    /// Members of the previous release, which answer only `Describe`.
-    struct ReleasedPeers(ClusterMap);
-
-    fn create_founder(name: &str) -> Founder {
-        let (endpoint, peer_address) = (format!("{name}:7400"), name.to_owned());
-        let info = NodeInfo { name: name.into(), zone: String::new(), endpoint, peer_address };
-        Founder { info, boot: BootId([name.as_bytes()[0]; 16]) }
-    }
-
-    #[async_trait::async_trait]
-    impl Network for ReleasedPeers {
-        fn send_raft(&self, _: &str, _: RaftBatch) {}
-
-        async fn call(
-            &self,
-            address: &str,
-            request: PeerRequest,
-        ) -> Result<PeerResponse, CallError> {
-            let mut versions = get_supported_versions();
-            versions.max = versions.min;
-            let description = Arc::new(Description {
-                identity: create_founder(address),
-                map: Some(self.0.clone()),
-                genesis: None,
-                archive_url: String::new(),
-                policy: Default::default(),
-                wall_time_us: 0,
-                versions,
-                extension: Default::default(),
-            });
-            let calls = CallRouter::default();
-            calls.register(&description, |description, Describe| async move {
-                Ok((*description).clone())
-            });
-            Ok(calls.serve_request(request).await?)
-        }
-    }
-
-    #[tokio::test]
-    async fn three_released_peers_can_replace_the_metadata() {
-        let names = ["a", "b", "c", "d", "e"].map(String::from);
-        let founders = names.each_ref().map(|name| create_founder(name));
-        let map = ClusterMap::create(BootId::default(), &founders, 2, 0, 1.0).unwrap();
-        let network: Arc<dyn Network> = Arc::new(ReleasedPeers(map));
-        assert!(can_catch_up(&network, "a", &names[2..]).await);
-        assert!(!can_catch_up(&network, "a", &names[3..]).await);
-    }
 }

@@ -39,18 +39,6 @@ impl PeerCall for WriteWithToken {
     type Reply = WriteOutcome;
 }
 
-/// Prefetches groups under `prefix`. The reply has their names and logical bytes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Prefetch {
-    prefix: Vec<u8>,
-    max_bytes: u64,
-}
-
-impl PeerCall for Prefetch {
-    const NAME: &str = "Prefetch";
-    type Reply = (Vec<String>, u64);
-}
-
 /// Selects the key at which a shard splits by default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct SelectSplitKey;
@@ -79,11 +67,6 @@ pub(super) fn register_calls(node: &Arc<Node>) {
     });
     replicas.register_owner_call(node, |node, shard, call: WriteWithToken| async move {
         node.serve_write(&shard, &decode_entry(&call.entry)?, call.token_id).await
-    });
-    replicas.register_owner_call(node, |node, shard, Prefetch { prefix, max_bytes }| async move {
-        let response =
-            node.migrator.get_leadership(&shard)?.prefetch_groups(&prefix, max_bytes).await?;
-        Ok((response.groups, response.logical_bytes))
     });
     replicas.register_owner_call(node, |node, shard, SelectSplitKey| async move {
         super::select_default_key(&node, &shard).await
@@ -134,10 +117,6 @@ impl Node {
         };
         let leadership = self.migrator.get_leadership(shard)?;
         leadership.wait_for_override_refreshes().await;
-        // The leader of the first shard may run a build that cannot serve a refresh.
-        if !self.member.get_map().extension.cluster_version.supports(Feature::OVERRIDE_REFRESHES) {
-            return self.propose_write(shard, command, token_id).await;
-        }
         // Concurrent writes arrive in any order, so the overrides come from the first shard.
         let outcome = match command {
             Command::DeleteNamespace { .. } => self.propose_write(shard, command, token_id).await?,
@@ -283,30 +262,5 @@ impl Node {
                 _ => {}
             }
         }
-    }
-
-    /// Spends what `response` has left of `max_bytes` on the other shards of a namespace.
-    pub(crate) async fn prefetch_from_later_shards(
-        &self,
-        first_shard: &Shard,
-        prefix: &[u8],
-        max_bytes: u64,
-        response: &mut api::PrefetchResponse,
-    ) -> Result<()> {
-        let mut next_key = find_next_key(first_shard.get_range().end, prefix);
-        while let Some(key) = next_key
-            && response.logical_bytes < max_bytes
-        {
-            let max_bytes = max_bytes - response.logical_bytes;
-            let reply = self
-                .replicas
-                .call_owner(&key, Prefetch { prefix: prefix.to_vec(), max_bytes }, SCAN_TIMEOUT)
-                .await?;
-            let (groups, logical_bytes) = reply.result;
-            response.groups.extend(groups);
-            response.logical_bytes += logical_bytes;
-            next_key = find_next_key(reply.end, prefix);
-        }
-        Ok(())
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tiermem_migration::PendingPinId;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{NodeId, Result};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_shard::{OverrideAddress, Target};
@@ -67,10 +66,8 @@ impl Node {
         let Some(target) = target.filter(|target| !matches!(target, Target::Latency(_))) else {
             return Ok(());
         };
-        let version = self.member.get_map().extension.cluster_version;
         if !matches!(address, OverrideAddress::Namespace { .. })
             || find_second_key(first_shard, &prefix).is_none()
-            || !version.supports(Feature::NAMESPACE_PIN_ADMISSION)
         {
             return Ok(());
         }

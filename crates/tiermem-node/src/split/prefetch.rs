@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tiermem_migration::PrefetchCandidates;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{AgingTime, GroupKey, Result, api};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_transport::PeerCall;
@@ -54,12 +53,6 @@ impl Node {
         max_bytes: u64,
     ) -> Result<api::PrefetchResponse> {
         let leadership = self.migrator.get_leadership(first_shard)?;
-        // The other leaders may run a build that cannot list candidates.
-        if !self.member.get_map().extension.cluster_version.supports(Feature::PREFETCH_CANDIDATES) {
-            let mut response = leadership.prefetch_groups(prefix, max_bytes).await?;
-            self.prefetch_from_later_shards(first_shard, prefix, max_bytes, &mut response).await?;
-            return Ok(response);
-        }
         let mut candidates = leadership.list_prefetch_candidates(prefix, max_bytes).await?;
         let call = ListPrefetchCandidates { prefix: prefix.to_vec(), max_bytes };
         self.call_later_shards(first_shard, prefix, call, |reply| candidates.merge(reply)).await?;

@@ -24,9 +24,6 @@ impl Feature {
     /// Map: the survivors prepare a declaration of lost nodes before it takes effect.
     pub const PREPARED_LOSSES: Self = Self(ClusterVersion::V5);
 
-    /// Map: every responsive node reports its replicas for a declaration of lost nodes.
-    pub const LOSS_REPORTS: Self = Self(ClusterVersion::V5);
-
     /// Map: it records the hold of pack deletions after an accepted loss or a restore.
     pub const LOSS_HOLDS: Self = Self(ClusterVersion::V5);
 
@@ -51,18 +48,6 @@ impl Feature {
     /// Map: it records the markers that reveal an outdated copy of the archive.
     pub const SEQUENCE_MARKERS: Self = Self(ClusterVersion::V5);
 
-    /// Map: a member other than the leader may request the check of the packs of a copied shard.
-    pub const FOLLOWER_COPY_CHECKS: Self = Self(ClusterVersion::V5);
-
-    /// Map: the control leader serves the peer call that polls for a backup of the map.
-    pub const POLLED_MAP_BACKUPS: Self = Self(ClusterVersion::V5);
-
-    /// Map: shard leaders serve the peer call that replaces the backup of an ancestor.
-    pub const ANCESTOR_BACKUP_REPLACEMENT: Self = Self(ClusterVersion::V5);
-
-    /// Map: the messages of every member of a restored cluster carry the ID of the restore.
-    pub const SENDER_RESTORE_IDS: Self = Self(ClusterVersion::V5);
-
     /// Map: a node stores the first generations of the cluster that it has served.
     pub const STORED_GENERATIONS: Self = Self(ClusterVersion::V5);
 
@@ -71,21 +56,6 @@ impl Feature {
 
     /// Map: the digest of a commit covers its operations in the order of their names.
     pub const SORTED_DIGESTS: Self = Self(ClusterVersion::V5);
-
-    /// Map: the routing has the deduplication window, so that a client may replace a request ID.
-    pub const REQUEST_ID_REPLACEMENT: Self = Self(ClusterVersion::V5);
-
-    /// Map: the later shards of a namespace fetch its overrides from its first shard.
-    pub const OVERRIDE_REFRESHES: Self = Self(ClusterVersion::V5);
-
-    /// Map: every shard of a namespace checks its space before the namespace is pinned.
-    pub const NAMESPACE_PIN_ADMISSION: Self = Self(ClusterVersion::V5);
-
-    /// Map: shard leaders serve the peer call that lists the candidates of a prefetch.
-    pub const PREFETCH_CANDIDATES: Self = Self(ClusterVersion::V5);
-
-    /// Newest version of a peer, as the caller is no running member: it lists its stored shards.
-    pub const STORED_SHARD_LISTS: Self = Self(ClusterVersion::V5);
 
     /// Shard: after an accepted loss, an entry skips the versions that lost entries may have used.
     pub const RESUME_ENTRIES: Self = Self(ClusterVersion::V5);
@@ -110,6 +80,9 @@ impl Feature {
 
     /// Shard: a later shard of a restored namespace extends the TTL in its first shard.
     pub const RESTORED_TTL_EXTENSIONS: Self = Self(ClusterVersion::V5);
+
+    /// Shard: a TTL stores the ID of the restore after which it was set. Expiry checks the map.
+    pub const TTL_RESTORE_IDS: Self = Self(ClusterVersion::V5);
 
     /// Shard: the leader proposes `EnablePromptScheduling`.
     pub const PROMPT_SCHEDULING: Self = Self(ClusterVersion::V5);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{FileId, GroupKey, Membership, codec};
 use tiermem_storage::index::{IndexRead, Transaction};
 use tiermem_storage::{Result, StorageError};
@@ -34,7 +34,11 @@ impl RepairRules {
     /// Selects the rules that every build applies to the rows in `index`, unless the map names others.
     pub fn select_by_shard_version(index: &dyn IndexRead) -> Result<Self> {
         let version = query::get_shard_extension(index)?.cluster_version;
-        Ok(if version >= ClusterVersion::V5 { Self::Version5 } else { Self::Version4 })
+        Ok(if version.supports(Feature::DEFAULT_COMPLETE_REPAIRS) {
+            Self::Version5
+        } else {
+            Self::Version4
+        })
     }
 }
 

@@ -23,7 +23,7 @@ mod version_tests;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tiermem_proto::codec::version::{VersionRange, get_supported_versions};
+use tiermem_proto::codec::version::{ClusterVersion, VersionRange, get_supported_versions};
 
 pub(crate) use connection::encode_frame;
 pub use inbound::serve_peers;
@@ -40,7 +40,8 @@ pub trait Protocol: Send + Sync + 'static {
 
     /// The versions of the types that this end supports. Peers must have one in common.
     fn get_versions() -> VersionRange {
-        get_supported_versions()
+        // This build opens the state of version 4, but uses the peer calls of version 5 with it.
+        VersionRange { min: ClusterVersion::V5, ..get_supported_versions() }
     }
 
     /// The size of the response to a request that reads bulk data, and 0 for any other request.

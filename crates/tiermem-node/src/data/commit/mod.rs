@@ -19,7 +19,7 @@ mod values;
 use std::sync::Arc;
 
 use tiermem_holder::AttachmentReservation;
-use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::digest::ContentDigest;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
@@ -139,7 +139,8 @@ impl PendingCommit {
         let id = resolve_request_id(node, shard, self.request_id)?;
         let unsorted =
             RequestIdentity { id, digest: self.values.compute_digest(&self.header, None) };
-        let may_sort = node.member.get_map().extension.cluster_version >= ClusterVersion::V5;
+        let may_sort =
+            node.member.get_map().extension.cluster_version.supports(Feature::SORTED_DIGESTS);
         let order = may_sort.then(|| sort_operations(&mut self.header));
         let digest = self.values.compute_digest(&self.header, order.as_ref());
         let reordered_target = (digest != unsorted.digest).then(|| self.target.clone());
