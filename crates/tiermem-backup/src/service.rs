@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tiermem_holder::PayloadStore;
+use tiermem_holder::{PayloadStore, compute_max_erasure_pause};
 use tiermem_member::{Member, Warning};
 use tiermem_proto::{Error, ErrorKind, KeyRange, Result, ShardId, api, codec};
 use tiermem_replica::Shard;
@@ -157,7 +157,8 @@ impl BackupService {
             let mut delay = schedule.compute_poll_interval();
             if let Err(error) = &result {
                 tracing::debug!(shard = %term.shard.id, %error, "the work on backups failed");
-                delay = retry_delay.min(schedule.interval / 2);
+                let max_pause = compute_max_erasure_pause(&self.store).max(MIN_RETRY_DELAY);
+                delay = retry_delay.min(schedule.interval / 2).min(max_pause);
                 retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
             } else {
                 retry_delay = MIN_RETRY_DELAY;

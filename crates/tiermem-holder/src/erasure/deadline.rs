@@ -20,6 +20,12 @@ use crate::store::PayloadStore;
 /// The deadline may change, so even a long one is checked at this interval.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The longest pause between two attempts at work that an erasure waits for, so that no backoff takes a
+/// large part of the deadline.
+pub fn compute_max_erasure_pause(store: &PayloadStore) -> Duration {
+    store.member.policy.get_config().erasure.deadline / 64
+}
+
 /// Whether the files of this node may have a deletion that is older than `max_age`.
 fn is_node_late(store: &PayloadStore, max_age: Duration) -> bool {
     let caught_up_time = store.erasure.progress.lock().caught_up_time;
@@ -53,10 +59,10 @@ pub(crate) fn describe_overdue_erasures(store: &PayloadStore) -> Vec<String> {
 
 /// Maintains `ErasureState::is_urgent`. Followers count too, because they copy payloads for the leader.
 pub(crate) async fn track_urgency(store: Arc<PayloadStore>) {
-    let get_deadline = || store.member.policy.get_config().erasure.deadline;
     loop {
-        sleep((get_deadline() / 64).min(MAX_CHECK_INTERVAL)).await;
-        let (shards, max_age) = (store.replicas.list_data_shards(), get_deadline() / 2);
+        sleep(compute_max_erasure_pause(&store).min(MAX_CHECK_INTERVAL)).await;
+        let max_age = store.member.policy.get_config().erasure.deadline / 2;
+        let shards = store.replicas.list_data_shards();
         let is_urgent = is_node_late(&store, max_age)
             || shards.iter().any(|shard| is_shard_late(&store, shard, max_age));
         if store.erasure.is_urgent.swap(is_urgent, Ordering::Relaxed) != is_urgent {

@@ -37,6 +37,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::pins::HoldLimits;
 use crate::store::PayloadStore;
 
+pub use deadline::compute_max_erasure_pause;
 pub(crate) use deadline::{describe_overdue_erasures, track_urgency};
 pub use exports::ExportLease;
 pub use live_bytes::LiveBytes;

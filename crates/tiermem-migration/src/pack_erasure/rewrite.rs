@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_backup::unpin_packs;
-use tiermem_holder::request_compaction;
+use tiermem_holder::{compute_max_erasure_pause, request_compaction};
 use tiermem_placement::PACK_BYTES;
 use tiermem_proto::{FileId, KeyRange, PackId, Result};
 use tiermem_shard::Command;
@@ -27,13 +27,8 @@ const MAX_EXCLUSIVE_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 impl Engine {
-    /// The longest pause between two attempts, so that no backoff takes a large part of the deadline.
-    fn compute_max_pause(&self) -> Duration {
-        self.member.policy.get_config().erasure.deadline / 64
-    }
-
     async fn wait_for_next_poll(&self, progress_time: Instant) {
-        let pause = (progress_time.elapsed() / 4).min(self.compute_max_pause());
+        let pause = (progress_time.elapsed() / 4).min(compute_max_erasure_pause(&self.store));
         sleep(pause.clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
     }
 
@@ -98,7 +93,8 @@ impl Engine {
                 }
                 if *time <= Instant::now() && size > Some(0) {
                     due_packs.push(*pack);
-                    let pause = self.compute_max_pause().clamp(MIN_REQUEST_INTERVAL, *interval);
+                    let pause = compute_max_erasure_pause(&self.store)
+                        .clamp(MIN_REQUEST_INTERVAL, *interval);
                     (*time, *interval) =
                         (Instant::now() + pause, (2 * *interval).min(MAX_REQUEST_INTERVAL));
                 }

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tiermem_holder::MAX_START_DELAY;
+use tiermem_holder::{MAX_START_DELAY, compute_max_erasure_pause};
 use tiermem_placement::reconciler::upload_batching::UploadBatcher;
-use tiermem_placement::reconciler::{Task, TaskReport};
+use tiermem_placement::reconciler::{MAX_FAILURE_BACKOFF, Task, TaskReport};
 use tiermem_proto::{AgingTime, NodeId, Result};
 use tokio::sync::Mutex;
 
-use crate::engine::{Engine, TICK};
+use crate::engine::{Engine, RETRY_DELAY, TICK};
 use crate::eviction::EvictionState;
 use crate::housekeeping::HousekeepingState;
 use crate::override_copies::OverrideCopies;
@@ -130,10 +130,17 @@ impl Engine {
             Task::PackListing => self.run_pack_listing().boxed(),
             Task::PackScrub => self.run_pack_scrub().boxed(),
         };
-        run.await.unwrap_or_else(|error| {
-            tracing::debug!(shard = %self.shard.id, ?task, %error, "a task failed");
-            TaskReport::FAILED
-        })
+        match run.await {
+            Ok(report) => return report,
+            Err(error) => tracing::debug!(shard = %self.shard.id, ?task, %error, "a task failed"),
+        }
+        // A restarted control leader refuses deletions for 10 s, and the backoff would almost double that.
+        let pause = compute_max_erasure_pause(&self.store).max(RETRY_DELAY);
+        if matches!(task, Task::PackErasure | Task::PackCollection) && pause < MAX_FAILURE_BACKOFF {
+            tokio::time::sleep(pause).await;
+            return TaskReport::DONE.run_after(Duration::ZERO);
+        }
+        TaskReport::FAILED
     }
 
     /// The time until a task has work again, which `read_delay` takes from the first entry of an

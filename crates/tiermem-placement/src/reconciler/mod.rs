@@ -14,5 +14,5 @@ mod tests;
 pub mod upload_batching;
 
 pub use observation::{HolderObservation, NodeObservation};
-pub use queue::{RESYNC_INTERVAL, TaskQueue, TaskStart};
+pub use queue::{MAX_FAILURE_BACKOFF, RESYNC_INTERVAL, TaskQueue, TaskStart};
 pub use task::{Event, Task, TaskReport, compute_fingerprint};

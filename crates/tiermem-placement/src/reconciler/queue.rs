@@ -13,7 +13,8 @@ use super::task::{Event, Obstacle, Task, TaskReport};
 /// that was converted from another clock. It is also the longest backoff of blocked work.
 pub const RESYNC_INTERVAL: Duration = Duration::from_secs(300);
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(8);
+/// The longest backoff after [`TaskReport::FAILED`].
+pub const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(8);
 
 /// Tells the driver to run `task`, and then to call [`TaskQueue::finish_task`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
