@@ -1,6 +1,7 @@
 //! Runs batches of jobs as migration attempts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
 use tiermem_placement::{Action, Attempt, Job, JobOutcome, Purpose, split_into_batches};
@@ -12,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::copy::Copier;
 use crate::engine::Engine;
 use crate::planted::delete_vacated_segments;
+use crate::upload::Uploader;
 
 /// The groups and epochs of the running attempts.
 #[derive(Default)]
@@ -62,7 +64,7 @@ impl Drop for ClaimGuard<'_> {
 
 /// What some jobs have left undone.
 #[derive(Debug, Default)]
-pub(crate) struct Remainder {
+pub(crate) struct BatchResult {
     /// Groups that did not start, because another attempt has them or uploads are paused, and those
     /// of a segment compaction that another attempt has preempted.
     pub deferred: Vec<GroupKey>,
@@ -72,7 +74,7 @@ pub(crate) struct Remainder {
     pub error: Option<Error>,
 }
 
-impl Remainder {
+impl BatchResult {
     pub fn is_empty(&self) -> bool {
         self.deferred.is_empty() && self.failed_count == 0
     }
@@ -85,13 +87,23 @@ pub(crate) fn plan_batches(jobs: Vec<Job>) -> impl Iterator<Item = Vec<Job>> {
     split_into_batches(others).into_iter().chain(split_into_batches(uploads))
 }
 
-impl Engine {
+/// Runs the migration attempts of one led shard.
+pub(crate) struct AttemptRunner {
+    pub engine: Arc<Engine>,
+    pub uploader: Arc<Uploader>,
+}
+
+impl AttemptRunner {
+    pub fn new(engine: Arc<Engine>, uploader: Arc<Uploader>) -> Self {
+        Self { engine, uploader }
+    }
+
     /// Runs `jobs`, which have one purpose and distinct groups, in up to `concurrency` attempts.
-    pub(crate) async fn run_jobs(&self, jobs: Vec<Job>, concurrency: usize) -> Remainder {
+    pub(crate) async fn run_jobs(&self, jobs: Vec<Job>, concurrency: usize) -> BatchResult {
         let batches = plan_batches(jobs);
         let mut results =
             stream::iter(batches).map(|batch| self.run_batch(batch)).buffer_unordered(concurrency);
-        let mut total = Remainder::default();
+        let mut total = BatchResult::default();
         while let Some(remainder) = results.next().await {
             total.deferred.extend(remainder.deferred);
             total.failed_count += remainder.failed_count;
@@ -101,7 +113,7 @@ impl Engine {
     }
 
     /// Runs `jobs`, which have one purpose and distinct groups, in one attempt.
-    pub(crate) async fn run_batch(&self, jobs: Vec<Job>) -> Remainder {
+    pub(crate) async fn run_batch(&self, jobs: Vec<Job>) -> BatchResult {
         self.run_batch_in_slot(jobs, None).await
     }
 
@@ -110,8 +122,8 @@ impl Engine {
         &self,
         mut jobs: Vec<Job>,
         copy_slot: Option<OwnedSemaphorePermit>,
-    ) -> Remainder {
-        let mut remainder = Remainder::default();
+    ) -> BatchResult {
+        let mut remainder = BatchResult::default();
         let mut guard = self.claim_groups(&mut jobs, &mut remainder.deferred);
         let is_compaction =
             jobs.first().is_some_and(|job| job.purpose == Purpose::SegmentCompaction);
@@ -123,7 +135,7 @@ impl Engine {
         }
         if is_compaction {
             // The repair that has fenced a compaction may be waiting for the space that it frees.
-            let claims = self.claims.lock();
+            let claims = self.engine.claims.lock();
             let is_preempted = |group: &&GroupKey| {
                 claims.groups.get(*group).is_none_or(|(batch_id, _)| *batch_id != guard.batch_id)
             };
@@ -134,8 +146,8 @@ impl Engine {
     }
 
     fn claim_groups(&self, jobs: &mut Vec<Job>, deferred: &mut Vec<GroupKey>) -> ClaimGuard<'_> {
-        let are_uploads_paused = self.upload_backoff.is_active();
-        let mut claims = self.claims.lock();
+        let are_uploads_paused = self.engine.upload_backoff.is_active();
+        let mut claims = self.engine.claims.lock();
         claims.batch_count += 1;
         let batch_id = claims.batch_count;
         let is_blocked = |job: &mut Job| {
@@ -146,7 +158,7 @@ impl Engine {
         deferred.extend(jobs.extract_if(.., is_blocked).map(|job| job.group));
         claims.groups.extend(jobs.iter().map(|job| (job.group.clone(), (batch_id, job.purpose))));
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
-        ClaimGuard { engine: self, batch_id, groups, epoch: None, completed_count: 0 }
+        ClaimGuard { engine: &self.engine, batch_id, groups, epoch: None, completed_count: 0 }
     }
 
     /// Returns the first failure of a copy. Housekeeping closes the attempt afterwards.
@@ -158,17 +170,21 @@ impl Engine {
     ) -> Result<Option<Error>> {
         let purpose = jobs[0].purpose;
         let reach_step = |side: &str, step: &str| {
-            reach_failpoint(self.member.id, format_args!("{purpose:?}.{side}_{step}"))
+            reach_failpoint(self.engine.member.id, format_args!("{purpose:?}.{side}_{step}"))
         };
         reach_step("before", "begin").await;
-        let epoch = match self.shard.propose(&Command::BeginMigration(guard.groups.clone())).await?
+        let epoch = match self
+            .engine
+            .shard
+            .propose(&Command::BeginMigration(guard.groups.clone()))
+            .await?
         {
             Outcome::Began(epoch) => epoch,
             other => {
                 return Err(Error::internal(format!("BeginMigration had the outcome {other:?}")));
             }
         };
-        self.claims.lock().epochs.insert(epoch);
+        self.engine.claims.lock().epochs.insert(epoch);
         guard.epoch = Some(epoch);
         reach_step("after", "begin").await;
         let demotions = jobs.iter().filter(|job| job.target == Some(DurableTier::Archive));
@@ -176,11 +192,11 @@ impl Engine {
         let mut attempt = Attempt::new(epoch, jobs);
         let copier = Copier::new(self, epoch, purpose, copy_slot);
         loop {
-            attempt.record_touches(|group| self.touches.pending.contains(group));
+            attempt.record_touches(|group| self.engine.touches.pending.contains(group));
             let (action, topology) = {
-                let view = self.take_view()?;
+                let view = self.engine.take_view()?;
                 let action = attempt.plan_step(&view.rows, &view.get_context());
-                (self.member.check_index(action)?, view.topology)
+                (self.engine.member.check_index(action)?, view.topology)
             };
             if matches!(action, Action::Relocate(_) | Action::Finish) {
                 copier.finish_uploads().await?;
@@ -194,11 +210,12 @@ impl Engine {
                 Action::Relocate(entry) => {
                     let step = attempt.name_proposed_entry();
                     if is_planted(Bug::EarlyRelease) {
-                        delete_vacated_segments(&self.migrator, &self.shard, &entry).await;
+                        delete_vacated_segments(&self.engine.migrator, &self.engine.shard, &entry)
+                            .await;
                     }
                     let change_count = entry.groups.iter().map(|group| group.changes.len()).sum();
                     reach_step("before", step).await;
-                    match self.shard.propose(&Command::Relocate(entry)).await? {
+                    match self.engine.shard.propose(&Command::Relocate(entry)).await? {
                         Outcome::Relocated(results) => attempt.record_relocation(results),
                         other => {
                             return Err(Error::internal(format!(
@@ -207,9 +224,9 @@ impl Engine {
                         }
                     }
                     reach_step("after", step).await;
-                    self.pace_entry(purpose, change_count).await;
+                    self.engine.pace_entry(purpose, change_count).await;
                 }
-                Action::Yield => self.pace_step(purpose).await,
+                Action::Yield => self.engine.pace_step(purpose).await,
                 Action::Finish => break,
             }
         }
@@ -225,11 +242,11 @@ impl Engine {
 
     /// Drops those of `groups` from DRAM whose serving tier is now the archive.
     fn evict_archived_groups(&self, groups: &[GroupKey]) -> Result<()> {
-        let rows = self.shard.take_snapshot().rows;
-        for group in groups.iter().filter(|group| self.store.dram.is_resident(group)) {
-            let record = self.get_group(&rows, group)?;
+        let rows = self.engine.shard.take_snapshot().rows;
+        for group in groups.iter().filter(|group| self.engine.store.dram.is_resident(group)) {
+            let record = self.engine.get_group(&rows, group)?;
             if record.is_some_and(|record| record.placement.tier == DurableTier::Archive) {
-                self.store.dram.evict_group(group);
+                self.engine.store.dram.evict_group(group);
             }
         }
         Ok(())

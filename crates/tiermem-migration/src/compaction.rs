@@ -1,6 +1,7 @@
 //! Moves live payloads out of files, for the compaction of segments and packs and for erasure.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,22 +13,53 @@ use tiermem_proto::{FileId, GroupKey, Result};
 use tiermem_shard::query;
 use tokio::time::Instant;
 
-use crate::attempt::Remainder;
+use crate::attempt::{AttemptRunner, BatchResult};
+use crate::due::Demoter;
 use crate::engine::{Engine, STEP_GROUP_COUNT, TICK};
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
 use crate::queue::GroupQueue;
+use crate::repair::Repairer;
 
 /// A move does not finish while a lost copy has no source, and erasure must not wait for that.
 const MOVE_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-impl Engine {
+/// Empties the segments and packs of one led shard.
+pub(crate) struct Compactor {
+    engine: Arc<Engine>,
+    attempt_runner: Arc<AttemptRunner>,
+    demoter: Arc<Demoter>,
+    repairer: Arc<Repairer>,
+    /// The time since which each segment compaction has found a running move of a replica.
+    move_wait_start_time: Mutex<Option<Instant>>,
+    /// The time since which each segment compaction has found a backlog of uploads.
+    backlog_wait_start_time: Mutex<Option<Instant>>,
+}
+
+impl Compactor {
+    pub fn new(
+        engine: Arc<Engine>,
+        attempt_runner: Arc<AttemptRunner>,
+        demoter: Arc<Demoter>,
+        repairer: Arc<Repairer>,
+    ) -> Self {
+        Self {
+            move_wait_start_time: Default::default(),
+            backlog_wait_start_time: Default::default(),
+            engine,
+            attempt_runner,
+            demoter,
+            repairer,
+        }
+    }
+
     pub(crate) async fn compact_queued_files(
         &self,
         queue: &GroupQueue<BTreeSet<FileId>>,
     ) -> Result<TaskReport> {
         // The requests of one round share attempts.
         tokio::time::sleep(TICK).await;
-        let has_space = || self.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
+        let has_space =
+            || self.engine.take_view().is_ok_and(|view| view.get_pressure() == Pressure::Low);
         if self.should_defer_compaction() && has_space() {
             return Ok(TaskReport::DONE.run_after(Duration::ZERO));
         }
@@ -35,7 +67,7 @@ impl Engine {
         for group in self.compact_files(&requests, Purpose::SegmentCompaction).await?.deferred {
             // After a failed upload, erasure repeats its requests for packs, and sends fewer at once if
             // the archive is full. A group that is only busy stays queued, because it may rarely be idle.
-            let can_upload = !self.upload_backoff.is_active();
+            let can_upload = !self.engine.upload_backoff.is_active();
             for file in requests[&group].iter().filter(|file| can_upload || file.pack().is_none()) {
                 queue.update(group.clone(), |files| files.extend([file]));
             }
@@ -51,12 +83,14 @@ impl Engine {
             *start_time = has_cause.then(|| start_time.unwrap_or_else(Instant::now));
             start_time.is_some_and(|time| time.elapsed() < timeout)
         };
-        let states = &self.task_states;
-        let has_backlog =
-            self.has_upload_backlog.load(Ordering::Relaxed) && !self.store.erasure.is_urgent();
-        let backlog_timeout = self.member.policy.get_config().erasure.deadline / 8;
-        continue_wait(&states.move_wait_start_time, self.is_moving_copies(), MOVE_WAIT_TIMEOUT)
-            | continue_wait(&states.backlog_wait_start_time, has_backlog, backlog_timeout)
+        let has_backlog = self.demoter.has_upload_backlog.load(Ordering::Relaxed)
+            && !self.engine.store.erasure.is_urgent();
+        let backlog_timeout = self.engine.member.policy.get_config().erasure.deadline / 8;
+        continue_wait(
+            &self.move_wait_start_time,
+            self.repairer.is_moving_copies(),
+            MOVE_WAIT_TIMEOUT,
+        ) | continue_wait(&self.backlog_wait_start_time, has_backlog, backlog_timeout)
     }
 
     /// Moves the copies of each group out of its files.
@@ -64,22 +98,23 @@ impl Engine {
         &self,
         requests: &BTreeMap<GroupKey, BTreeSet<FileId>>,
         purpose: Purpose,
-    ) -> Result<Remainder> {
+    ) -> Result<BatchResult> {
         let (requests, mut jobs) = (requests.iter().collect::<Vec<_>>(), Vec::new());
         let mut file_scopes: BTreeMap<FileId, Option<Scope>> = BTreeMap::new();
         for page in requests.chunks(STEP_GROUP_COUNT) {
-            let view = self.take_view()?;
+            let view = self.engine.take_view()?;
             for (group, files) in page {
                 for file in *files {
                     if !file_scopes.contains_key(file) {
-                        let record = self.member.check_index(query::get_file(&view.rows, *file))?;
+                        let record =
+                            self.engine.member.check_index(query::get_file(&view.rows, *file))?;
                         file_scopes.insert(*file, record.map(|record| Scope::new(*file, &record)));
                     }
                 }
                 let mut scopes = files.iter().filter_map(|file| file_scopes[file].as_ref());
                 let Some(mut scope) = scopes.next().cloned() else { continue };
                 scopes.for_each(|other| scope.merge(other));
-                let Some(record) = self.get_group(&view.rows, group)? else { continue };
+                let Some(record) = self.engine.get_group(&view.rows, group)? else { continue };
                 let job = Job::plan_maintenance(
                     &view.rows,
                     group,
@@ -88,11 +123,11 @@ impl Engine {
                     scope,
                     &view.topology,
                 );
-                jobs.extend(self.member.check_index(job)?);
+                jobs.extend(self.engine.member.check_index(job)?);
             }
             drop(view);
-            self.pace_step(purpose).await;
+            self.engine.pace_step(purpose).await;
         }
-        Ok(self.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await)
+        Ok(self.attempt_runner.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await)
     }
 }

@@ -25,6 +25,7 @@ use tiermem_transport::split_by_size;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, TICK};
 use crate::upload::PendingUpload;
 
@@ -39,7 +40,7 @@ fn get_source_tier(topology: &Topology, payload: &PayloadRecord) -> Tier {
     if is_only_in_archive(payload) || is_holder_unresponsive { Tier::Archive } else { Tier::Nvme }
 }
 
-impl Engine {
+impl AttemptRunner {
     /// Reads `payloads`, in order, from DRAM or else from their best durable copy.
     pub(crate) async fn load_payloads(
         &self,
@@ -49,7 +50,7 @@ impl Engine {
         let mut cached = Vec::with_capacity(payloads.len());
         for run in payloads.chunk_by(|left, right| left.0 == right.0) {
             let ids: Vec<_> = run.iter().map(|(_, payload)| payload.id).collect();
-            cached.extend(self.store.dram.get(run[0].0, &ids, None));
+            cached.extend(self.engine.store.dram.get(run[0].0, &ids, None));
         }
         let missing = (0..payloads.len()).filter(|index| cached[*index].is_none());
         let (archived, local): (Vec<_>, Vec<_>) =
@@ -65,7 +66,7 @@ impl Engine {
                 Some((_, first)) if is_only_in_archive(first) => {
                     (self.salvage_payloads(&run, priority).await, indexes)
                 }
-                _ => (self.store.fetch_payloads(&run, priority).await, indexes),
+                _ => (self.engine.store.fetch_payloads(&run, priority).await, indexes),
             }
         };
         let mut fetches = stream::iter(runs).map(fetch_run).buffer_unordered(TRANSFER_CONCURRENCY);
@@ -102,6 +103,7 @@ impl Item {
 /// The I/O of one attempt.
 pub(crate) struct Copier<'a> {
     engine: &'a Engine,
+    runner: &'a AttemptRunner,
     epoch: Epoch,
     purpose: Purpose,
     pack_count: AtomicU32,
@@ -117,14 +119,15 @@ pub(crate) struct Copier<'a> {
 
 impl<'a> Copier<'a> {
     pub fn new(
-        engine: &'a Engine,
+        runner: &'a AttemptRunner,
         epoch: Epoch,
         purpose: Purpose,
         copy_slot: Option<OwnedSemaphorePermit>,
     ) -> Self {
         let (pack_count, pin, first_error, pending_uploads, transient_copies) = Default::default();
         Self {
-            engine,
+            engine: &runner.engine,
+            runner,
             epoch,
             purpose,
             pack_count,
@@ -139,7 +142,7 @@ impl<'a> Copier<'a> {
     /// Must succeed before an entry refers to the copies that have been reported.
     pub async fn finish_uploads(&self) -> Result<()> {
         let uploads = std::mem::take(&mut *self.pending_uploads.lock());
-        join_all(uploads.into_iter().map(|upload| self.engine.finish_upload(upload)))
+        join_all(uploads.into_iter().map(|upload| self.runner.uploader.finish_upload(upload)))
             .await
             .into_iter()
             .collect()
@@ -262,7 +265,7 @@ impl<'a> Copier<'a> {
             true => Some(migrator.pack_read_lock.lock().await),
             false => None,
         };
-        let values = self.engine.load_payloads(&payloads, priority).await;
+        let values = self.runner.load_payloads(&payloads, priority).await;
         drop(read_guard);
         for (item, value) in
             items.iter_mut().filter(|item| item.passes_through_leader()).zip(values)
@@ -327,7 +330,8 @@ impl<'a> Copier<'a> {
             Purpose::Demotion => Confirmation::Batched,
             _ => Confirmation::Immediate,
         };
-        let result = self.engine.start_upload(pack, builder, is_only_copy, confirmation).await;
+        let result =
+            self.runner.uploader.start_upload(pack, builder, is_only_copy, confirmation).await;
         items.iter_mut().for_each(|item| item.data = None);
         drop((permits, self.copy_slot.lock().take()));
         let result = result.inspect_err(|_| upload_backoff.record_upload(false));
@@ -337,7 +341,8 @@ impl<'a> Copier<'a> {
             // A client waits, so the packs of all rounds are verified together.
             Purpose::Move => self.pending_uploads.lock().push(upload),
             _ => self
-                .engine
+                .runner
+                .uploader
                 .finish_upload(upload)
                 .await
                 .map_err(|error| self.record_error(error))

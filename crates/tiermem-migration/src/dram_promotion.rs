@@ -15,12 +15,13 @@ use tiermem_shard::{Command, PayloadRecord, Slot, query};
 use tiermem_storage::scheduler::Priority;
 use tiermem_transport::split_by_size;
 
-use crate::engine::{Engine, PAGE_LENGTH};
+use crate::engine::PAGE_LENGTH;
+use crate::promotion::Promoter;
 use crate::touches::BATCH_DELAY;
 
 const LOAD_CONCURRENCY: usize = 8;
 
-impl Engine {
+impl Promoter {
     pub(crate) async fn load_touched_groups(&self) -> Result<TaskReport> {
         let load_page = |page: Vec<(GroupKey, AgingTime)>| async move {
             for (group, touch_time) in page {
@@ -30,15 +31,15 @@ impl Engine {
             }
             tokio::task::yield_now().await;
         };
-        self.dram_promotions.drain_pages(1, LOAD_CONCURRENCY, load_page).await;
+        self.engine.dram_promotions.drain_pages(1, LOAD_CONCURRENCY, load_page).await;
         Ok(TaskReport::DONE)
     }
 
     /// Takes one page at a time, so that each sees the budget that the previous one has spent.
     pub(crate) async fn record_dram_entries(&self) -> Result<TaskReport> {
-        for page in self.touches.dram_entries.take_all().chunks(PAGE_LENGTH) {
+        for page in self.engine.touches.dram_entries.take_all().chunks(PAGE_LENGTH) {
             if let Err(error) = self.complete_dram_promotions(page.to_vec()).await {
-                tracing::debug!(shard = %self.shard.id, %error, "cannot record DRAM entries");
+                tracing::debug!(shard = %self.engine.shard.id, %error, "cannot record DRAM entries");
             }
         }
         // The groups that arrive during this pause share the next entry.
@@ -52,12 +53,13 @@ impl Engine {
             return Ok(());
         }
         let candidates = self.list_newest_payloads(group, CANDIDATE_ROW_COUNT)?;
-        let selected = select_payloads(candidates, self.member.config.dram.capacity.as_u64());
+        let selected =
+            select_payloads(candidates, self.engine.member.config.dram.capacity.as_u64());
         // The group is served from the archive until its promotion to NVMe has found space.
         let missing = self.list_missing_payloads(group, selected);
         if !missing.iter().any(|(_, payload)| is_only_in_archive(payload)) {
             self.load_into_dram(group, missing, touch_time).await?;
-            self.touches.dram_entries.record_time(group.clone(), touch_time);
+            self.engine.touches.dram_entries.record_time(group.clone(), touch_time);
         }
         Ok(())
     }
@@ -74,14 +76,15 @@ impl Engine {
             return Ok(());
         }
         let groups = admitted.iter().map(|(group, ..)| group.clone()).collect();
-        let time = self.member.get_aging_time();
-        self.shard.propose(&Command::RecordDramEntries { groups, time }).await?;
-        let (rows, hot_window) = (self.shard.take_snapshot().rows, self.policy.lock().hot_window());
+        let time = self.engine.member.get_aging_time();
+        self.engine.shard.propose(&Command::RecordDramEntries { groups, time }).await?;
+        let (rows, hot_window) =
+            (self.engine.shard.take_snapshot().rows, self.engine.policy.lock().hot_window());
         for (group, touch_time, residency) in admitted {
             // An explicit move, a new target or a deletion may have come after the touch.
-            if self.get_group(&rows, &group)?.as_ref().is_some_and(is_dram_allowed) {
-                self.store.dram.mark_resident(&group, touch_time);
-                self.store.dram.retain_until(&group, touch_time + residency - hot_window);
+            if self.engine.get_group(&rows, &group)?.as_ref().is_some_and(is_dram_allowed) {
+                self.engine.store.dram.mark_resident(&group, touch_time);
+                self.engine.store.dram.retain_until(&group, touch_time + residency - hot_window);
             }
         }
         Ok(())
@@ -93,14 +96,20 @@ impl Engine {
         group: &GroupKey,
         touch_time: AgingTime,
     ) -> Result<Option<Duration>> {
-        let (now, hot_window) = (self.member.get_aging_time(), self.policy.lock().hot_window());
-        if now.duration_since(touch_time) >= hot_window || self.store.dram.is_resident(group) {
+        let (now, hot_window) =
+            (self.engine.member.get_aging_time(), self.engine.policy.lock().hot_window());
+        if now.duration_since(touch_time) >= hot_window || self.engine.store.dram.is_resident(group)
+        {
             return Ok(None);
         }
-        let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
+        let record = self.engine.get_group(&self.engine.shard.take_snapshot().rows, group)?;
         Ok(record.filter(is_dram_allowed).and_then(|record| {
             let entry_count = record.placement.dram_entries.count_recent(now);
-            compute_residency(entry_count, hot_window, self.member.policy.get_config().damping)
+            compute_residency(
+                entry_count,
+                hot_window,
+                self.engine.member.policy.get_config().damping,
+            )
         }))
     }
 
@@ -109,10 +118,10 @@ impl Engine {
         group: &GroupKey,
         limit: usize,
     ) -> Result<Vec<(Slot, PayloadRecord)>> {
-        let rows = self.shard.take_snapshot().rows;
-        let Some(record) = self.get_group(&rows, group)? else { return Ok(Vec::new()) };
+        let rows = self.engine.shard.take_snapshot().rows;
+        let Some(record) = self.engine.get_group(&rows, group)? else { return Ok(Vec::new()) };
         let payloads = query::list_newest_payloads(&rows, group, record.created_version, limit);
-        let mut payloads = self.member.check_index(payloads)?;
+        let mut payloads = self.engine.member.check_index(payloads)?;
         // The parts that are cold on purpose do not follow their group into DRAM.
         payloads.retain(|(_, payload)| !payload.is_cold() || record.lacks_local_copies());
         Ok(payloads)
@@ -125,7 +134,7 @@ impl Engine {
         rows: Vec<(Slot, PayloadRecord)>,
     ) -> Vec<(Slot, PayloadRecord)> {
         let ids: Vec<_> = rows.iter().map(|(_, payload)| payload.id).collect();
-        let rows = rows.into_iter().zip(self.store.dram.get(group, &ids, None));
+        let rows = rows.into_iter().zip(self.engine.store.dram.get(group, &ids, None));
         rows.filter(|(_, data)| data.is_none()).map(|(row, _)| row).collect()
     }
 
@@ -138,20 +147,20 @@ impl Engine {
     ) -> Result<()> {
         let mut payloads = Vec::with_capacity(rows.len());
         for (slot, payload) in rows {
-            payloads.extend(self.locate_payload(group, slot, payload).await?);
+            payloads.extend(self.attempt_runner.locate_payload(group, slot, payload).await?);
         }
         for run in split_by_size(payloads, PACK_BYTES / 4, |payload| payload.size) {
             let references: Vec<_> = run.iter().map(|payload| (group, payload)).collect();
-            reach_failpoint(self.member.id, "Dram.before_load").await;
-            let values = self.load_payloads(&references, Priority::Promotion).await;
-            reach_failpoint(self.member.id, "Dram.after_load").await;
+            reach_failpoint(self.engine.member.id, "Dram.before_load").await;
+            let values = self.attempt_runner.load_payloads(&references, Priority::Promotion).await;
+            reach_failpoint(self.engine.member.id, "Dram.after_load").await;
             let mut copies = Vec::with_capacity(run.len());
             for (payload, value) in run.iter().zip(values) {
                 copies.push((payload.id, value?));
-                self.migrator.counters.record_flow(Tier::Nvme, Tier::Dram, payload.size);
+                self.engine.migrator.counters.record_flow(Tier::Nvme, Tier::Dram, payload.size);
             }
-            self.store.dram.insert(group, copies, time);
-            reach_failpoint(self.member.id, "Dram.after_insert").await;
+            self.engine.store.dram.insert(group, copies, time);
+            reach_failpoint(self.engine.member.id, "Dram.after_insert").await;
         }
         Ok(())
     }

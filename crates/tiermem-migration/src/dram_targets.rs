@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -16,7 +17,10 @@ use tiermem_placement::reconciler::{Event, TaskReport};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{NVME_LATENCY, Target, query};
 
+use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, PAGE_LENGTH};
+use crate::moves::PendingMoves;
+use crate::promotion::Promoter;
 
 /// Bounds the CPU share of a pass over many groups.
 const PAGE_DELAY: Duration = Duration::from_millis(20);
@@ -25,15 +29,39 @@ const PAGE_DELAY: Duration = Duration::from_millis(20);
 /// up to which it has been loaded, or with zeros.
 pub(crate) type LoadedVersions = BTreeMap<GroupKey, (u64, u64)>;
 
-impl Engine {
+/// Serves the pins, explicit moves and DRAM targets of one led shard.
+pub(crate) struct TargetManager {
+    pub engine: Arc<Engine>,
+    pub attempt_runner: Arc<AttemptRunner>,
+    pub promoter: Arc<Promoter>,
+    /// Locked while reservations of DRAM are checked or changed.
+    pub dram_targets: tokio::sync::Mutex<LoadedVersions>,
+    pub pending_moves: PendingMoves,
+}
+
+impl TargetManager {
+    pub fn new(
+        engine: Arc<Engine>,
+        attempt_runner: Arc<AttemptRunner>,
+        promoter: Arc<Promoter>,
+    ) -> Self {
+        Self {
+            dram_targets: Default::default(),
+            pending_moves: Default::default(),
+            engine,
+            attempt_runner,
+            promoter,
+        }
+    }
+
     pub(crate) async fn reconcile_dram_targets(&self) -> Result<TaskReport> {
         let mut unlisted: BTreeSet<_> = self.dram_targets.lock().await.keys().cloned().collect();
         let (mut cursor, mut report) = (None, TaskReport::DONE);
         loop {
-            let rows = self.shard.take_snapshot().rows;
+            let rows = self.engine.shard.take_snapshot().rows;
             let page = query::list_dram_groups(&rows, cursor.as_ref(), PAGE_LENGTH);
             drop(rows);
-            let mut groups = self.member.check_index(page)?;
+            let mut groups = self.engine.member.check_index(page)?;
             cursor = groups.get(PAGE_LENGTH - 1).cloned();
             for group in &groups {
                 unlisted.remove(group);
@@ -79,7 +107,7 @@ impl Engine {
             self.load_held_group(group).await?;
             self.retain_held_group(loaded, group);
         }
-        match self.store.dram.is_resident(group) {
+        match self.engine.store.dram.is_resident(group) {
             true => Ok(()),
             false => self.set_dram_hold(group, false).await,
         }
@@ -89,18 +117,19 @@ impl Engine {
     /// this node. The child would take the eviction for a lack of capacity, and end the hold.
     async fn release_absent_group(&self, group: &GroupKey) {
         let child = {
-            let leaderships = self.migrator.leaderships.read();
-            let later = leaderships.range((Bound::Excluded(self.shard.id), Bound::Unbounded));
-            let mut engines = later.map(|(_, leadership)| &leadership.engine);
-            match engines.find(|engine| engine.shard.owns(group.as_bytes())) {
+            let leaderships = self.engine.migrator.leaderships.read();
+            let later =
+                leaderships.range((Bound::Excluded(self.engine.shard.id), Bound::Unbounded));
+            let mut managers = later.map(|(_, leadership)| &leadership.components.target_manager);
+            match managers.find(|manager| manager.engine.shard.owns(group.as_bytes())) {
                 Some(child) => child.clone(),
                 // No engine starts and loads the group while `leaderships` is locked.
-                None => return self.store.dram.evict_group(group),
+                None => return self.engine.store.dram.evict_group(group),
             }
         };
         let loaded = child.dram_targets.lock().await;
         if !loaded.contains_key(group) {
-            self.store.dram.evict_group(group);
+            self.engine.store.dram.evict_group(group);
         }
     }
 
@@ -109,8 +138,9 @@ impl Engine {
         loaded: &mut LoadedVersions,
         group: &GroupKey,
     ) -> Result<()> {
-        let (dram, now) = (&self.store.dram, self.member.get_aging_time());
-        let Some(record) = self.get_group(&self.shard.take_snapshot().rows, group)? else {
+        let (dram, now) = (&self.engine.store.dram, self.engine.member.get_aging_time());
+        let Some(record) = self.engine.get_group(&self.engine.shard.take_snapshot().rows, group)?
+        else {
             loaded.remove(group);
             self.release_absent_group(group).await;
             return Ok(());
@@ -128,7 +158,7 @@ impl Engine {
         }
         let is_intact = dram.get_reservation(group) > 0 && dram.is_resident(group);
         let loaded_version = loaded.get(group).copied().filter(|_| is_intact).unwrap_or_default();
-        let policy = self.policy.lock().clone();
+        let policy = self.engine.policy.lock().clone();
         let loads_objects = needs_only_objects(&record, &policy);
         let change_count =
             if loads_objects { record.extension.parts.target_change_count } else { 0 };
@@ -136,10 +166,11 @@ impl Engine {
         if loaded_version == version {
             return Ok(());
         }
-        let capacity_bytes = self.member.config.dram.capacity.as_u64();
-        let rows = self.shard.take_snapshot().rows;
+        let capacity_bytes = self.engine.member.config.dram.capacity.as_u64();
+        let rows = self.engine.shard.take_snapshot().rows;
         let (mut payloads, bytes) = if loads_objects {
-            let payloads = self.member.check_index(list_target_payloads(&rows, group, &record))?;
+            let payloads =
+                self.engine.member.check_index(list_target_payloads(&rows, group, &record))?;
             let bytes = estimate_payload_bytes(&payloads);
             (payloads, bytes)
         } else {
@@ -147,7 +178,7 @@ impl Engine {
             let min_version = record.created_version.max(known_version + 1);
             let newest =
                 query::list_newest_payloads(&rows, group, min_version, FULL_LOAD_ROW_COUNT);
-            (self.member.check_index(newest)?, estimate_dram_bytes(&record))
+            (self.engine.member.check_index(newest)?, estimate_dram_bytes(&record))
         };
         drop(rows);
         let bytes = bytes.min(compute_group_limit(capacity_bytes)).max(1);
@@ -163,13 +194,15 @@ impl Engine {
         // A promotion ends by removing large blobs from DRAM, so the load must follow it.
         if record.lacks_local_copies()
             || payloads.iter().any(|(_, payload)| payload.is_cold())
-            || self.migrator.space.promoting_bytes.load(Relaxed) > 0
-                && self.claims.lock().contains(group)
+            || self.engine.migrator.space.promoting_bytes.load(Relaxed) > 0
+                && self.engine.claims.lock().contains(group)
         {
             return Ok(());
         }
         let selected = select_all_payloads(payloads, capacity_bytes);
-        self.load_into_dram(group, self.list_missing_payloads(group, selected), now).await?;
+        self.promoter
+            .load_into_dram(group, self.promoter.list_missing_payloads(group, selected), now)
+            .await?;
         dram.mark_resident(group, now);
         loaded.insert(group.clone(), version);
         tokio::task::yield_now().await;

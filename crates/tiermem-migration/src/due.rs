@@ -4,13 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_placement::reconciler::upload_batching::MIN_UPLOAD_BYTES;
+use tiermem_placement::reconciler::upload_batching::{MIN_UPLOAD_BYTES, UploadBatcher};
 use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::parts::{DUE_IMMEDIATELY, list_due_payloads};
@@ -18,7 +19,7 @@ use tiermem_shard::{Command, Touch, query};
 use tiermem_storage::pack::CONFIRMATION_BATCH_LENGTH;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::attempt::plan_batches;
+use crate::attempt::{AttemptRunner, plan_batches};
 use crate::engine::{Engine, PAGE_LENGTH, STEP_GROUP_COUNT};
 use crate::job_limits::{JobLimits, sum_estimated_bytes};
 
@@ -36,7 +37,28 @@ const STATUS_LOOKAHEAD: Duration = Duration::from_secs(60);
 /// A fingerprint covers at most this many due groups. With more, it would miss a new one.
 const MAX_BLOCKED_GROUP_COUNT: usize = 1024;
 
-impl Engine {
+/// Uploads and demotes the due groups of one led shard.
+pub(crate) struct Demoter {
+    engine: Arc<Engine>,
+    attempt_runner: Arc<AttemptRunner>,
+    upload_batcher: tokio::sync::Mutex<UploadBatcher>,
+    /// The applied index at which a status last found no due group, and the time until which none is due.
+    undue_position: Mutex<(u64, AgingTime)>,
+    /// The placement loop is uploading more than one pack.
+    pub has_upload_backlog: AtomicBool,
+}
+
+impl Demoter {
+    pub fn new(engine: Arc<Engine>, attempt_runner: Arc<AttemptRunner>) -> Self {
+        Self {
+            upload_batcher: Default::default(),
+            undue_position: Default::default(),
+            has_upload_backlog: Default::default(),
+            engine,
+            attempt_runner,
+        }
+    }
+
     pub(crate) async fn reconcile_due_groups(
         &self,
         blocked_fingerprint: Option<u64>,
@@ -59,20 +81,21 @@ impl Engine {
 
     /// Returns the report for the groups that stay due, and the time until a further group is due.
     fn assess_remaining_groups(&self) -> Result<(TaskReport, Option<Duration>)> {
-        let view = self.take_view()?;
+        let view = self.engine.take_view()?;
         let due = query::list_due_groups(&view.rows, None, view.now, MAX_BLOCKED_GROUP_COUNT);
-        let due = self.member.check_index(due)?;
+        let due = self.engine.member.check_index(due)?;
         if due.len() == MAX_BLOCKED_GROUP_COUNT {
             return Ok((TaskReport::FAILED, None));
         }
-        Ok((self.report_remaining_work(&view, &due), self.find_due_delay(due.last())?))
+        Ok((self.engine.report_remaining_work(&view, &due), self.find_due_delay(due.last())?))
     }
 
     /// The time until the first entry of the due-time index above `after` is due.
     fn find_due_delay(&self, after: Option<&(AgingTime, GroupKey)>) -> Result<Option<Duration>> {
-        self.find_next_delay(|| {
-            let rows = self.shard.take_snapshot().rows;
-            let (now, scale) = (self.member.get_aging_time(), self.member.get_map().clock.scale);
+        self.engine.find_next_delay(|| {
+            let rows = self.engine.shard.take_snapshot().rows;
+            let (now, scale) =
+                (self.engine.member.get_aging_time(), self.engine.member.get_map().clock.scale);
             let next = query::list_due_groups(&rows, after, AgingTime::NEVER, 1)?;
             Ok(next.first().and_then(|(due_time, _)| match due_time.duration_since(now) {
                 Duration::ZERO => Some(Duration::ZERO),
@@ -95,7 +118,7 @@ impl Engine {
         let copy_slots = Arc::new(Semaphore::new(UPLOAD_CONCURRENCY));
         stream::poll_fn(|context| batches.poll_recv(context))
             .then(|jobs| copy_slots.clone().acquire_owned().map(|copy_slot| (jobs, copy_slot.ok())))
-            .map(|(jobs, copy_slot)| self.run_batch_in_slot(jobs, copy_slot))
+            .map(|(jobs, copy_slot)| self.attempt_runner.run_batch_in_slot(jobs, copy_slot))
             .buffer_unordered(ATTEMPT_CONCURRENCY)
             .fold(true, |is_complete, remainder| async move { is_complete && remainder.is_empty() })
             .await
@@ -103,15 +126,15 @@ impl Engine {
 
     /// Sends the jobs of all due groups to `batches`. Returns whether there was no promotion.
     async fn scan_due_groups(&self, batches: mpsc::Sender<Vec<Job>>) -> Result<bool> {
-        let pass_time = self.member.get_aging_time();
+        let pass_time = self.engine.member.get_aging_time();
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
         let (mut collected_groups, mut job_bytes) = (BTreeSet::new(), 0);
         let mut versions = BTreeMap::new();
         loop {
-            let rows = self.shard.take_snapshot().rows;
+            let rows = self.engine.shard.take_snapshot().rows;
             let page = query::list_due_groups(&rows, cursor.as_ref(), pass_time, PAGE_LENGTH);
             drop(rows);
-            let page = self.member.check_index(page)?;
+            let page = self.engine.member.check_index(page)?;
             cursor = page.get(PAGE_LENGTH - 1).cloned();
             // A commit may move a group within the index, so a pass can meet it twice.
             let groups = page.into_iter().map(|(_, group)| group);
@@ -124,7 +147,7 @@ impl Engine {
                 collected_groups.clear();
                 self.defer_small_uploads(&mut jobs).await?;
                 job_bytes += sum_estimated_bytes(&jobs);
-                let has_backlog = job_bytes > PACK_BYTES && !self.upload_backoff.is_active();
+                let has_backlog = job_bytes > PACK_BYTES && !self.engine.upload_backoff.is_active();
                 self.has_upload_backlog.store(has_backlog, Ordering::Relaxed);
                 if sum_estimated_bytes(&jobs) > MIN_SORTED_BYTES {
                     jobs.sort_by_cached_key(|job| versions[&job.group]);
@@ -148,14 +171,14 @@ impl Engine {
         if upload_bytes == 0 {
             return Ok(());
         }
-        let mut batcher = self.task_states.upload_batcher.lock().await;
-        let (view, mut uploads) = (self.take_view()?, Vec::new());
+        let mut batcher = self.upload_batcher.lock().await;
+        let (view, mut uploads) = (self.engine.take_view()?, Vec::new());
         if upload_bytes < MIN_UPLOAD_BYTES && jobs.len() <= PAGE_LENGTH {
             for job in list_uploads() {
-                let Some(record) = self.get_group(&view.rows, &job.group)? else { continue };
+                let Some(record) = self.engine.get_group(&view.rows, &job.group)? else { continue };
                 // The shard does not postpone a group with a payload that is due immediately.
                 let urgent = list_due_payloads(&view.rows, &job.group, &record, DUE_IMMEDIATELY, 1);
-                if self.member.check_index(urgent)?.is_empty() {
+                if self.engine.member.check_index(urgent)?.is_empty() {
                     uploads.push((job, record));
                 }
             }
@@ -164,7 +187,7 @@ impl Engine {
         drop(view);
         if !schedules.is_empty() {
             jobs.retain(|job| schedules.iter().all(|schedule| schedule.group != job.group));
-            self.shard.propose(&Command::Schedule(schedules)).await?;
+            self.engine.shard.propose(&Command::Schedule(schedules)).await?;
         }
         Ok(())
     }
@@ -178,24 +201,26 @@ impl Engine {
         versions: &mut BTreeMap<GroupKey, u64>,
     ) -> Result<bool> {
         let (mut schedules, mut has_no_promotion) = (Vec::new(), true);
-        let view = self.take_view()?;
+        let view = self.engine.take_view()?;
         for (index, group) in groups.into_iter().enumerate() {
             if (index + 1) % STEP_GROUP_COUNT == 0 {
-                self.pace_step(Purpose::Demotion).await;
+                self.engine.pace_step(Purpose::Demotion).await;
             }
-            if self.claims.lock().contains(&group) || self.touches.pending.contains(&group) {
+            if self.engine.claims.lock().contains(&group)
+                || self.engine.touches.pending.contains(&group)
+            {
                 continue;
             }
-            let Some(record) = self.get_group(&view.rows, &group)? else { continue };
+            let Some(record) = self.engine.get_group(&view.rows, &group)? else { continue };
             let placement = &record.placement;
             if !placement.requirement.allows_dram() && placement.hold_time.is_none() {
-                self.store.dram.evict_group(&group);
+                self.engine.store.dram.evict_group(&group);
             }
             let decision = evaluate_group(&view.rows, &group, &record, &view.get_context());
-            match self.member.check_index(decision)? {
+            match self.engine.member.check_index(decision)? {
                 Decision::Wait(schedule) => schedules.push(schedule),
                 Decision::Migrate(job) if job.purpose == Purpose::Promotion => {
-                    self.restorations.push(group);
+                    self.engine.restorations.push(group);
                     has_no_promotion = false;
                 }
                 Decision::Migrate(job) => {
@@ -206,24 +231,24 @@ impl Engine {
         }
         drop(view);
         if !schedules.is_empty() {
-            self.shard.propose(&Command::Schedule(schedules)).await?;
+            self.engine.shard.propose(&Command::Schedule(schedules)).await?;
         }
         Ok(has_no_promotion)
     }
 
     /// After a change of the policy, lowers each due time that is now too late.
     async fn recompute_due_times(&self) -> Result<()> {
-        let fingerprint = self.policy.lock().compute_fingerprint();
-        let shard = self.get_shard_record()?;
+        let fingerprint = self.engine.policy.lock().compute_fingerprint();
+        let shard = self.engine.get_shard_record()?;
         if shard.policy_fingerprint == fingerprint {
             return Ok(());
         }
         let mut cursor = None;
         loop {
-            let (view, mut touches) = (self.take_view()?, Vec::new());
-            for (group, record) in self.read_group_page(&view, &mut cursor)? {
+            let (view, mut touches) = (self.engine.take_view()?, Vec::new());
+            for (group, record) in self.engine.read_group_page(&view, &mut cursor)? {
                 let decision = evaluate_group(&view.rows, &group, &record, &view.get_context());
-                let due_time = match self.member.check_index(decision)? {
+                let due_time = match self.engine.member.check_index(decision)? {
                     Decision::Wait(schedule) => schedule.due_time,
                     Decision::Migrate(_) => view.now,
                 };
@@ -234,10 +259,11 @@ impl Engine {
             }
             drop(view);
             if !touches.is_empty() {
-                self.shard.propose(&Command::Touch(touches)).await?;
+                self.engine.shard.propose(&Command::Touch(touches)).await?;
             }
             if cursor.is_none() {
                 return self
+                    .engine
                     .shard
                     .propose(&Command::SetPolicyFingerprint(fingerprint))
                     .await
@@ -250,21 +276,22 @@ impl Engine {
     /// An unchanged shard reads its index only once in each `STATUS_LOOKAHEAD`.
     fn list_counted_due_groups(&self) -> Result<Vec<(AgingTime, GroupKey)>> {
         let (applied_index, now) =
-            (self.shard.get_view().applied.index, self.member.get_aging_time());
-        let (undue_index, undue_time) = *self.task_states.undue_position.lock();
+            (self.engine.shard.get_view().applied.index, self.engine.member.get_aging_time());
+        let (undue_index, undue_time) = *self.undue_position.lock();
         if undue_index == applied_index && now <= undue_time {
             return Ok(Vec::new());
         }
-        let end_time = if self.member.activity.is_idle() { now + STATUS_LOOKAHEAD } else { now };
+        let end_time =
+            if self.engine.member.activity.is_idle() { now + STATUS_LOOKAHEAD } else { now };
         let due = query::list_due_groups(
-            &self.shard.take_snapshot().rows,
+            &self.engine.shard.take_snapshot().rows,
             None,
             end_time,
             MAX_COUNTED_GROUPS,
         );
-        let mut due = self.member.check_index(due)?;
+        let mut due = self.engine.member.check_index(due)?;
         if due.is_empty() {
-            *self.task_states.undue_position.lock() = (applied_index, end_time);
+            *self.undue_position.lock() = (applied_index, end_time);
         }
         due.retain(|(due_time, _)| *due_time <= now);
         Ok(due)
@@ -273,11 +300,12 @@ impl Engine {
     pub(crate) fn count_pending_migrations(&self) -> Result<u64> {
         let due = self.list_counted_due_groups()?;
         let mut running: BTreeSet<GroupKey> =
-            self.claims.lock().list_groups().into_iter().collect();
+            self.engine.claims.lock().list_groups().into_iter().collect();
         for (_, group) in &due {
             running.remove(group);
         }
-        let queued_count = self.compactions.count_groups() + self.pack_rewrites.count_groups();
+        let queued_count =
+            self.engine.compactions.count_groups() + self.engine.pack_rewrites.count_groups();
         Ok((due.len() + running.len() + queued_count) as u64)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,19 +10,19 @@ use tiermem_holder::PayloadStore;
 use tiermem_member::Member;
 use tiermem_placement::reconciler::Task;
 use tiermem_placement::{Policy, Purpose};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{AgingTime, FileId, GroupKey, Result};
 use tiermem_replica::{ReplicaHost, Shard};
-use tiermem_shard::{FileRecord, GroupRecord, ShardRecord, query};
+use tiermem_shard::{FileRecord, GroupRecord, ShardExtension, ShardRecord, query};
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::scheduler::Budget;
 use tokio::time::Instant;
 
 use crate::attempt::Claims;
-use crate::dram_targets::LoadedVersions;
 use crate::migrator::Migrator;
 use crate::queue::GroupQueue;
 use crate::rebuild::InactivityTimes;
-use crate::reconciler::{TaskStates, TaskTrigger};
+use crate::reconciler::TaskTrigger;
 use crate::touches::Touches;
 use crate::view::View;
 
@@ -39,6 +39,8 @@ pub(crate) const STEP_GROUP_COUNT: usize = 8;
 const UPLOAD_CHANGE_CHARGE_BYTES: u64 = 128 << 10;
 /// It is lower, because compaction must keep up with the commits that overwrite small payloads.
 const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
+/// A shard that has applied an entry within this time counts as busy.
+const BUSY_DURATION: Duration = Duration::from_secs(1);
 const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
 
 /// Pauses automatic uploads after a failure, for twice as long after each further one.
@@ -57,7 +59,7 @@ impl UploadBackoff {
     }
 }
 
-/// The migration engine of one shard during one term.
+/// What the [components](crate::components) of one led shard share during one term.
 pub(crate) struct Engine {
     pub member: Arc<Member>,
     pub replicas: Arc<ReplicaHost>,
@@ -70,10 +72,6 @@ pub(crate) struct Engine {
     pub upload_backoff: UploadBackoff,
     /// The latest PUT of a pack of this shard.
     pub last_upload: crate::ownership::LastChange,
-    /// The placement loop is uploading more than one pack.
-    pub has_upload_backlog: AtomicBool,
-    /// The bytes in the packs of this shard that are known to be live in other shards.
-    pub foreign_pack_bytes: AtomicU64,
     /// Touched groups that have payloads without a local copy, with the time of the touch.
     pub nvme_promotions: GroupQueue<AgingTime>,
     /// As `nvme_promotions`, for groups that no client waits for.
@@ -84,24 +82,12 @@ pub(crate) struct Engine {
     pub compactions: GroupQueue<BTreeSet<FileId>>,
     /// The packs that each group must leave for an erasure.
     pub pack_rewrites: GroupQueue<BTreeSet<FileId>>,
-    /// The namespaces whose warm copies are rebuilt ahead of the others, as keys without a group name.
-    pub namespace_rebuilds: GroupQueue<()>,
-    /// Groups whose warm copy a repair may have dropped.
-    pub repaired_groups: Mutex<BTreeSet<GroupKey>>,
-    /// Locked while reservations of DRAM are checked or changed.
-    pub dram_targets: tokio::sync::Mutex<LoadedVersions>,
-    /// The shard had pack rows when its packs were last collected.
-    pub has_packs: AtomicBool,
     /// The attempts up to this epoch belong to earlier leaders.
     pub last_inherited_epoch: u64,
     pub trigger: Arc<TaskTrigger>,
-    pub task_states: TaskStates,
     pub inactivity_times: InactivityTimes,
-    pub pending_moves: crate::moves::PendingMoves,
     /// The latest repair has found a file that is damaged or on a failed node.
     pub is_restoring_redundancy: AtomicBool,
-    /// The attached payloads of earlier leaders are known to have their locations.
-    pub has_located_earlier_payloads: AtomicBool,
     /// The damaged files with live payloads, as of the last view.
     pub damaged_files: Mutex<BTreeSet<FileId>>,
 }
@@ -127,30 +113,43 @@ impl Engine {
             touches: Touches::new(&trigger),
             upload_backoff: UploadBackoff::default(),
             last_upload: Default::default(),
-            has_upload_backlog: AtomicBool::new(false),
-            foreign_pack_bytes: AtomicU64::new(0),
             nvme_promotions: GroupQueue::new(&trigger, Task::NvmePromotion),
             restorations: GroupQueue::new(&trigger, Task::Restoration),
             dram_promotions: GroupQueue::new(&trigger, Task::DramPromotion),
             compactions: GroupQueue::new(&trigger, Task::SegmentCompaction),
             pack_rewrites: GroupQueue::new(&trigger, Task::PackRewrite),
-            namespace_rebuilds: GroupQueue::new(&trigger, Task::NamespaceRebuild),
-            repaired_groups: Mutex::default(),
-            dram_targets: tokio::sync::Mutex::default(),
-            has_packs: AtomicBool::new(false),
             last_inherited_epoch,
             trigger,
-            task_states: TaskStates::default(),
             inactivity_times: InactivityTimes::default(),
-            pending_moves: Default::default(),
             is_restoring_redundancy: AtomicBool::new(true),
-            has_located_earlier_payloads: AtomicBool::new(false),
             damaged_files: Mutex::default(),
         }
     }
 
     pub fn get_shard_record(&self) -> Result<ShardRecord> {
         self.member.check_index(query::get_shard(&self.shard.take_snapshot().rows))
+    }
+
+    /// Whether the shard has activated a cluster version with stamps.
+    pub fn has_ttl_stamps(&self) -> Result<bool> {
+        Ok(self.get_shard_extension()?.cluster_version.supports(Feature::TTL_STAMPS))
+    }
+
+    pub fn get_shard_extension(&self) -> Result<ShardExtension> {
+        self.member.check_index(query::get_shard_extension(&self.shard.take_snapshot().rows))
+    }
+
+    /// The time until a task has work again, which `read_delay` takes from the first entry of an
+    /// index by time. A busy shard skips that read: its tasks run in each tick anyway, and many
+    /// deleted rows may precede that entry.
+    pub fn find_next_delay(
+        &self,
+        read_delay: impl FnOnce() -> tiermem_storage::Result<Option<Duration>>,
+    ) -> Result<Option<Duration>> {
+        match self.trigger.measure_idle_time() < BUSY_DURATION {
+            true => Ok(Some(TICK / 2)),
+            false => self.member.check_index(read_delay()),
+        }
     }
 
     pub fn get_group(&self, rows: &Keyspace, group: &GroupKey) -> Result<Option<GroupRecord>> {

@@ -6,6 +6,7 @@ mod missed_target;
 mod node_space;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_placement::eviction::{
@@ -20,6 +21,7 @@ use tokio::time::Instant;
 
 use self::missed_target::MissedTargetMonitor;
 pub(crate) use self::node_space::NodeSpace;
+use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, RETRY_DELAY, STEP_GROUP_COUNT, TICK};
 use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
 use crate::view::View;
@@ -35,7 +37,7 @@ const MAX_DEFERRAL_COUNT: usize = 5;
 type IndexResult<T> = tiermem_storage::Result<T>;
 
 /// What eviction keeps between its runs.
-pub(crate) struct EvictionState {
+struct EvictionState {
     monitor: MissedTargetMonitor,
     /// Since when the holders have had data to evict.
     excess_start_time: Option<Instant>,
@@ -43,16 +45,30 @@ pub(crate) struct EvictionState {
     survey_pause: Option<(Instant, EvictionClass)>,
 }
 
-impl Engine {
+/// Frees NVMe space of one led shard under disk pressure.
+pub(crate) struct Evictor {
+    engine: Arc<Engine>,
+    attempt_runner: Arc<AttemptRunner>,
+    state: tokio::sync::Mutex<Option<EvictionState>>,
+}
+
+impl Evictor {
+    pub fn new(engine: Arc<Engine>, attempt_runner: Arc<AttemptRunner>) -> Self {
+        Self { state: Default::default(), engine, attempt_runner }
+    }
+
     pub(crate) async fn reconcile_space(&self) -> Result<TaskReport> {
-        let mut state = self.task_states.eviction.lock().await;
+        let mut state = self.state.lock().await;
         let state = state.get_or_insert_with(|| EvictionState {
-            monitor: MissedTargetMonitor::new(self.member.warnings.clone(), self.shard.id),
+            monitor: MissedTargetMonitor::new(
+                self.engine.member.warnings.clone(),
+                self.engine.shard.id,
+            ),
             excess_start_time: None,
             survey_pause: None,
         });
-        let view = self.take_view()?;
-        state.monitor.update_warning(self, &view)?;
+        let view = self.engine.take_view()?;
+        state.monitor.update_warning(&self.engine, &view)?;
         if view.utilization < MIN_EVICTION_UTILIZATION || !view.policy.is_archive_durable() {
             state.excess_start_time = None;
             return Ok(TaskReport::DONE.run_after(state.monitor.needs_update().then_some(TICK)));
@@ -61,7 +77,7 @@ impl Engine {
         // The eviction comes first, so that all shards see the excess and take their shares of it.
         self.evict_data(state).await?;
         if self.estimate_utilization()?.needs_upload()
-            && self.get_shard_record()?.usage.fresh_bytes > 0
+            && self.engine.get_shard_record()?.usage.fresh_bytes > 0
         {
             let plan_job = |view: &View, group: &_, record: &_| {
                 plan_early_upload(&view.rows, group, record, &view.get_context())
@@ -73,8 +89,12 @@ impl Engine {
     }
 
     fn estimate_utilization(&self) -> Result<Utilization> {
-        let can_upload = !self.upload_backoff.is_active();
-        self.migrator.space.estimate_utilization(&self.store, &self.take_view()?, can_upload)
+        let can_upload = !self.engine.upload_backoff.is_active();
+        self.engine.migrator.space.estimate_utilization(
+            &self.engine.store,
+            &self.engine.take_view()?,
+            can_upload,
+        )
     }
 
     /// Evicts the share of this shard in the excess of its holders, if there is one.
@@ -93,8 +113,8 @@ impl Engine {
         let pause = RETRY_DELAY.max(start_time.elapsed() * SCAN_PAUSE_FACTOR);
         state.survey_pause = Some((Instant::now() + pause, class));
         let Some(mut plan) = plan else { return Ok(()) };
-        tracing::debug!(shard = %self.shard.id, ?class, ?utilization, "eviction evicts data");
-        let initial_bytes = self.take_view()?.local_bytes;
+        tracing::debug!(shard = %self.engine.shard.id, ?class, ?utilization, "eviction evicts data");
+        let initial_bytes = self.engine.take_view()?.local_bytes;
         let plan_job = |view: &View, group: &_, record: &_| {
             plan.plan_job(&view.rows, group, record, &view.get_context())
         };
@@ -103,11 +123,12 @@ impl Engine {
             return Ok(());
         }
         state.survey_pause = None;
-        let (end_time, final_bytes) = (Instant::now(), self.take_view()?.local_bytes);
+        let (end_time, final_bytes) = (Instant::now(), self.engine.take_view()?.local_bytes);
         while end_time.elapsed() < EVICTION_INTERVAL {
             tokio::time::sleep(TICK).await;
             // Writers may take the space as fast as it returns.
-            let is_refilled = self.take_view()?.local_bytes > final_bytes.midpoint(initial_bytes);
+            let is_refilled =
+                self.engine.take_view()?.local_bytes > final_bytes.midpoint(initial_bytes);
             let is_harmless = self.estimate_utilization()?.select_eviction_class(Duration::MAX)
                 <= Some(EvictionClass::Probation);
             if is_refilled || is_harmless {
@@ -122,14 +143,15 @@ impl Engine {
         class: EvictionClass,
         utilization: f64,
     ) -> Result<Option<EvictionPlan>> {
-        let can_upload = !self.upload_backoff.is_active();
-        let mut survey = EvictionSurvey::new(class, can_upload, &self.take_view()?.get_context());
+        let can_upload = !self.engine.upload_backoff.is_active();
+        let mut survey =
+            EvictionSurvey::new(class, can_upload, &self.engine.take_view()?.get_context());
         let mut cursor = None;
         loop {
-            let view = self.take_view()?;
-            for step in self.read_group_page(&view, &mut cursor)?.chunks(STEP_GROUP_COUNT) {
+            let view = self.engine.take_view()?;
+            for step in self.engine.read_group_page(&view, &mut cursor)?.chunks(STEP_GROUP_COUNT) {
                 for (group, record) in step {
-                    self.member.check_index(survey.add_group(
+                    self.engine.member.check_index(survey.add_group(
                         &view.rows,
                         group,
                         record,
@@ -153,10 +175,10 @@ impl Engine {
     ) -> Result<bool> {
         let (mut cursor, mut jobs, mut has_completed_job) = (None, Vec::new(), false);
         loop {
-            let view = self.take_view()?;
-            for step in self.read_group_page(&view, &mut cursor)?.chunks(STEP_GROUP_COUNT) {
+            let view = self.engine.take_view()?;
+            for step in self.engine.read_group_page(&view, &mut cursor)?.chunks(STEP_GROUP_COUNT) {
                 for (group, record) in step {
-                    jobs.extend(self.member.check_index(plan_job(&view, group, record))?);
+                    jobs.extend(self.engine.member.check_index(plan_job(&view, group, record))?);
                 }
                 tokio::task::yield_now().await;
             }
@@ -182,7 +204,10 @@ impl Engine {
         let (mut has_completed_job, mut deferral_count) = (false, 0);
         while !jobs.is_empty() && deferral_count <= MAX_DEFERRAL_COUNT {
             let mut groups: BTreeSet<_> = jobs.iter().map(|job| job.group.clone()).collect();
-            let remainder = self.run_jobs(std::mem::take(&mut jobs), MAINTENANCE_CONCURRENCY).await;
+            let remainder = self
+                .attempt_runner
+                .run_jobs(std::mem::take(&mut jobs), MAINTENANCE_CONCURRENCY)
+                .await;
             let has_progress = groups.len() > remainder.failed_count + remainder.deferred.len();
             has_completed_job |= has_progress;
             if !repeats || remainder.failed_count > 0 {
@@ -192,10 +217,10 @@ impl Engine {
                 deferral_count += 1;
                 tokio::time::sleep(TICK).await;
             }
-            let view = self.take_view()?;
+            let view = self.engine.take_view()?;
             for group in groups {
-                if let Some(record) = self.get_group(&view.rows, &group)? {
-                    jobs.extend(self.member.check_index(plan_job(&view, &group, &record))?);
+                if let Some(record) = self.engine.get_group(&view.rows, &group)? {
+                    jobs.extend(self.engine.member.check_index(plan_job(&view, &group, &record))?);
                 }
                 tokio::task::yield_now().await;
             }

@@ -3,6 +3,7 @@
 //! shard of a namespace deletes only after that shard has confirmed it, and a restored TTL only
 //! after all shards of the namespace have.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
@@ -11,26 +12,40 @@ use tiermem_proto::{GroupKey, Result, TtlTime};
 use tiermem_shard::{Command, OverrideAddress, query};
 
 use crate::engine::{Engine, PAGE_LENGTH};
+use crate::override_copies::OverrideCopier;
 
 /// The longest time between two attempts while a peer has not reached the end of a TTL.
 const CLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-impl Engine {
+/// Starts the TTLs of one led shard, and expires its groups.
+pub(crate) struct TtlManager {
+    pub engine: Arc<Engine>,
+    override_copier: Arc<OverrideCopier>,
+}
+
+impl TtlManager {
+    pub fn new(engine: Arc<Engine>, override_copier: Arc<OverrideCopier>) -> Self {
+        Self { engine, override_copier }
+    }
+
     pub(crate) async fn expire_groups(&self) -> Result<TaskReport> {
         // The entries up to this one include groups whose TTL cannot be confirmed.
         let (mut cursor, mut unconfirmed) = (None, Vec::new());
         while let Some(time) = self.estimate_expiry_time() {
-            let rows = self.shard.take_snapshot().rows;
+            let rows = self.engine.shard.take_snapshot().rows;
             let page = query::list_expired_groups_after(&rows, cursor.as_ref(), time, PAGE_LENGTH);
             drop(rows);
-            let page = self.member.check_index(page)?;
+            let page = self.engine.member.check_index(page)?;
             if !page.is_empty() {
-                let bounds = self.member.clock.fetch_recent_bounds().await?;
+                let bounds = self.engine.member.clock.fetch_recent_bounds().await?;
                 // Without stamps, the commits in flight may still have to raise their TTL starts.
-                if self.member.clock.has_recent_forward_step() && !self.has_ttl_stamps()? {
+                if self.engine.member.clock.has_recent_forward_step()
+                    && !self.engine.has_ttl_stamps()?
+                {
                     return Ok(TaskReport::DONE.run_after(CLOCK_RETRY_INTERVAL));
                 }
-                let time = time.min(self.member.get_map().convert_to_ttl_time(bounds.earliest_us));
+                let time =
+                    time.min(self.engine.member.get_map().convert_to_ttl_time(bounds.earliest_us));
                 let due_count = page.partition_point(|(expiry_time, _)| *expiry_time < time);
                 self.expire_page(&page[..due_count], time, &mut unconfirmed).await?;
                 if let Some((expiry_time, _)) = page.get(due_count) {
@@ -43,8 +58,8 @@ impl Engine {
                 if !unconfirmed.is_empty() {
                     return Ok(TaskReport::FAILED);
                 }
-                let delay = self.find_next_delay(|| {
-                    let rows = self.shard.take_snapshot().rows;
+                let delay = self.engine.find_next_delay(|| {
+                    let rows = self.engine.shard.take_snapshot().rows;
                     let next = query::list_expired_groups(&rows, TtlTime::NEVER, 1)?;
                     Ok(next.first().map(|(expiry_time, _)| expiry_time.duration_since(time)))
                 })?;
@@ -56,7 +71,8 @@ impl Engine {
 
     /// The time up to which TTLs have ended, according to this node alone.
     fn estimate_expiry_time(&self) -> Option<TtlTime> {
-        let (map, time_us) = (self.member.get_map(), self.member.get_confirmed_time_us()?);
+        let (map, time_us) =
+            (self.engine.member.get_map(), self.engine.member.get_confirmed_time_us()?);
         // A node that has missed the upgrade of the map must not expire by a fast aging clock.
         (map.has_ttl_clock() || map.clock.scale <= 1.0).then(|| map.convert_to_ttl_time(time_us))
     }
@@ -70,7 +86,9 @@ impl Engine {
     ) -> Result<Vec<(GroupKey, u64)>> {
         let (mut groups, mut confirmed) = (Vec::new(), None);
         for (_, group) in page {
-            let Some(record) = self.get_group(&self.shard.take_snapshot().rows, group)? else {
+            let Some(record) =
+                self.engine.get_group(&self.engine.shard.take_snapshot().rows, group)?
+            else {
                 continue;
             };
             let address = OverrideAddress::of_namespace(group);
@@ -78,8 +96,8 @@ impl Engine {
                 if unconfirmed.contains(&address) {
                     continue;
                 }
-                if let Err(error) = self.confirm_namespace_ttl(&address).await {
-                    tracing::debug!(shard = %self.shard.id, %error, "cannot confirm a TTL");
+                if let Err(error) = self.override_copier.confirm_namespace_ttl(&address).await {
+                    tracing::debug!(shard = %self.engine.shard.id, %error, "cannot confirm a TTL");
                     unconfirmed.push(address);
                     continue;
                 }
@@ -101,12 +119,12 @@ impl Engine {
         if groups.is_empty() {
             return Ok(());
         }
-        reach_failpoint(self.member.id, "Expiry.before_proposal").await;
-        self.shard.propose(&Command::Expire { groups: groups.clone(), time }).await?;
-        let rows = self.shard.take_snapshot().rows;
+        reach_failpoint(self.engine.member.id, "Expiry.before_proposal").await;
+        self.engine.shard.propose(&Command::Expire { groups: groups.clone(), time }).await?;
+        let rows = self.engine.shard.take_snapshot().rows;
         for (group, _) in &groups {
-            if self.get_group(&rows, group)?.is_none() {
-                self.store.dram.evict_group(group);
+            if self.engine.get_group(&rows, group)?.is_none() {
+                self.engine.store.dram.evict_group(group);
             }
         }
         Ok(())

@@ -22,7 +22,7 @@ impl Leadership {
             .map(|time| time + view.policy.hot_window());
         let context = match self.engine.claims.lock().contains(group) {
             true => view.get_context(),
-            false => self.engine.get_promotion_context(&view, &record),
+            false => self.components.promoter.get_promotion_context(&view, &record),
         };
         let explanation =
             explain_group(&view.rows, group, &record, access_time, eviction_time, &context);

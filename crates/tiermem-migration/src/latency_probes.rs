@@ -17,8 +17,10 @@ pub(crate) async fn run_latency_probes(migrator: Arc<Migrator>) {
         let shard = {
             let leaderships = migrator.leaderships.read();
             let rotated = leaderships.range(shard_id..).chain(leaderships.range(..shard_id));
-            let mut engines = rotated.map(|(_, leadership)| &leadership.engine);
-            engines.find(|engine| engine.has_packs.load(Ordering::Relaxed)).map(|e| e.shard.clone())
+            rotated
+                .map(|(_, leadership)| &leadership.components)
+                .find(|components| components.pack_collector.has_packs.load(Ordering::Relaxed))
+                .map(|components| components.engine.shard.clone())
         };
         let Some(shard) = shard else { continue };
         let page = query::list_packs(&shard.take_snapshot().rows, previous_pack, 2);

@@ -10,6 +10,7 @@ use tiermem_shard::query::Slice;
 use tiermem_shard::{GroupRecord, Slot};
 use tiermem_storage::Tasks;
 
+use crate::components::Components;
 use crate::engine::Engine;
 use crate::migrator::Migrator;
 
@@ -17,6 +18,7 @@ use crate::migrator::Migrator;
 /// must not block. `record_touch` and `record_commit` are on the path of every turn.
 pub struct Leadership {
     pub(crate) engine: Arc<Engine>,
+    pub(crate) components: Arc<Components>,
     pub(crate) tasks: Tasks,
 }
 
@@ -26,8 +28,9 @@ impl Leadership {
         let tasks = migrator.member.tasks.create_child();
         tasks.spawn_background(tiermem_holder::run_locator(migrator.store.clone(), shard.clone()));
         let engine = Arc::new(Engine::new(migrator, shard));
-        engine.migrator.reconciler.add_engine(&engine, tasks.clone());
-        Arc::new(Self { engine, tasks })
+        let components = Arc::new(Components::new(engine.clone()));
+        engine.migrator.reconciler.add_engine(&components, tasks.clone());
+        Arc::new(Self { engine, components, tasks })
     }
 
     pub(crate) fn stop(&self) {
@@ -56,14 +59,14 @@ impl Leadership {
         time: AgingTime,
     ) {
         if !stale_slots.is_empty() {
-            self.engine.record_payload_touch(group, Some(stale_slots), time);
+            self.components.touch_recorder.record_payload_touch(group, Some(stale_slots), time);
         }
-        self.engine.record_touch(group, record, time);
+        self.components.touch_recorder.record_touch(group, record, time);
     }
 
     /// A commit that is no import has been applied and written through to DRAM.
     pub fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {
-        self.engine.record_commit(group, is_new_group, time);
+        self.components.touch_recorder.record_commit(group, is_new_group, time);
     }
 
     /// The latest touch, persisted or not.
@@ -73,7 +76,7 @@ impl Leadership {
 
     /// Serves `Memory.Move`. It fails with `NotLeader` when the engine stops.
     pub async fn move_group(&self, group: GroupKey, tier: Tier) -> Result<()> {
-        let result = self.tasks.bind(self.engine.move_group(&group, tier)).await;
+        let result = self.tasks.bind(self.components.target_manager.move_group(&group, tier)).await;
         result.unwrap_or_else(|| Err(Error::not_leader(None)))
     }
 
@@ -91,24 +94,25 @@ impl Leadership {
 
     /// The groups that are due, queued or running.
     pub fn count_pending_migrations(&self) -> u64 {
-        self.engine.count_pending_migrations().unwrap_or(0)
+        self.components.demoter.count_pending_migrations().unwrap_or(0)
     }
 
     /// The files whose copies must be replaced, and the groups whose warm copy is being rebuilt.
     /// Attached payloads that may have lost copies count as one more.
     pub fn count_pending_repairs(&self) -> u64 {
-        let lacks_locations = self.engine.has_unconfirmed_attachments().unwrap_or(true);
-        self.engine.count_pending_repairs().unwrap_or(1) + u64::from(lacks_locations)
+        let lacks_locations =
+            self.components.repairer.has_unconfirmed_attachments().unwrap_or(true);
+        self.components.repairer.count_pending_repairs().unwrap_or(1) + u64::from(lacks_locations)
     }
 
     /// Whether the repair is copying payloads.
     pub fn get_repair_progress(&self) -> RepairProgress {
-        self.engine.task_states.repair_progress.lock().unwrap_or(RepairProgress::Waiting)
+        self.components.repairer.repair_progress.lock().unwrap_or(RepairProgress::Waiting)
     }
 
     /// A lower bound of the copies that each fresh payload has on responsive nodes.
     pub fn count_min_copies(&self) -> Result<u32> {
-        Ok(self.engine.count_min_copies()? as u32)
+        Ok(self.components.repairer.count_min_copies()? as u32)
     }
 }
 

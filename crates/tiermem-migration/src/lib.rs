@@ -3,7 +3,7 @@
 //!
 //! One `reconciler` for each node runs the work of all its led shards. Each kind of work is a separate
 //! task, so a slow archive delays only the tasks that need it. All tasks run their jobs through
-//! `Engine::run_batch`.
+//! `AttemptRunner::run_batch`. `components` shows which work depends on which.
 //!
 //! | Module | Wakes on | Work |
 //! |---|---|---|
@@ -36,6 +36,7 @@
 
 mod attempt;
 mod compaction;
+mod components;
 mod copy;
 mod description;
 mod dram_promotion;

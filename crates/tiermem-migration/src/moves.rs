@@ -11,8 +11,7 @@ use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, Result, Tier};
 use tiermem_shard::{Command, DurableTier, GroupRecord, Target};
 
 use crate::description::create_absent_group_error;
-use crate::dram_targets::LoadedVersions;
-use crate::engine::Engine;
+use crate::dram_targets::{LoadedVersions, TargetManager};
 
 const MAX_FAILURE_COUNT: u32 = 5;
 /// The pause while a repair or another move has the group. It grows with each failure.
@@ -60,9 +59,9 @@ fn check_pins(group: &GroupKey, record: &GroupRecord, tier: Tier) -> Result<()> 
     Err(Error::new(ErrorKind::Conflict, message))
 }
 
-impl Engine {
+impl TargetManager {
     pub(crate) async fn move_group(&self, group: &GroupKey, tier: Tier) -> Result<()> {
-        if tier == Tier::Archive && !self.take_view()?.policy.is_archive_durable() {
+        if tier == Tier::Archive && !self.engine.take_view()?.policy.is_archive_durable() {
             let message = format!(
                 "cannot move {group:?} to the archive: archive.durable is false, so the loss of \
                  one machine would lose the group"
@@ -70,9 +69,9 @@ impl Engine {
             return Err(Error::new(ErrorKind::Conflict, message));
         }
         // No touch from before the request may be persisted after it and end the hold.
-        self.touches.discard_touches(group);
-        drop(self.touches.flush_lock.lock().await);
-        let request_time = self.member.get_aging_time();
+        self.engine.touches.discard_touches(group);
+        drop(self.engine.touches.flush_lock.lock().await);
+        let request_time = self.engine.member.get_aging_time();
         let durable_tier =
             if tier == Tier::Archive { DurableTier::Archive } else { DurableTier::Nvme };
         let call = self.pending_moves.register_call(PendingMove {
@@ -87,15 +86,16 @@ impl Engine {
             let request_time =
                 served_calls.iter().map(|call| call.request_time).fold(request_time, Ord::max);
             let job = {
-                let rows = self.shard.take_snapshot().rows;
+                let rows = self.engine.shard.take_snapshot().rows;
                 let record = self
+                    .engine
                     .get_group(&rows, group)?
                     .ok_or_else(|| create_absent_group_error(group))?;
                 check_pins(group, &record, tier)?;
                 if tier == Tier::Dram {
                     self.check_dram_capacity(group, &record)?;
                 }
-                self.member.check_index(Job::plan_move(
+                self.engine.member.check_index(Job::plan_move(
                     &rows,
                     group,
                     &record,
@@ -103,7 +103,7 @@ impl Engine {
                     request_time,
                 ))?
             };
-            let remainder = self.run_batch(vec![job]).await;
+            let remainder = self.attempt_runner.run_batch(vec![job]).await;
             if remainder.is_empty() {
                 for served_call in served_calls {
                     served_call.is_complete.store(true, Ordering::Release);
@@ -131,16 +131,16 @@ impl Engine {
             return self.hold_in_dram(group).await;
         }
         let _loaded = self.dram_targets.lock().await;
-        let record = self.get_group(&self.shard.take_snapshot().rows, group)?;
+        let record = self.engine.get_group(&self.engine.shard.take_snapshot().rows, group)?;
         if record.is_some_and(|record| record.placement.has_dram_hold) {
             self.set_dram_hold(group, false).await?;
         }
-        self.store.dram.evict_group(group);
+        self.engine.store.dram.evict_group(group);
         Ok(())
     }
 
     fn check_dram_capacity(&self, group: &GroupKey, record: &GroupRecord) -> Result<()> {
-        if record.estimate_stored_bytes() < self.member.config.dram.capacity.as_u64() {
+        if record.estimate_stored_bytes() < self.engine.member.config.dram.capacity.as_u64() {
             return Ok(());
         }
         Err(self.create_dram_full_error(group, record.estimate_stored_bytes()))
@@ -150,7 +150,7 @@ impl Engine {
         let message = format!(
             "the DRAM tier is full: group {group:?} has required_bytes={required_bytes}, \
              capacity_bytes={}",
-            self.member.config.dram.capacity.as_u64()
+            self.engine.member.config.dram.capacity.as_u64()
         );
         Error::new(ErrorKind::TierFull, message)
     }
@@ -164,30 +164,34 @@ impl Engine {
         }
         self.set_dram_hold(group, true).await?;
         // After a split, the entry has not reached the new owner.
-        if self.shard.owns(group.as_bytes()) { Ok(()) } else { Err(Error::not_leader(None)) }
+        if self.engine.shard.owns(group.as_bytes()) { Ok(()) } else { Err(Error::not_leader(None)) }
     }
 
     /// Loads the newest payloads of `group`, and returns their size.
     pub(crate) async fn load_held_group(&self, group: &GroupKey) -> Result<u64> {
-        let rows = self.list_newest_payloads(group, FULL_LOAD_ROW_COUNT)?;
-        let selected = select_all_payloads(rows, self.member.config.dram.capacity.as_u64());
+        let rows = self.promoter.list_newest_payloads(group, FULL_LOAD_ROW_COUNT)?;
+        let selected = select_all_payloads(rows, self.engine.member.config.dram.capacity.as_u64());
         let required_bytes = selected.iter().map(|(_, payload)| u64::from(payload.size)).sum();
-        let missing = self.list_missing_payloads(group, selected);
-        self.load_into_dram(group, missing, self.member.get_aging_time()).await?;
+        let missing = self.promoter.list_missing_payloads(group, selected);
+        self.promoter.load_into_dram(group, missing, self.engine.member.get_aging_time()).await?;
         Ok(required_bytes)
     }
 
     /// Exempts `group` from idle eviction until `dram_targets` finds that its hold has ended.
     /// Returns whether it fits.
     pub(crate) fn retain_held_group(&self, loaded: &mut LoadedVersions, group: &GroupKey) -> bool {
-        let dram = &self.store.dram;
+        let dram = &self.engine.store.dram;
         loaded.entry(group.clone()).or_default();
-        dram.mark_resident(group, self.member.get_aging_time());
+        dram.mark_resident(group, self.engine.member.get_aging_time());
         dram.retain_until(group, AgingTime::NEVER);
         dram.is_resident(group)
     }
 
     pub(crate) async fn set_dram_hold(&self, group: &GroupKey, is_held: bool) -> Result<()> {
-        self.shard.propose(&Command::SetDramHold { group: group.clone(), is_held }).await.map(drop)
+        self.engine
+            .shard
+            .propose(&Command::SetDramHold { group: group.clone(), is_held })
+            .await
+            .map(drop)
     }
 }

@@ -81,8 +81,8 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
     replicas.register_owner_call(
         migrator,
         |migrator, shard, RefreshOverrideCopy(address)| async move {
-            let engine = migrator.get_leadership(&shard)?.engine.clone();
-            engine.refresh_override_copy(&address, false).await.map(drop)
+            let copier = migrator.get_leadership(&shard)?.components.override_copier.clone();
+            copier.refresh_override_copy(&address, false).await.map(drop)
         },
     );
 }
@@ -105,9 +105,13 @@ impl Leadership {
         is_ttl_change: bool,
     ) -> Result<()> {
         let refresh = async {
-            let overrides = self.engine.refresh_override_copy(address, is_ttl_change).await?;
+            let overrides = self
+                .components
+                .override_copier
+                .refresh_override_copy(address, is_ttl_change)
+                .await?;
             if overrides.target == Some(Target::PinDram) {
-                self.engine.reserve_pinned_groups(address).await?;
+                self.components.target_manager.reserve_pinned_groups(address).await?;
             }
             Ok(())
         };
@@ -116,14 +120,25 @@ impl Leadership {
 
     /// Afterwards, no refresh that has read the first shard before this call proposes an entry.
     pub async fn wait_for_override_refreshes(&self) {
-        drop(self.engine.task_states.override_copies.lock().await);
+        drop(self.components.override_copier.override_copies.lock().await);
     }
 }
 
-impl Engine {
+/// Refreshes the copies of namespace overrides in one led shard.
+pub(crate) struct OverrideCopier {
+    engine: Arc<Engine>,
+    /// Calls and expiry also hold it, while they refresh a copy.
+    override_copies: tokio::sync::Mutex<OverrideCopies>,
+}
+
+impl OverrideCopier {
+    pub fn new(engine: Arc<Engine>) -> Self {
+        Self { override_copies: Default::default(), engine }
+    }
+
     /// Refreshes the copies of the namespaces that have groups here, unless all are recent.
     pub(crate) async fn refresh_override_copies(&self) -> Result<TaskReport> {
-        let mut copies = self.task_states.override_copies.lock().await;
+        let mut copies = self.override_copies.lock().await;
         let mut delays = Vec::new();
         for (time, address, overrides) in copies.refreshes.values() {
             delays.push(match self.get_stored_overrides(address)? == *overrides {
@@ -136,8 +151,8 @@ impl Engine {
         }
         copies.refreshes.clear();
         drop(copies);
-        let addresses = query::list_continued_namespaces(&self.shard.take_snapshot().rows);
-        let addresses = self.member.check_index(addresses)?;
+        let addresses = query::list_continued_namespaces(&self.engine.shard.take_snapshot().rows);
+        let addresses = self.engine.member.check_index(addresses)?;
         for address in &addresses {
             self.refresh_override_copy(address, false).await?;
         }
@@ -153,13 +168,13 @@ impl Engine {
             return Ok(());
         }
         // Each shard with a longer restored TTL sets it in the first shard during its refresh.
-        let (prefix, range) = (Bytes::from(address.encode_prefix()), self.shard.get_range());
+        let (prefix, range) = (Bytes::from(address.encode_prefix()), self.engine.shard.get_range());
         let find_next_key = |end: Bytes| resolve_in_namespace(&end, &prefix).map(|_| end);
         let mut next_key =
             if range.contains(&prefix) { find_next_key(range.end) } else { Some(prefix.clone()) };
         while let Some(key) = next_key {
             let call = RefreshOverrideCopy(address.clone());
-            let reply = self.migrator.replicas.call_owner(&key, call, CALL_TIMEOUT).await?;
+            let reply = self.engine.migrator.replicas.call_owner(&key, call, CALL_TIMEOUT).await?;
             next_key = find_next_key(reply.end);
         }
         self.refresh_override_copy(address, false).await.map(drop)
@@ -175,24 +190,24 @@ impl Engine {
             return Err(Error::internal("the address of an override copy is not a namespace"));
         };
         let prefix = Bytes::from(address.encode_prefix());
-        if self.shard.owns(&prefix) {
+        if self.engine.shard.owns(&prefix) {
             return self.get_stored_overrides(address);
         }
-        let mut copies = self.task_states.override_copies.lock().await;
+        let mut copies = self.override_copies.lock().await;
         // The guard keeps the overrides of a deleted tenant from the next tenant of that name.
-        let map = self.member.get_map();
+        let map = self.engine.member.get_map();
         map.access.get_quota(tenant).map_err(|error| Error::unavailable(error.message))?;
         let can_store_id =
-            self.get_shard_extension()?.cluster_version.supports(Feature::TTL_RESTORE_IDS);
+            self.engine.get_shard_extension()?.cluster_version.supports(Feature::TTL_RESTORE_IDS);
         let restore_id = map.get_restore_id().filter(|_| is_ttl_change && can_store_id);
         let guard = WriteGuard { map_version: map.version, restore_id, ..WriteGuard::default() };
-        let term = self.shard.get_view().term;
+        let term = self.engine.shard.get_view().term;
         if copies.has_pending_entry {
             // This entry has no effect, and is applied after the pending one.
-            self.shard.propose(&Command::CloseAttempts(Vec::new())).await?;
+            self.engine.shard.propose(&Command::CloseAttempts(Vec::new())).await?;
             copies.has_pending_entry = false;
         }
-        let replicas = &self.migrator.replicas;
+        let replicas = &self.engine.migrator.replicas;
         let read = || replicas.call_owner(&prefix, ReadOverrides(address.clone()), CALL_TIMEOUT);
         let mut overrides = read().await?.result;
         while let Some(restored) = overrides.ttl
@@ -201,7 +216,7 @@ impl Engine {
             && self.shortens_restored_ttl(address, restored).await?
         {
             let (longer, time) =
-                (self.get_stored_overrides(address)?.ttl, self.member.get_aging_time());
+                (self.get_stored_overrides(address)?.ttl, self.engine.member.get_aging_time());
             let extension =
                 TtlExtension { address: address.clone(), restored, longer, restore_id, time };
             replicas.call_owner(&prefix, ExtendRestoredTtl(extension), CALL_TIMEOUT).await?;
@@ -211,14 +226,14 @@ impl Engine {
                 break;
             }
         }
-        reach_failpoint(self.member.id, "OverrideCopy.after_read").await;
+        reach_failpoint(self.engine.member.id, "OverrideCopy.after_read").await;
         // The leader of another term may have committed the result of a later read.
-        self.shard.take_linearizable_snapshot().await?;
-        if self.shard.get_view().term != term {
+        self.engine.shard.take_linearizable_snapshot().await?;
+        if self.engine.shard.get_view().term != term {
             return Err(Error::not_leader(None));
         }
         for step in
-            plan_copy(self.get_stored_overrides(address)?, overrides, self.has_ttl_stamps()?)
+            plan_copy(self.get_stored_overrides(address)?, overrides, self.engine.has_ttl_stamps()?)
         {
             copies.has_pending_entry = true;
             self.store_overrides(address, Some(step.target), step.ttl, guard).await?;
@@ -231,7 +246,7 @@ impl Engine {
 
     /// The TTL time of the newest backup from which the cluster was restored.
     fn get_restored_backup_time(&self) -> Option<TtlTime> {
-        let map = self.member.get_map();
+        let map = self.engine.member.get_map();
         Some(map.convert_to_ttl_time(map.extension.restore_origin.as_ref()?.backup_time_us))
     }
 
@@ -239,16 +254,23 @@ impl Engine {
     /// that for certain, because a later shard can copy the change of a client without its restore ID.
     fn may_be_restored_ttl(&self, address: &OverrideAddress, ttl: Ttl) -> Result<bool> {
         let Some(backup_time) = self.get_restored_backup_time() else { return Ok(false) };
-        let rows = self.shard.take_snapshot().rows;
+        let rows = self.engine.shard.take_snapshot().rows;
         // Cluster version 4 stores no restore IDs. Its only evidence is the start of the TTL, which
         // wrong clocks can move past the backup.
-        if self.member.check_index(get_restore_version(&rows))?.is_none()
-            || !self.member.get_map().extension.cluster_version.supports(Feature::TTL_RESTORE_IDS)
+        if self.engine.member.check_index(get_restore_version(&rows))?.is_none()
+            || !self
+                .engine
+                .member
+                .get_map()
+                .extension
+                .cluster_version
+                .supports(Feature::TTL_RESTORE_IDS)
         {
             return Ok(ttl.start_time <= backup_time);
         }
-        let restore_id = self.member.check_index(query::get_ttl_restore_id(&rows, address))?;
-        Ok(restore_id != self.member.get_map().get_restore_id())
+        let restore_id =
+            self.engine.member.check_index(query::get_ttl_restore_id(&rows, address))?;
+        Ok(restore_id != self.engine.member.get_map().get_restore_id())
     }
 
     /// Whether `ttl` may come from a backup, and would shorten the life of groups that were restored here.
@@ -262,23 +284,24 @@ impl Engine {
         }
         let mut has_restored_group = false;
         let prefix = address.encode_prefix();
-        let restore_version = get_restore_version(&self.shard.take_snapshot().rows);
-        let restore_version = self.member.check_index(restore_version)?;
-        self.visit_groups(&prefix, |_, record| {
-            // A restored group may have been stamped since, so its time decides only in a cluster that
-            // cluster version 4 has restored, which did not store its counter.
-            has_restored_group |= match restore_version {
-                Some(version) => record.version <= version,
-                None => record.ttl_start_time <= backup_time,
-            }
-        })
-        .await?;
+        let restore_version = get_restore_version(&self.engine.shard.take_snapshot().rows);
+        let restore_version = self.engine.member.check_index(restore_version)?;
+        self.engine
+            .visit_groups(&prefix, |_, record| {
+                // A restored group may have been stamped since, so its time decides only in a cluster that
+                // cluster version 4 has restored, which did not store its counter.
+                has_restored_group |= match restore_version {
+                    Some(version) => record.version <= version,
+                    None => record.ttl_start_time <= backup_time,
+                }
+            })
+            .await?;
         Ok(has_restored_group)
     }
 
     fn get_stored_overrides(&self, address: &OverrideAddress) -> Result<Overrides> {
-        let overrides = query::get_overrides(&self.shard.take_snapshot().rows, address);
-        Ok(self.member.check_index(overrides)?.unwrap_or_default())
+        let overrides = query::get_overrides(&self.engine.shard.take_snapshot().rows, address);
+        Ok(self.engine.member.check_index(overrides)?.unwrap_or_default())
     }
 
     async fn store_overrides(
@@ -288,21 +311,21 @@ impl Engine {
         ttl: Option<Ttl>,
         guard: WriteGuard,
     ) -> Result<()> {
-        let nonce = u128::from(self.member.draw_random()).to_be_bytes();
-        let issue_time_us = self.get_shard_record()?.request_floor_us;
+        let nonce = u128::from(self.engine.member.draw_random()).to_be_bytes();
+        let issue_time_us = self.engine.get_shard_record()?.request_floor_us;
         let change = OverrideChange {
             request: RequestKey { issue_time_us, nonce },
             address: address.clone(),
             target,
             ttl: Some(ttl.map(|ttl| ttl.duration)),
-            time: self.member.get_aging_time(),
+            time: self.engine.member.get_aging_time(),
         };
         let ttl_time = ttl.map(|ttl| ttl.start_time).unwrap_or_default();
         let command = Command::SetOverridesAt { change, ttl_time, guard: guard.into() };
-        match self.shard.propose(&command).await? {
+        match self.engine.shard.propose(&command).await? {
             Outcome::Write(WriteOutcome::Refused(error)) => Err(Error::unavailable(format!(
                 "shard {} cannot copy the overrides of a namespace: {error}",
-                self.shard.id
+                self.engine.shard.id
             ))),
             _ => Ok(()),
         }

@@ -11,6 +11,7 @@ mod rewrite;
 mod selection;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_backup::{
@@ -30,8 +31,11 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use self::selection::DirectoryContents;
+use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, RETRY_DELAY};
 use crate::ownership::describe_erasure_hold;
+use crate::packs::orphans::PackRegistry;
+use crate::upload::Uploader;
 
 const MAX_POLLED_COUNT: usize = 4096;
 /// Bounds the size of the entry that records a pass. A longer selection is repeated after an interruption.
@@ -47,24 +51,50 @@ pub(crate) struct PackErasureState {
     contents: DirectoryContents,
 }
 
-impl Engine {
+/// Erases the deleted data of one led shard.
+pub(crate) struct PackEraser {
+    pub engine: Arc<Engine>,
+    pub attempt_runner: Arc<AttemptRunner>,
+    pub pack_registry: Arc<PackRegistry>,
+    uploader: Arc<Uploader>,
+    state: tokio::sync::Mutex<PackErasureState>,
+    /// Held during a rewrite of trimmed payloads, which every member requests.
+    pub payload_rewrite: tokio::sync::Mutex<()>,
+}
+
+impl PackEraser {
+    pub fn new(
+        engine: Arc<Engine>,
+        attempt_runner: Arc<AttemptRunner>,
+        pack_registry: Arc<PackRegistry>,
+        uploader: Arc<Uploader>,
+    ) -> Self {
+        Self {
+            state: Default::default(),
+            payload_rewrite: Default::default(),
+            engine,
+            attempt_runner,
+            pack_registry,
+            uploader,
+        }
+    }
+
     pub(crate) async fn erase_packs(&self) -> Result<TaskReport> {
-        let result =
-            self.erase_packs_if_due(&mut *self.task_states.pack_erasure.lock().await).await;
+        let result = self.erase_packs_if_due(&mut *self.state.lock().await).await;
         result.inspect_err(|error| self.report_activity(format!("retries after an error: {error}")))
     }
 
     fn report_activity(&self, activity: String) {
-        self.store.erasure.set_archive_activity(self.shard.id, activity);
+        self.engine.store.erasure.set_archive_activity(self.engine.shard.id, activity);
     }
 
     async fn propose_erasure_step(&self, step: ErasureStep) -> Result<()> {
-        self.shard.propose(&Command::Erasure(step)).await.map(drop)
+        self.engine.shard.propose(&Command::Erasure(step)).await.map(drop)
     }
 
     async fn erase_packs_if_due(&self, state: &mut PackErasureState) -> Result<TaskReport> {
-        let (migrator, rows) = (&self.migrator, self.shard.take_snapshot().rows);
-        let extension = self.member.check_index(query::get_shard_extension(&rows))?;
+        let (migrator, rows) = (&self.engine.migrator, self.engine.shard.take_snapshot().rows);
+        let extension = self.engine.member.check_index(query::get_shard_extension(&rows))?;
         if extension.recorded_loss_term < extension.resume_term {
             self.propose_erasure_step(ErasureStep::RecordDroppedWrites).await?;
             return Ok(TaskReport::DONE.run_after(Duration::ZERO));
@@ -79,8 +109,9 @@ impl Engine {
         if archive_count == deletion_count {
             return Ok(TaskReport::DONE);
         }
-        let confirmed_time_us = self.member.get_confirmed_time_us();
-        let observed_wait = self.store.erasure.measure_archive_wait(self.shard.id, archive_count);
+        let confirmed_time_us = self.engine.member.get_confirmed_time_us();
+        let observed_wait =
+            self.engine.store.erasure.measure_archive_wait(self.engine.shard.id, archive_count);
         let wait = match (archive_wait_start_us, confirmed_time_us) {
             (Some(start_us), Some(_)) => measure_age(&migrator.store, start_us),
             (None, Some(now_us)) => {
@@ -90,7 +121,7 @@ impl Engine {
             }
             // A provisional time is not stored, because it may be far from the confirmed one.
             (start_us, None) => {
-                let now_us = self.member.clock.estimate_bounds()?.earliest_us;
+                let now_us = self.engine.member.clock.estimate_bounds()?.earliest_us;
                 let wait_us = start_us.map_or(0, |start_us| now_us.saturating_sub(start_us));
                 observed_wait.max(Duration::from_micros(wait_us))
             }
@@ -102,16 +133,17 @@ impl Engine {
         }
         // The sweep of foreign packs does not end while any shard lacks a leader.
         let sweep_timeout = (interval + interval / 2).checked_sub(wait);
-        if let Some(reason) = describe_erasure_hold(&self.migrator.ownership)
-            && (sweep_timeout.is_some() || self.member.is_archive_shared())
+        if let Some(reason) = describe_erasure_hold(&self.engine.migrator.ownership)
+            && (sweep_timeout.is_some() || self.engine.member.is_archive_shared())
         {
             self.report_activity(format!("waits, because {reason}"));
             // At cluster version 4, no event marks the end of the hold after an accepted loss.
-            let poll_delay = self.member.cluster.find_held_term_sum().map(|_| HOLD_POLL_INTERVAL);
+            let poll_delay =
+                self.engine.member.cluster.find_held_term_sum().map(|_| HOLD_POLL_INTERVAL);
             return Ok(TaskReport::DONE.run_after(poll_delay.or(sweep_timeout)));
         }
         let last_pass =
-            state.pass.clone().or(self.member.check_index(find_resumable_pass(&rows))?);
+            state.pass.clone().or(self.engine.member.check_index(find_resumable_pass(&rows))?);
         drop(rows);
         let pass = match last_pass.filter(|pass| pass.deletion_count > archive_count) {
             Some(pass) => state.pass.insert(pass).clone(),
@@ -123,8 +155,8 @@ impl Engine {
             result = self.run_pass(&pass, state) => result?,
             Err(error) = self.track_next_deletion(&pass, &mut start_time_us) => return Err(error),
         }
-        let age = archive_wait_start_us.map(|time_us| measure_age(&self.store, time_us));
-        tracing::debug!(shard = %self.shard.id, ?age, "a pass has erased its deletions");
+        let age = archive_wait_start_us.map(|time_us| measure_age(&self.engine.store, time_us));
+        tracing::debug!(shard = %self.engine.shard.id, ?age, "a pass has erased its deletions");
         self.report_activity("records the end of a pass".to_owned());
         let step = ErasureStep::ConfirmArchive { count: pass.deletion_count, start_time_us };
         self.propose_erasure_step(step).await.map(|()| TaskReport::DONE)
@@ -134,8 +166,11 @@ impl Engine {
     /// deletions counts from that time.
     async fn track_next_deletion(&self, pass: &ArchivePass, time_us: &mut u64) -> Result<()> {
         loop {
-            let now_us = self.member.get_confirmed_time_us();
-            let record = self.member.check_index(get_erasure(&self.shard.take_snapshot().rows))?;
+            let now_us = self.engine.member.get_confirmed_time_us();
+            let record = self
+                .engine
+                .member
+                .check_index(get_erasure(&self.engine.shard.take_snapshot().rows))?;
             if record.deletion_count > pass.deletion_count {
                 return Ok(());
             }
@@ -146,25 +181,26 @@ impl Engine {
 
     /// Determines and records the bounds of a pass for all deletions so far.
     async fn begin_pass(&self, state: &mut PackErasureState) -> Result<ArchivePass> {
-        let start_time_us = self.member.get_confirmed_time_us().unwrap_or(UNKNOWN_TIME_US);
+        let start_time_us = self.engine.member.get_confirmed_time_us().unwrap_or(UNKNOWN_TIME_US);
         self.report_activity("has the payloads with trimmed records rewritten".to_owned());
-        let rows = vec![self.shard.take_snapshot().rows];
+        let rows = vec![self.engine.shard.take_snapshot().rows];
         // The passes of the nodes report and retry a failure, and each rewrite records a new deletion.
-        if let Err(error) = rewrite_trimmed_payloads(&self.store, rows, Duration::MAX).await {
-            tracing::debug!(shard = %self.shard.id, %error, "a pass leaves trimmed records in packs");
+        if let Err(error) = rewrite_trimmed_payloads(&self.engine.store, rows, Duration::MAX).await
+        {
+            tracing::debug!(shard = %self.engine.shard.id, %error, "a pass leaves trimmed records in packs");
         }
         let ErasureRecord { deletion_count, .. } =
-            self.member.check_index(get_erasure(&self.shard.take_snapshot().rows))?;
+            self.engine.member.check_index(get_erasure(&self.engine.shard.take_snapshot().rows))?;
         self.report_activity("waits until the rows of deleted data are removed".to_owned());
-        wait_for_row_collection(&self.replicas, &self.shard).await?;
-        let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
-        let record = self.get_shard_record()?;
+        wait_for_row_collection(&self.engine.replicas, &self.engine.shard).await?;
+        let extension = query::get_shard_extension(&self.engine.shard.take_snapshot().rows);
+        let record = self.engine.get_shard_record()?;
         let pass = ArchivePass {
             deletion_count,
             start_time_us,
             counter: record.counter,
             range: record.range,
-            resume_term: self.member.check_index(extension)?.resume_term,
+            resume_term: self.engine.member.check_index(extension)?.resume_term,
             has_erased_backups: false,
             selected_packs: None,
         };
@@ -176,8 +212,13 @@ impl Engine {
         pass: ArchivePass,
         last_pass: &mut Option<ArchivePass>,
     ) -> Result<()> {
-        let extension = query::get_shard_extension(&self.shard.take_snapshot().rows);
-        if self.member.check_index(extension)?.cluster_version.supports(Feature::RESUMABLE_ERASURE)
+        let extension = query::get_shard_extension(&self.engine.shard.take_snapshot().rows);
+        if self
+            .engine
+            .member
+            .check_index(extension)?
+            .cluster_version
+            .supports(Feature::RESUMABLE_ERASURE)
         {
             self.propose_erasure_step(ErasureStep::RecordArchivePass(pass.clone())).await?;
         }
@@ -200,30 +241,31 @@ impl Engine {
     /// Returns once no attempt up to `last_epoch`, and no attempt of an ancestor from before the split,
     /// can add a pack to the archive.
     async fn wait_for_uploads(&self, last_epoch: u64) -> Result<()> {
-        let migrator = &self.migrator;
+        let migrator = &self.engine.migrator;
         let find_oldest_epoch = || {
             migrator
                 .member
-                .check_index(find_oldest_uploading_epoch(&self.shard.take_snapshot().rows))
+                .check_index(find_oldest_uploading_epoch(&self.engine.shard.take_snapshot().rows))
         };
         let mut ancestor_counters = BTreeMap::new();
         while find_oldest_epoch()?.is_some_and(|epoch| epoch.0 <= last_epoch)
             || migrator
-                .has_ancestor_attempt(&self.get_shard_record()?, &mut ancestor_counters)
+                .has_ancestor_attempt(&self.engine.get_shard_record()?, &mut ancestor_counters)
                 .await?
         {
             self.report_activity("waits for running migrations".to_owned());
             sleep(RETRY_DELAY).await;
             // The collection of packs does this too, but does not report its errors.
-            self.fence_abandoned_uploads().await?;
+            self.uploader.fence_abandoned_uploads().await?;
         }
         Ok(())
     }
 
     async fn run_pass(&self, pass: &ArchivePass, state: &mut PackErasureState) -> Result<()> {
-        let rows = self.shard.take_snapshot().rows;
-        let archive_count = self.member.check_index(get_erasure(&rows))?.archive_count;
-        let hashes = load_hashes(&self.store, &rows, archive_count..pass.deletion_count).await?;
+        let rows = self.engine.shard.take_snapshot().rows;
+        let archive_count = self.engine.member.check_index(get_erasure(&rows))?.archive_count;
+        let hashes =
+            load_hashes(&self.engine.store, &rows, archive_count..pass.deletion_count).await?;
         drop(rows);
         let has_deletion = |data: UnrestoredData| hashes.contains(&data.compute_hash());
         let PackErasureState { pass: last_pass, contents } = state;
@@ -256,13 +298,14 @@ impl Engine {
                 self.register_dropped_objects().await?;
             }
             let remove_backups = async {
-                erase_backups(&self.replicas, &self.shard, pass).await?;
+                erase_backups(&self.engine.replicas, &self.engine.shard, pass).await?;
                 self.update_pass(&last_pass, |pass| pass.has_erased_backups = true).await
             };
             // The packs are rewritten during the retention of the old backups. The new backup comes first,
             // because no pack can be deleted if the new packs leave no space for it.
             let remove_packs = async {
-                wait_for_later_backup(&self.replicas, &self.shard, pass.counter).await?;
+                wait_for_later_backup(&self.engine.replicas, &self.engine.shard, pass.counter)
+                    .await?;
                 remove_packs.await?;
                 self.report_activity(BACKUP_ACTIVITY.to_owned());
                 Ok(())
@@ -272,7 +315,7 @@ impl Engine {
         let mut packs =
             self.find_affected_packs(pass, &hashes, contents, &mut visited_packs).await?;
         let ((root_range, query), range) =
-            (self.select_inventory(pass)?, self.get_shard_record()?.range);
+            (self.select_inventory(pass)?, self.engine.get_shard_record()?.range);
         if has_deletion(UnrestoredData::Dropped) || has_deletion(UnrestoredData::InAncestorPacks) {
             packs.extend(self.find_unrestored_packs(&root_range, query, Some(&range)).await?);
         } else if has_deletion(UnrestoredData::Unreferenced) {
@@ -284,13 +327,13 @@ impl Engine {
     /// Makes the backups and the packs of the entries that an accepted loss has dropped part of the pass.
     async fn register_dropped_objects(&self) -> Result<()> {
         // The child of a dropped split may refer to those packs, but is not yet a relative.
-        let (map, id) = (self.member.get_map(), self.shard.id);
+        let (map, id) = (self.engine.member.get_map(), self.engine.shard.id);
         if map.split_requests.contains_key(&id)
-            || map.shards.get(&id).is_none_or(|shard| shard.range != self.shard.get_range())
+            || map.shards.get(&id).is_none_or(|shard| shard.range != self.engine.shard.get_range())
         {
             return Err(Error::unavailable("a split has not finished"));
         }
-        supersede_dropped_backups(&self.replicas, &self.shard).await?;
-        self.register_orphans(&self.store.packs.list_packs(id).await?).await
+        supersede_dropped_backups(&self.engine.replicas, &self.engine.shard).await?;
+        self.pack_registry.register_orphans(&self.engine.store.packs.list_packs(id).await?).await
     }
 }

@@ -4,6 +4,7 @@
 //! pass reads every pack. A damaged pack is marked, and repair then replaces its copies.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ use tiermem_transport::split_by_size;
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
 use crate::lost_payloads::LOST_PAYLOAD_REMEDY;
+use crate::packs::orphans::PackRegistry;
 
 /// The payload bytes of one GET that confirms damage. Each is admitted by the scheduler and the budget.
 const READ_BYTES: u64 = 4 << 20;
@@ -44,7 +46,7 @@ struct Progress {
 impl Leadership {
     /// Marks the packs of the shard that the archive lacks as damaged.
     pub(crate) async fn compare_packs_with_listing(&self) -> Result<()> {
-        self.engine.compare_listing_with_rows().await
+        self.components.pack_scrubber.compare_listing_with_rows().await
     }
 
     /// As [`Self::compare_packs_with_listing`], for a single check that must not wait for the budget
@@ -53,7 +55,7 @@ impl Leadership {
         let (engine, mut cursor) = (&self.engine, None);
         let (mut listed_shards, mut sizes) = (BTreeSet::new(), BTreeMap::new());
         loop {
-            let mut packs = engine.read_pack_page(&mut cursor)?;
+            let mut packs = self.components.pack_scrubber.read_pack_page(&mut cursor)?;
             for (pack, _) in &packs {
                 if listed_shards.insert(pack.shard) {
                     sizes.extend(engine.store.packs.list_packs(pack.shard).await?);
@@ -62,12 +64,12 @@ impl Leadership {
             packs.retain(|(pack, _)| !sizes.contains_key(pack));
             let mut packs = Vec::from_iter(packs.into_iter().map(|(pack, _)| pack));
             // A pack may be newer than the listing.
-            sizes.extend(engine.measure_packs(packs.clone()).await?);
+            sizes.extend(self.components.pack_registry.measure_packs(packs.clone()).await?);
             packs.retain(|pack| !sizes.contains_key(pack));
             for pack in packs {
                 let path = format_pack_path(engine.member.cluster.cluster_id, pack);
                 let error = StorageError::NotFound(format!("pack {path} is not in the archive"));
-                engine.mark_damaged_pack(pack, error).await?;
+                self.components.pack_scrubber.mark_damaged_pack(pack, error).await?;
             }
             if cursor.is_none() {
                 return Ok(());
@@ -96,18 +98,28 @@ impl Leadership {
             .iter()
             .filter_map(describe_pack)
             .take(MAX_REPORTED_PACK_COUNT)
-            .chain(self.engine.task_states.loss_report.lock().clone())
+            .chain(self.components.repairer.loss_report.lock().clone())
             .collect()
     }
 }
 
-impl Engine {
+/// Finds the missing and corrupt packs of one led shard.
+pub(crate) struct PackScrubber {
+    engine: Arc<Engine>,
+    pack_registry: Arc<PackRegistry>,
+}
+
+impl PackScrubber {
+    pub fn new(engine: Arc<Engine>, pack_registry: Arc<PackRegistry>) -> Self {
+        Self { engine, pack_registry }
+    }
+
     fn update_pack_counters(&self, update: impl FnOnce(&mut ScrubCounters)) {
-        self.store.scrub.update_counters(|status| &mut status.packs, update);
+        self.engine.store.scrub.update_counters(|status| &mut status.packs, update);
     }
 
     async fn acquire_scrub_budget(&self, request_count: u64, bytes: u64) {
-        let migrator = &self.migrator;
+        let migrator = &self.engine.migrator;
         migrator
             .store
             .scrub
@@ -119,15 +131,15 @@ impl Engine {
     /// Reads the next page of packs above `cursor` and advances it. It is `None` after the last.
     /// Packs without live payloads or with known damage are left out.
     fn read_pack_page(&self, cursor: &mut Option<PackId>) -> Result<Vec<(PackId, FileRecord)>> {
-        let page = query::list_packs(&self.shard.take_snapshot().rows, *cursor, PAGE_LENGTH);
-        let mut packs = self.member.check_index(page)?;
+        let page = query::list_packs(&self.engine.shard.take_snapshot().rows, *cursor, PAGE_LENGTH);
+        let mut packs = self.engine.member.check_index(page)?;
         *cursor = packs.get(PAGE_LENGTH - 1).map(|(pack, _)| *pack);
         packs.retain(|(_, record)| record.live_bytes > 0 && !record.is_damaged);
         Ok(packs)
     }
 
     pub(crate) async fn run_pack_listing(&self) -> Result<TaskReport> {
-        let interval = self.member.config.scrub.metadata_interval;
+        let interval = self.engine.member.config.scrub.metadata_interval;
         Ok(TaskReport::DONE.run_after(match self.compare_listing_with_rows().await {
             Ok(()) => interval,
             Err(_) => interval.min(MAX_START_DELAY),
@@ -135,7 +147,7 @@ impl Engine {
     }
 
     async fn list_packs_within_budget(&self, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
-        let listed = self.store.packs.list_packs(shard).await?;
+        let listed = self.engine.store.packs.list_packs(shard).await?;
         self.acquire_scrub_budget((1 + listed.len() / LISTED_PACKS_PER_REQUEST) as u64, 0).await;
         Ok(listed)
     }
@@ -143,10 +155,10 @@ impl Engine {
     /// Registers the orphans, and verifies the packs that the archive does not list with their size.
     /// The listing alone is no proof, because a pack may be newer than it.
     async fn compare_listing_with_rows(&self) -> Result<()> {
-        let own_packs = self.list_packs_within_budget(self.shard.id).await?;
-        self.register_orphans(&own_packs).await?;
+        let own_packs = self.list_packs_within_budget(self.engine.shard.id).await?;
+        self.pack_registry.register_orphans(&own_packs).await?;
         let (mut cursor, mut sizes) = (None, BTreeMap::from_iter(own_packs));
-        let mut listed_shards = BTreeSet::from([self.shard.id]);
+        let mut listed_shards = BTreeSet::from([self.engine.shard.id]);
         loop {
             for (pack, record) in self.read_pack_page(&mut cursor)? {
                 if listed_shards.insert(pack.shard) {
@@ -159,23 +171,23 @@ impl Engine {
             if cursor.is_none() {
                 return Ok(());
             }
-            self.store.segments.scheduler().acquire_cpu_step().await;
+            self.engine.store.segments.scheduler().acquire_cpu_step().await;
             tokio::task::yield_now().await;
         }
     }
 
     pub(crate) async fn run_pack_scrub(&self) -> Result<TaskReport> {
         let delay = self.continue_pass().await.unwrap_or_else(|error| {
-            tracing::debug!(shard = %self.shard.id, %error, "the pack scrub was interrupted");
+            tracing::debug!(shard = %self.engine.shard.id, %error, "the pack scrub was interrupted");
             MAX_RETRY_DELAY
         });
-        Ok(TaskReport::DONE.run_after(delay.min(self.member.config.scrub.pack_interval)))
+        Ok(TaskReport::DONE.run_after(delay.min(self.engine.member.config.scrub.pack_interval)))
     }
 
     /// Completes the stored pass, or a new one that is due. Returns the time until the next.
     async fn continue_pass(&self) -> Result<Duration> {
-        let (migrator, index) = (&self.migrator, &self.member.environment.index);
-        let key = encode_shard_key(PACK_SCRUB_PREFIX, self.shard.id);
+        let (migrator, index) = (&self.engine.migrator, &self.engine.member.environment.index);
+        let key = encode_shard_key(PACK_SCRUB_PREFIX, self.engine.shard.id);
         let stored = load_row(&*index.snapshot(), &key);
         let mut progress: Progress = migrator.member.check_index(stored)?.unwrap_or_default();
         let store = |progress: Progress| index.write(vec![encode_row(&key, &progress)]);
@@ -218,11 +230,16 @@ impl Engine {
 
     async fn mark_damaged_pack(&self, pack: PackId, error: StorageError) -> Result<()> {
         // A pack is deleted after its last reference, which a deposed leader may still see.
-        let snapshot = self.shard.take_linearizable_snapshot().await?;
+        let snapshot = self.engine.shard.take_linearizable_snapshot().await?;
         let record = query::get_file(&snapshot.rows, FileId::Pack(pack));
-        if self.member.check_index(record)?.is_some_and(|r| r.live_bytes > 0 && !r.is_damaged) {
-            tracing::error!(shard = %self.shard.id, %error, "the scrub found a damaged pack");
-            self.shard.propose(&Command::MarkDamaged(vec![FileId::Pack(pack)])).await?;
+        if self
+            .engine
+            .member
+            .check_index(record)?
+            .is_some_and(|r| r.live_bytes > 0 && !r.is_damaged)
+        {
+            tracing::error!(shard = %self.engine.shard.id, %error, "the scrub found a damaged pack");
+            self.engine.shard.propose(&Command::MarkDamaged(vec![FileId::Pack(pack)])).await?;
             self.update_pack_counters(|counters| counters.damaged_file_count += 1);
         }
         Ok(())
@@ -238,7 +255,7 @@ impl Engine {
         loop {
             let result = self.verify_pack(pack, length).await;
             let Err(StorageError::Unavailable(cause)) = result else { return result };
-            self.store.packs.check_identity(ArchiveOperation::Read).await?;
+            self.engine.store.packs.check_identity(ArchiveOperation::Read).await?;
             failure_count += 1;
             if failure_count == MAX_FAILURE_COUNT {
                 return Err(StorageError::Corrupt(cause));
@@ -249,17 +266,17 @@ impl Engine {
 
     async fn verify_pack(&self, pack: PackId, length: u64) -> Result<(), StorageError> {
         self.acquire_scrub_budget(1, length).await;
-        match self.store.packs.verify_in_one_request(pack, length).await {
+        match self.engine.store.packs.verify_in_one_request(pack, length).await {
             // The ranged reads below fetch a mismatch twice, and do not depend on `length`.
             Err(StorageError::Corrupt(_)) => {}
             result => return result,
         }
         self.acquire_scrub_budget(1, length.min(DIRECTORY_BYTES)).await;
-        let entries = self.store.packs.read_directory(pack).await?;
+        let entries = self.engine.store.packs.read_directory(pack).await?;
         let extents = entries.into_iter().map(|entry| entry.extent).collect();
         for extents in split_by_size(extents, READ_BYTES, |extent| extent.size) {
             self.acquire_scrub_budget(1, extents.iter().map(|e| u64::from(e.size)).sum()).await;
-            self.store.packs.read(pack, &extents, Priority::Scrub).await?;
+            self.engine.store.packs.read(pack, &extents, Priority::Scrub).await?;
         }
         Ok(())
     }

@@ -6,11 +6,12 @@
 //! The deletion queue of `PackStore` also asks `ownership`, because a copy of the cluster may need
 //! the pack.
 
-mod orphans;
+pub(crate) mod orphans;
 mod removals;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
@@ -26,9 +27,12 @@ use tiermem_shard::{Command, FileRecord, is_pack_released, query};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackDeletion;
 
-pub(crate) use self::removals::RemovalChecks;
+use self::removals::RemovalChecks;
+use crate::compaction::Compactor;
 use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY};
+use crate::packs::orphans::PackRegistry;
 use crate::shared_packs::SharedPacks;
+use crate::upload::Uploader;
 
 /// The time from a change of leader to the first listing of a shard that has had none.
 /// The entry that records the listing wakes an idle shard, once in its life, so it comes early.
@@ -43,7 +47,7 @@ const COMPACTED_PACK_COUNT: usize = 64;
 const PAGE_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub(crate) struct PackState {
+struct PackState {
     /// The garbage bytes at the last scan that left nothing to do.
     converged_garbage_bytes: u64,
     /// The backups at the last scan, if they pinned a pack.
@@ -61,17 +65,47 @@ impl PackState {
     }
 }
 
-impl Engine {
+/// Compacts and deletes the packs of one led shard.
+pub(crate) struct PackCollector {
+    pub engine: Arc<Engine>,
+    compactor: Arc<Compactor>,
+    pack_registry: Arc<PackRegistry>,
+    uploader: Arc<Uploader>,
+    state: tokio::sync::Mutex<PackState>,
+    /// The bytes in the packs of this shard that are known to be live in other shards.
+    pub foreign_pack_bytes: AtomicU64,
+    /// The shard had pack rows when its packs were last collected.
+    pub has_packs: AtomicBool,
+}
+
+impl PackCollector {
+    pub fn new(
+        engine: Arc<Engine>,
+        compactor: Arc<Compactor>,
+        pack_registry: Arc<PackRegistry>,
+        uploader: Arc<Uploader>,
+    ) -> Self {
+        Self {
+            state: Default::default(),
+            foreign_pack_bytes: Default::default(),
+            has_packs: Default::default(),
+            engine,
+            compactor,
+            pack_registry,
+            uploader,
+        }
+    }
+
     pub(crate) async fn collect_packs(&self) -> Result<TaskReport> {
-        self.has_packs.store(self.get_shard_record()?.pack_bytes > 0, Ordering::Relaxed);
-        let result = match self.member.is_archive_shared() {
+        self.has_packs.store(self.engine.get_shard_record()?.pack_bytes > 0, Ordering::Relaxed);
+        let result = match self.engine.member.is_archive_shared() {
             // Compaction would only add packs while none may be deleted.
             true => Ok(true),
-            false => self.process_packs(&mut *self.task_states.packs.lock().await).await,
+            false => self.process_packs(&mut *self.state.lock().await).await,
         };
-        if self.fence_abandoned_uploads().await.and(result)? {
+        if self.uploader.fence_abandoned_uploads().await.and(result)? {
             // The garbage of other shards in a shared pack causes no event here.
-            let delay = self.task_states.packs.lock().await.shared.find_expiry_delay();
+            let delay = self.state.lock().await.shared.find_expiry_delay();
             return Ok(TaskReport::DONE.run_after(delay));
         }
         // An open attempt or a pin keeps a pack. The pause limits the scans of the rows until it ends.
@@ -81,9 +115,11 @@ impl Engine {
 
     /// Scans the pack rows if the garbage has changed. Returns whether nothing is left to do.
     async fn process_packs(&self, state: &mut PackState) -> Result<bool> {
-        let (initial, prices) = (self.get_shard_record()?, &self.member.policy.get_config().prices);
+        let (initial, prices) =
+            (self.engine.get_shard_record()?, &self.engine.member.policy.get_config().prices);
         let garbage_bytes = count_garbage_bytes(&initial);
-        let backups = self.member.check_index(get_backups(&self.shard.take_snapshot().rows))?;
+        let backups =
+            self.engine.member.check_index(get_backups(&self.engine.shard.take_snapshot().rows))?;
         let numbers = backups.list_numbers();
         let has_new_pins = state.pinning_backups.take_if(|previous| *previous != numbers).is_some();
         if state.shared.expire_figures(&initial) || has_new_pins {
@@ -96,17 +132,18 @@ impl Engine {
         // A pack gets its row before its references, so that of an open attempt is no garbage yet.
         let (mut after, mut pending_bytes) = (None, 0);
         loop {
-            let rows = self.shard.take_snapshot().rows;
-            let shard = self.member.check_index(query::get_shard(&rows))?;
-            let backups = self.member.check_index(get_backups(&rows))?;
-            let page = self.member.check_index(query::list_packs(&rows, after, PAGE_LENGTH))?;
+            let rows = self.engine.shard.take_snapshot().rows;
+            let shard = self.engine.member.check_index(query::get_shard(&rows))?;
+            let backups = self.engine.member.check_index(get_backups(&rows))?;
+            let page =
+                self.engine.member.check_index(query::list_packs(&rows, after, PAGE_LENGTH))?;
             drop(rows);
             for &(pack, ref record) in &page {
                 if record.live_bytes == 0 && backups.pins_pack(pack, record) {
                     pending_bytes += record.length;
                     state.pinning_backups.get_or_insert_with(|| numbers.clone());
                 } else if is_pack_released(&shard, pack, Some(record))
-                    && !self.store.pack_pins.is_pinned(pack)
+                    && !self.engine.store.pack_pins.is_pinned(pack)
                 {
                     released.push(pack);
                 } else if record.live_bytes == 0 || shard.open_attempts.contains(&pack.epoch) {
@@ -121,24 +158,24 @@ impl Engine {
             tokio::time::sleep(PAGE_DELAY).await;
         }
         for packs in released.chunks(PAGE_LENGTH) {
-            reach_failpoint(self.member.id, "Pack.before_delete").await;
+            reach_failpoint(self.engine.member.id, "Pack.before_delete").await;
             self.delete_packs(packs.to_vec()).await?;
-            reach_failpoint(self.member.id, "Pack.after_delete").await;
-            self.shard.propose(&Command::ForgetPacks(packs.to_vec())).await?;
-            reach_failpoint(self.member.id, "Pack.after_forget").await;
+            reach_failpoint(self.engine.member.id, "Pack.after_delete").await;
+            self.engine.shard.propose(&Command::ForgetPacks(packs.to_vec())).await?;
+            reach_failpoint(self.engine.member.id, "Pack.after_forget").await;
             for pack in packs {
                 state.payload_bytes.remove(pack);
                 state.shared.remove_pack(*pack);
             }
         }
-        let shard = self.get_shard_record()?;
+        let shard = self.engine.get_shard_record()?;
         if shard.range != initial.range {
             return Ok(false);
         }
         let packs = sparse.iter().map(|(pack, _)| *pack);
         let foreign_bytes = self.measure_shared_packs(&shard, packs, &mut state.shared).await?;
         sparse.retain(|(pack, record)| state.is_sparse(*pack, record, prices));
-        let excess_bytes = count_excess_bytes(&shard, &self.policy.lock())
+        let excess_bytes = count_excess_bytes(&shard, &self.engine.policy.lock())
             .saturating_sub(foreign_bytes + pending_bytes);
         if excess_bytes > 0 && !sparse.is_empty() {
             return self.compact_packs(sparse, excess_bytes, state).await;
@@ -152,18 +189,18 @@ impl Engine {
 
     /// `packs` must be released. Those that another shard still needs are left to that shard.
     async fn delete_packs(&self, packs: Vec<PackId>) -> Result<()> {
-        let packs = self.migrator.select_deletable_packs(&self.shard, packs).await?;
+        let packs = self.engine.migrator.select_deletable_packs(&self.engine.shard, packs).await?;
         for batch in packs.chunks(REMOVAL_BATCH_LENGTH) {
-            self.store.packs.delete_packs(self.plan_deletions(batch)?).await?;
-            self.record_removal(batch.to_vec()).await?;
+            self.engine.store.packs.delete_packs(self.plan_deletions(batch)?).await?;
+            self.pack_registry.record_removal(batch.to_vec()).await?;
         }
         Ok(())
     }
 
     fn plan_deletions(&self, packs: &[PackId]) -> Result<Vec<PackDeletion>> {
-        let rows = self.shard.take_snapshot().rows;
+        let rows = self.engine.shard.take_snapshot().rows;
         let plan_deletion = |&pack| {
-            let keeps_name = self.member.check_index(needs_tombstone(&rows, pack))?;
+            let keeps_name = self.engine.member.check_index(needs_tombstone(&rows, pack))?;
             Ok(PackDeletion { pack, keeps_name })
         };
         packs.iter().map(plan_deletion).collect()
@@ -176,7 +213,7 @@ impl Engine {
         excess_bytes: u64,
         state: &mut PackState,
     ) -> Result<bool> {
-        if self.upload_backoff.is_active() {
+        if self.engine.upload_backoff.is_active() {
             return Ok(false);
         }
         sparse.sort_by_key(|(_, record)| record.live_bytes * 1000 / record.length.max(1));
@@ -190,7 +227,7 @@ impl Engine {
             is_selected
         });
         let read_directory = |(pack, record): (PackId, FileRecord)| async move {
-            (pack, record, self.store.packs.read_directory(pack).await)
+            (pack, record, self.engine.store.packs.read_directory(pack).await)
         };
         let selected: Vec<_> = selected.collect();
         let mut directories =
@@ -208,12 +245,12 @@ impl Engine {
             };
             let payload_bytes = entries.iter().map(|entry| u64::from(entry.extent.size)).sum();
             state.payload_bytes.insert(pack, payload_bytes);
-            if state.is_sparse(pack, &record, &self.member.policy.get_config().prices) {
+            if state.is_sparse(pack, &record, &self.engine.member.policy.get_config().prices) {
                 for entry in entries {
                     requests.entry(entry.group).or_default().insert(FileId::Pack(pack));
                 }
             }
         }
-        Ok(self.compact_files(&requests, Purpose::PackCompaction).await?.is_empty())
+        Ok(self.compactor.compact_files(&requests, Purpose::PackCompaction).await?.is_empty())
     }
 }

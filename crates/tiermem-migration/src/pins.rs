@@ -11,7 +11,8 @@ use tiermem_placement::{Job, PACK_BYTES};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
 use tiermem_shard::{GroupRecord, NVME_LATENCY, OverrideAddress, Target, parts, query};
 
-use crate::engine::{Engine, PAGE_LENGTH};
+use crate::dram_targets::TargetManager;
+use crate::engine::PAGE_LENGTH;
 use crate::leadership::Leadership;
 use crate::pending_pins::PendingPinId;
 
@@ -28,21 +29,26 @@ impl Leadership {
         target: Option<Target>,
         propose: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let engine = &self.engine;
         let mut reservation = None;
         let check = async {
             let loaded = match target {
-                Some(Target::PinDram) => Some(engine.dram_targets.lock().await),
+                Some(Target::PinDram) => {
+                    Some(self.components.target_manager.dram_targets.lock().await)
+                }
                 _ => None,
             };
-            reservation = loaded.zip(Some(engine.check_space(pin_id, address, target, 0).await?.0));
+            reservation = loaded.zip(Some(
+                self.components.target_manager.check_space(pin_id, address, target, 0).await?.0,
+            ));
             Ok(())
         };
         self.tasks.bind(check).await.unwrap_or_else(|| Err(Error::not_leader(None)))?;
         propose.await?;
         // The next pin must see these reservations.
         if let Some((mut loaded, groups)) = reservation {
-            self.tasks.bind(engine.reconcile_dram_groups(&mut loaded, groups)).await;
+            self.tasks
+                .bind(self.components.target_manager.reconcile_dram_groups(&mut loaded, groups))
+                .await;
         }
         Ok(())
     }
@@ -56,8 +62,12 @@ impl Leadership {
         target: Target,
         planned_bytes: u64,
     ) -> Result<u64> {
-        let check =
-            self.tasks.bind(self.engine.check_space(pin_id, address, Some(target), planned_bytes));
+        let check = self.tasks.bind(self.components.target_manager.check_space(
+            pin_id,
+            address,
+            Some(target),
+            planned_bytes,
+        ));
         Ok(check.await.unwrap_or_else(|| Err(Error::not_leader(None)))?.1)
     }
 }
@@ -66,7 +76,7 @@ fn create_full_error(tier_name: &str, detail: std::fmt::Arguments<'_>) -> Error 
     Error::new(ErrorKind::TierFull, format!("cannot pin: the {tier_name} tier is full: {detail}"))
 }
 
-impl Engine {
+impl TargetManager {
     /// Visits the groups to which a target at `address` applies.
     async fn visit_affected_groups(
         &self,
@@ -80,7 +90,7 @@ impl Engine {
                 visit(group, record);
             }
         };
-        self.visit_groups(&prefix, visit_affected).await
+        self.engine.visit_groups(&prefix, visit_affected).await
     }
 
     /// Reserves DRAM for the groups that a pin at `address` covers, so that the next pin sees them.
@@ -94,8 +104,8 @@ impl Engine {
     /// The size of the object that `address` names, if it names one.
     fn get_object_size(&self, address: &OverrideAddress) -> Result<Option<u64>> {
         let OverrideAddress::Object(group, name) = address else { return Ok(None) };
-        self.member.check_index(parts::get_object_size(
-            &self.shard.take_snapshot().rows,
+        self.engine.member.check_index(parts::get_object_size(
+            &self.engine.shard.take_snapshot().rows,
             group,
             name,
         ))
@@ -104,11 +114,14 @@ impl Engine {
     /// The DRAM that a group needs for the object at `address` and for its other pinned objects.
     fn estimate_object_pin(&self, address: &OverrideAddress) -> Result<Option<u64>> {
         let OverrideAddress::Object(group, _) = address else { return Ok(None) };
-        let rows = self.shard.take_snapshot().rows;
-        let Some(record) = self.get_group(&rows, group)? else { return Ok(None) };
-        let pinned = self.member.check_index(list_target_payloads(&rows, group, &record))?;
-        let target =
-            self.member.check_index(query::get_overrides(&rows, address))?.and_then(|o| o.target);
+        let rows = self.engine.shard.take_snapshot().rows;
+        let Some(record) = self.engine.get_group(&rows, group)? else { return Ok(None) };
+        let pinned = self.engine.member.check_index(list_target_payloads(&rows, group, &record))?;
+        let target = self
+            .engine
+            .member
+            .check_index(query::get_overrides(&rows, address))?
+            .and_then(|o| o.target);
         let added_bytes = match target.is_some_and(|target| target.get_latency() < NVME_LATENCY) {
             true => 0,
             false => self.get_object_size(address)?.unwrap_or(0),
@@ -143,7 +156,8 @@ impl Engine {
         address: &OverrideAddress,
         planned_bytes: u64,
     ) -> Result<(Vec<GroupKey>, u64)> {
-        let (dram, capacity_bytes) = (&self.store.dram, self.member.config.dram.capacity.as_u64());
+        let (dram, capacity_bytes) =
+            (&self.engine.store.dram, self.engine.member.config.dram.capacity.as_u64());
         let max_bytes = compute_reservation_limit(capacity_bytes, true);
         let object_bytes = self.estimate_object_pin(address)?;
         let (mut groups, mut required_bytes, mut largest_bytes) = (BTreeMap::new(), 0, 0);
@@ -164,7 +178,7 @@ impl Engine {
             );
             return Err(create_full_error("DRAM", detail));
         }
-        let mut pending_pins = self.migrator.pending_pins.lock();
+        let mut pending_pins = self.engine.migrator.pending_pins.lock();
         let pending_bytes = planned_bytes + pending_pins.sum_other_bytes(dram, address, &groups);
         let free_bytes = max_bytes.saturating_sub(pending_bytes + dram.reserved_bytes());
         if required_bytes > free_bytes {
@@ -188,10 +202,10 @@ impl Engine {
         self.visit_affected_groups(address, |_, record| required_bytes += record.usage.cold_bytes)
             .await?;
         let required_bytes = required_bytes.min(self.get_object_size(address)?.unwrap_or(u64::MAX));
-        let view = self.take_view()?;
+        let view = self.engine.take_view()?;
         let holders = view.topology.eligible.iter();
         let free_bytes: u64 =
-            holders.map(|id| self.member.get_peer_health(*id).available_bytes).sum();
+            holders.map(|id| self.engine.member.get_peer_health(*id).available_bytes).sum();
         let is_full = view.get_pressure() >= Pressure::High || required_bytes > free_bytes;
         if is_full && (is_pinned_tier || required_bytes > 0) {
             let utilization = view.utilization;
@@ -214,8 +228,8 @@ impl Engine {
             }
         };
         self.visit_affected_groups(address, add_job).await?;
-        let jobs = self.member.check_index(jobs.into_iter().collect())?;
-        match self.run_jobs(jobs, 2).await.error {
+        let jobs = self.engine.member.check_index(jobs.into_iter().collect())?;
+        match self.attempt_runner.run_jobs(jobs, 2).await.error {
             Some(error) if error.kind() == ErrorKind::TierFull => Err(error),
             _ => Ok(()),
         }

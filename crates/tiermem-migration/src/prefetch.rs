@@ -91,8 +91,8 @@ impl Leadership {
         {
             let Some(record) = engine.get_group(&rows, group)? else { continue };
             engine.store.dram.get(group, &[], Some(*time));
-            engine.record_payload_touch(group, None, *time);
-            engine.record_touch(group, &record, *time);
+            self.components.touch_recorder.record_payload_touch(group, None, *time);
+            self.components.touch_recorder.record_touch(group, &record, *time);
         }
         Ok(())
     }

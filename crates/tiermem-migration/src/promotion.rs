@@ -1,6 +1,7 @@
 //! Promotions from the archive to NVMe, as far as space allows.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,6 +14,7 @@ use tiermem_placement::{
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::{Command, DurableTier, GroupRecord};
 
+use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::queue::GroupQueue;
 use crate::view::View;
@@ -39,22 +41,32 @@ impl Drop for SpaceReservation<'_> {
     }
 }
 
-impl Engine {
+/// Promotes the touched groups of one led shard.
+pub(crate) struct Promoter {
+    pub engine: Arc<Engine>,
+    pub attempt_runner: Arc<AttemptRunner>,
+}
+
+impl Promoter {
+    pub fn new(engine: Arc<Engine>, attempt_runner: Arc<AttemptRunner>) -> Self {
+        Self { engine, attempt_runner }
+    }
+
     /// A failed promotion needs no retry here, because its group stays due.
     pub(crate) async fn promote_touched_groups(&self) -> Result<TaskReport> {
-        self.serve_promotion_queue(&self.nvme_promotions, TOUCHED_CONCURRENCY).await;
+        self.serve_promotion_queue(&self.engine.nvme_promotions, TOUCHED_CONCURRENCY).await;
         Ok(TaskReport::DONE)
     }
 
     pub(crate) async fn restore_groups(&self) -> Result<TaskReport> {
-        self.serve_promotion_queue(&self.restorations, RESTORATION_CONCURRENCY).await;
+        self.serve_promotion_queue(&self.engine.restorations, RESTORATION_CONCURRENCY).await;
         Ok(TaskReport::DONE)
     }
 
     async fn serve_promotion_queue(&self, queue: &GroupQueue<AgingTime>, concurrency: usize) {
         let promote_page = |page| async move {
             if let Err(error) = self.promote_to_nvme(page).await {
-                tracing::debug!(shard = %self.shard.id, %error, "a promotion to NVMe failed");
+                tracing::debug!(shard = %self.engine.shard.id, %error, "a promotion to NVMe failed");
             }
         };
         queue.drain_pages(PAGE_LENGTH, concurrency, promote_page).await;
@@ -72,8 +84,9 @@ impl Engine {
         }
         // Promotions go to the leader until it has less space than its peers, and the running ones
         // have all been planned before it could notice that.
-        let node_bytes = self.store.segments.used_bytes() + self.store.segments.available_bytes();
-        let mut added_bytes = self.migrator.space.promoting_bytes.load(Relaxed);
+        let node_bytes =
+            self.engine.store.segments.used_bytes() + self.engine.store.segments.available_bytes();
+        let mut added_bytes = self.engine.migrator.space.promoting_bytes.load(Relaxed);
         if record.placement.tier == DurableTier::Archive {
             added_bytes +=
                 estimate_return_bytes(record) / view.topology.eligible.len().max(1) as u64;
@@ -86,16 +99,16 @@ impl Engine {
     /// Promotes the groups as far as space allows. Those with a touch time then go to DRAM.
     async fn promote_to_nvme(&self, page: Vec<(GroupKey, AgingTime)>) -> Result<()> {
         let (mut jobs, mut schedules) = (Vec::new(), Vec::new());
-        let (view, mut admissions) = (self.take_view()?, BTreeMap::new());
+        let (view, mut admissions) = (self.engine.take_view()?, BTreeMap::new());
         for (group, touch_time) in page {
-            let Some(record) = self.get_group(&view.rows, &group)? else { continue };
+            let Some(record) = self.engine.get_group(&view.rows, &group)? else { continue };
             let context = self.get_promotion_context(&view, &record);
             let is_admitted = is_promotion_admitted(&record, &context);
             let decision = evaluate_group(&view.rows, &group, &record, &context);
-            match self.member.check_index(decision)? {
+            match self.engine.member.check_index(decision)? {
                 Decision::Migrate(job) if job.purpose == Purpose::Promotion && is_admitted => {
                     let reservation = SpaceReservation::new(
-                        &self.migrator.space.promoting_bytes,
+                        &self.engine.migrator.space.promoting_bytes,
                         job.estimated_bytes,
                     );
                     admissions.insert(group, (touch_time, reservation));
@@ -105,7 +118,7 @@ impl Engine {
                 // The placement loop sees only the current pressure, so it would queue it again.
                 Decision::Wait(schedule)
                     if context.pressure != view.get_pressure()
-                        && !self.claims.lock().contains(&group) =>
+                        && !self.engine.claims.lock().contains(&group) =>
                 {
                     schedules.push(schedule);
                 }
@@ -115,15 +128,15 @@ impl Engine {
         }
         drop(view);
         if !schedules.is_empty() {
-            self.shard.propose(&Command::Schedule(schedules)).await?;
+            self.engine.shard.propose(&Command::Schedule(schedules)).await?;
         }
         for batch in split_into_batches(jobs) {
             let admitted: Vec<_> =
                 batch.iter().filter_map(|job| admissions.remove_entry(&job.group)).collect();
-            let deferred = self.run_batch(batch).await.deferred;
+            let deferred = self.attempt_runner.run_batch(batch).await.deferred;
             for (group, (touch_time, _reservation)) in admitted {
                 if !deferred.contains(&group) {
-                    let touch_time = touch_time.max(self.touches.get_recent_time(&group));
+                    let touch_time = touch_time.max(self.engine.touches.get_recent_time(&group));
                     self.enqueue_dram_promotion(group, touch_time);
                 }
             }
@@ -133,7 +146,7 @@ impl Engine {
 
     fn enqueue_dram_promotion(&self, group: GroupKey, touch_time: AgingTime) {
         if touch_time != AgingTime::default() {
-            self.dram_promotions.record_time(group, touch_time);
+            self.engine.dram_promotions.record_time(group, touch_time);
         }
     }
 }

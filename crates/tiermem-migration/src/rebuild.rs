@@ -9,21 +9,24 @@
 //! groups that were used last, and the groups of a namespace that is in use do not wait for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tiermem_placement::Job;
 use tiermem_placement::planner::Topology;
-use tiermem_placement::reconciler::TaskReport;
+use tiermem_placement::reconciler::{Task, TaskReport};
 use tiermem_placement::space::Pressure;
 use tiermem_proto::{GroupKey, NodeId, Result};
 use tiermem_shard::{GroupRecord, query};
 use tiermem_storage::index::IndexRead;
 use tokio::time::Instant;
 
+use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, PAGE_LENGTH, RETRY_DELAY, STEP_GROUP_COUNT};
 use crate::job_limits::{JobLimits, LOSS_CONCURRENCY};
+use crate::queue::GroupQueue;
 use crate::view::View;
 
 /// `cluster.failure_timeout` over the inactivity after which the rebuild starts.
@@ -37,14 +40,14 @@ const MAX_ACTIVE_NAMESPACE_COUNT: usize = 1 << 14;
 
 /// The namespaces that have been used during an unfinished rebuild.
 #[derive(Default)]
-pub(crate) struct ActiveNamespaces {
+struct ActiveNamespaces {
     is_rebuilding: AtomicBool,
     /// Each key has an empty group name.
     keys: Mutex<BTreeSet<GroupKey>>,
 }
 
 /// The unresponsive nodes whose warm copies have been rebuilt.
-pub(crate) type RebuiltNodes = BTreeSet<NodeId>;
+type RebuiltNodes = BTreeSet<NodeId>;
 
 /// The time at which each unresponsive holder was first found so.
 #[derive(Default)]
@@ -65,19 +68,39 @@ impl InactivityTimes {
     }
 }
 
-impl Engine {
+/// Rebuilds and relocates the warm copies of one led shard.
+pub(crate) struct WarmCopyManager {
+    pub engine: Arc<Engine>,
+    attempt_runner: Arc<AttemptRunner>,
+    rebuilt_nodes: tokio::sync::Mutex<RebuiltNodes>,
+    active_namespaces: ActiveNamespaces,
+    /// The namespaces whose warm copies are rebuilt ahead of the others, as keys without a group name.
+    namespace_rebuilds: GroupQueue<()>,
+}
+
+impl WarmCopyManager {
+    pub fn new(engine: Arc<Engine>, attempt_runner: Arc<AttemptRunner>) -> Self {
+        Self {
+            rebuilt_nodes: Default::default(),
+            active_namespaces: Default::default(),
+            namespace_rebuilds: GroupQueue::new(&engine.trigger, Task::NamespaceRebuild),
+            engine,
+            attempt_runner,
+        }
+    }
+
     pub(crate) async fn rebuild_warm_copies(
         &self,
         blocked_fingerprint: Option<u64>,
     ) -> Result<TaskReport> {
-        let mut rebuilt_nodes = self.task_states.rebuild.lock().await;
-        let (mut report, unresponsive) = self
-            .take_view()
-            .map(|view| (self.report_remaining_work(&view, ()), view.topology.unresponsive))?;
+        let mut rebuilt_nodes = self.rebuilt_nodes.lock().await;
+        let (mut report, unresponsive) = self.engine.take_view().map(|view| {
+            (self.engine.report_remaining_work(&view, ()), view.topology.unresponsive)
+        })?;
         rebuilt_nodes.retain(|node| unresponsive.contains(node));
         let may_continue = |view: &View| !view.topology.unresponsive.is_empty();
         let is_blocked = blocked_fingerprint.map(TaskReport::blocked) == Some(report);
-        let active = &self.task_states.active_namespaces;
+        let active = &self.active_namespaces;
         if !is_blocked {
             active.keys.lock().clear();
         }
@@ -93,7 +116,7 @@ impl Engine {
 
     /// Records a read or a commit of `group`. Its user is likely to need the other groups of its namespace.
     pub(crate) fn record_namespace_use(&self, group: &GroupKey) {
-        let active = &self.task_states.active_namespaces;
+        let active = &self.active_namespaces;
         if !active.is_rebuilding.load(Ordering::Relaxed) {
             return;
         }
@@ -111,7 +134,7 @@ impl Engine {
     pub(crate) async fn rebuild_active_namespaces(&self) -> Result<TaskReport> {
         let rebuild_page = |page: Vec<(GroupKey, ())>| async move {
             match self.plan_namespace_rebuilds(&page) {
-                Ok(jobs) => drop(self.run_jobs(jobs, LOSS_CONCURRENCY).await),
+                Ok(jobs) => drop(self.attempt_runner.run_jobs(jobs, LOSS_CONCURRENCY).await),
                 Err(error) => tracing::debug!(%error, "cannot plan the rebuild of a namespace"),
             }
         };
@@ -121,15 +144,15 @@ impl Engine {
 
     /// Plans the first groups of each of `namespaces`. One with more groups is unlikely to be one user.
     fn plan_namespace_rebuilds(&self, namespaces: &[(GroupKey, ())]) -> Result<Vec<Job>> {
-        let (view, mut jobs) = (self.take_view()?, Vec::new());
+        let (view, mut jobs) = (self.engine.take_view()?, Vec::new());
         // Eviction frees the space of these copies again, but only with a durable archive.
         for (key, ()) in namespaces.iter().take_while(|_| view.policy.is_archive_durable()) {
             let [tenant, namespace, _] = key.decode_names();
             let prefix = GroupKey::encode_prefix(&tenant, &namespace, "");
             let groups = query::list_groups_with_prefix(&view.rows, &prefix, None, PAGE_LENGTH);
-            for (group, record) in self.member.check_index(groups)? {
+            for (group, record) in self.engine.member.check_index(groups)? {
                 let job = Job::plan_rebuild(&view.rows, &group, &record, &view.topology);
-                jobs.extend(self.member.check_index(job)?);
+                jobs.extend(self.engine.member.check_index(job)?);
             }
         }
         Ok(jobs)
@@ -141,7 +164,7 @@ impl Engine {
         &self,
         unresponsive: &BTreeSet<NodeId>,
     ) -> Option<Duration> {
-        let times = self.inactivity_times.0.lock();
+        let times = self.engine.inactivity_times.0.lock();
         times.keys().any(|node| !unresponsive.contains(node)).then_some(RETRY_DELAY / 2)
     }
 
@@ -158,13 +181,13 @@ impl Engine {
             may_continue(view) && view.get_pressure() < limit
         };
         // A node that is only slow still serves its copies, so their rebuild is less urgent.
-        let Topology { unresponsive, eligible, .. } = self.take_view()?.topology;
+        let Topology { unresponsive, eligible, .. } = self.engine.take_view()?.topology;
         let is_only_slow = !unresponsive.is_empty() && unresponsive.is_subset(&eligible);
         let concurrency = if is_only_slow { 1 } else { LOSS_CONCURRENCY };
         // The bounds are fixed, and a group that is used meanwhile is planned by the next scan.
-        let (start_time, mut is_complete) = (self.member.get_aging_time(), true);
+        let (start_time, mut is_complete) = (self.engine.member.get_aging_time(), true);
         for bounds in IDLE_TIME_BOUNDS.windows(2) {
-            if self.get_shard_record()?.usage.warm_bytes == 0 {
+            if self.engine.get_shard_record()?.usage.warm_bytes == 0 {
                 break;
             }
             let plan_job = |rows: &dyn IndexRead,
@@ -200,23 +223,26 @@ impl Engine {
     ) -> Result<bool> {
         let (mut cursor, mut jobs, mut is_complete) = (None, Vec::<Job>::new(), true);
         loop {
-            let view = self.take_view()?;
+            let view = self.engine.take_view()?;
             if !may_continue(&view) {
                 return Ok(false);
             }
-            for (group, record) in self.read_group_page(&view, &mut cursor)? {
+            for (group, record) in self.engine.read_group_page(&view, &mut cursor)? {
                 let job = plan_job(&view.rows, &group, &record, &view.topology);
-                jobs.extend(self.member.check_index(job)?);
+                jobs.extend(self.engine.member.check_index(job)?);
             }
             drop(view);
             if cursor.is_none() || JobLimits::REPAIR.are_reached(&jobs) {
-                is_complete &=
-                    self.run_jobs(std::mem::take(&mut jobs), concurrency).await.is_empty();
+                is_complete &= self
+                    .attempt_runner
+                    .run_jobs(std::mem::take(&mut jobs), concurrency)
+                    .await
+                    .is_empty();
             }
             if cursor.is_none() {
                 return Ok(is_complete);
             }
-            self.store.segments.scheduler().acquire_cpu_step().await;
+            self.engine.store.segments.scheduler().acquire_cpu_step().await;
             tokio::task::yield_now().await;
         }
     }

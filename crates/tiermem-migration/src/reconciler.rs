@@ -11,12 +11,12 @@ use std::time::Duration;
 
 pub(crate) use observer::run_observer;
 use parking_lot::Mutex;
-pub(crate) use tasks::TaskStates;
 use tiermem_placement::reconciler::{Event, Task, TaskQueue, TaskStart};
 use tiermem_storage::Tasks;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use crate::components::Components;
 use crate::engine::Engine;
 
 /// Identifies one term of one led shard.
@@ -26,8 +26,8 @@ type EngineId = u64;
 pub(crate) struct Reconciler {
     origin: Instant,
     queue: Mutex<TaskQueue<EngineId>>,
-    /// Each engine, with the group in which its tasks are spawned.
-    engines: Mutex<BTreeMap<EngineId, (Arc<Engine>, Tasks)>>,
+    /// The components of each engine, with the group in which its tasks are spawned.
+    engines: Mutex<BTreeMap<EngineId, (Arc<Components>, Tasks)>>,
     engine_count: AtomicU64,
     /// Wakes the dispatcher when a task becomes due sooner than it expects.
     earlier_task: Notify,
@@ -52,11 +52,11 @@ impl Reconciler {
         })
     }
 
-    /// Schedules the tasks of `engine`, which are spawned in `tasks`.
-    pub fn add_engine(&self, engine: &Arc<Engine>, tasks: Tasks) {
-        let id = engine.trigger.engine_id;
-        self.engines.lock().insert(id, (engine.clone(), tasks));
-        let delays = engine.list_first_runs();
+    /// Schedules the tasks of `components`, which are spawned in `tasks`.
+    pub fn add_engine(&self, components: &Arc<Components>, tasks: Tasks) {
+        let id = components.engine.trigger.engine_id;
+        self.engines.lock().insert(id, (components.clone(), tasks));
+        let delays = components.list_first_runs();
         self.update_queue(|queue, now| {
             queue.add_shard(id, delays.map(|(task, delay)| (task, now.saturating_add(delay))));
         });
@@ -100,13 +100,13 @@ impl Reconciler {
 
     fn spawn_task(self: &Arc<Self>, start: TaskStart<EngineId>) {
         let TaskStart { shard: id, task, blocked_fingerprint } = start;
-        let Some((engine, tasks)) = self.engines.lock().get(&id).cloned() else { return };
+        let Some((components, tasks)) = self.engines.lock().get(&id).cloned() else { return };
         self.run_count.fetch_add(1, Ordering::Relaxed);
         let reconciler = self.clone();
         let run = async move {
             // The task sees every entry that was applied before this point.
-            engine.trigger.is_apply_recorded.swap(false, Ordering::AcqRel);
-            let report = engine.run_task(task, blocked_fingerprint).await;
+            components.engine.trigger.is_apply_recorded.swap(false, Ordering::AcqRel);
+            let report = components.run_task(task, blocked_fingerprint).await;
             reconciler.update_queue(|queue, now| queue.finish_task(id, task, report, now));
         };
         match task.is_background() {
@@ -142,7 +142,7 @@ impl TaskTrigger {
     }
 
     /// The time since the last `Event::Apply`.
-    fn measure_idle_time(&self) -> Duration {
+    pub fn measure_idle_time(&self) -> Duration {
         self.apply_time.lock().elapsed()
     }
 }

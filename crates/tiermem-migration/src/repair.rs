@@ -4,9 +4,11 @@
 //! redundancy. The members then rebuild the warm copies from the archive, which only restores latency.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tiermem_control::RepairProgress;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
@@ -15,14 +17,16 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, GroupRecord, query};
 
+use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, PAGE_LENGTH};
 use crate::job_limits::{JobLimits, MAINTENANCE_CONCURRENCY};
+use crate::rebuild::WarmCopyManager;
 use crate::view::View;
 
 /// The result of the last scan. A damaged file takes no new reference, so a retry needs no further
 /// scan unless another file must be repaired.
 #[derive(Default)]
-pub(crate) struct RepairState {
+struct RepairState {
     damaged_files: BTreeSet<FileId>,
     /// They include every group with a copy in `damaged_files`.
     groups: Vec<GroupKey>,
@@ -48,22 +52,64 @@ pub(crate) fn get_last_segment(node: NodeId) -> FileId {
     FileId::Segment(SegmentId { node, boot: BootId([u8::MAX; 16]), sequence: u64::MAX })
 }
 
-impl Engine {
+/// Replaces the lost and damaged copies of one led shard, and moves those of draining nodes.
+pub(crate) struct Repairer {
+    pub engine: Arc<Engine>,
+    attempt_runner: Arc<AttemptRunner>,
+    pub warm_copy_manager: Arc<WarmCopyManager>,
+    state: tokio::sync::Mutex<RepairState>,
+    /// The state of the repair task, or `None` while it has no file to repair.
+    pub repair_progress: Mutex<Option<RepairProgress>>,
+    /// Unreadable holders without which every fresh payload is known to have two copies.
+    pub compensated_holders: Mutex<BTreeSet<NodeId>>,
+    /// The applied index and the result of the last scan of `list_referenced_holders`.
+    referenced_holders: Mutex<Option<(u64, BTreeSet<NodeId>)>>,
+    /// Describes the groups in which the latest repair has found a payload without a usable copy.
+    pub loss_report: Mutex<Option<String>>,
+    /// The applied index and the map version at which a status last found nothing to repair.
+    repaired_position: Mutex<Option<(u64, u64)>>,
+    /// Groups whose warm copy a repair may have dropped.
+    repaired_groups: Mutex<BTreeSet<GroupKey>>,
+    /// The attached payloads of earlier leaders are known to have their locations.
+    pub has_located_earlier_payloads: AtomicBool,
+}
+
+impl Repairer {
+    pub fn new(
+        engine: Arc<Engine>,
+        attempt_runner: Arc<AttemptRunner>,
+        warm_copy_manager: Arc<WarmCopyManager>,
+    ) -> Self {
+        Self {
+            state: Default::default(),
+            repair_progress: Default::default(),
+            compensated_holders: Default::default(),
+            referenced_holders: Default::default(),
+            loss_report: Default::default(),
+            repaired_position: Default::default(),
+            repaired_groups: Default::default(),
+            has_located_earlier_payloads: Default::default(),
+            engine,
+            attempt_runner,
+            warm_copy_manager,
+        }
+    }
+
     /// The nodes with a segment that the shard refers to. It reads one row for each.
     pub(crate) fn list_referenced_holders(&self, view: &View) -> Result<BTreeSet<NodeId>> {
-        if let Some((applied_index, holders)) = &*self.task_states.referenced_holders.lock()
+        if let Some((applied_index, holders)) = &*self.referenced_holders.lock()
             && *applied_index == view.applied_index
         {
             return Ok(holders.clone());
         }
         let (mut holders, mut after) = (BTreeSet::new(), None);
         while let [(FileId::Segment(first), _)] =
-            self.member.check_index(query::list_files(&view.rows, after, 1))?[..]
+            self.engine.member.check_index(query::list_files(&view.rows, after, 1))?[..]
         {
             holders.insert(first.node);
             after = Some(get_last_segment(first.node));
         }
-        *self.task_states.referenced_holders.lock() = Some((view.applied_index, holders.clone()));
+        *self.referenced_holders.lock() = Some((view.applied_index, holders.clone()));
         Ok(holders)
     }
 
@@ -73,12 +119,12 @@ impl Engine {
         for node in self.list_referenced_holders(view)? {
             let last = get_last_segment(node);
             if !view.topology.retained.contains(&node) {
-                files.extend(self.list_files_while(&view.rows, after, |file| file <= last)?);
+                files.extend(self.engine.list_files_while(&view.rows, after, |file| file <= last)?);
             }
             after = Some(last);
         }
         for file in &view.topology.damaged {
-            let record = self.member.check_index(query::get_file(&view.rows, *file))?;
+            let record = self.engine.member.check_index(query::get_file(&view.rows, *file))?;
             files.extend(
                 record.filter(|record| record.live_bytes > 0).map(|record| (*file, record)),
             );
@@ -88,7 +134,7 @@ impl Engine {
 
     /// Whether copies still have to follow a replica to its new node.
     pub(crate) fn is_moving_copies(&self) -> bool {
-        self.take_view().is_ok_and(|view| {
+        self.engine.take_view().is_ok_and(|view| {
             !view.topology.successors.is_empty()
                 && self.list_files_to_repair(&view).is_ok_and(|files| !files.is_empty())
         })
@@ -96,26 +142,26 @@ impl Engine {
 
     pub(crate) fn count_pending_repairs(&self) -> Result<u64> {
         // The heartbeats and the metrics of an idle node ask for this count of every shard.
-        let position = (self.shard.get_view().applied.index, self.member.get_map().version);
-        if self.member.activity.is_idle()
-            && *self.task_states.repaired_position.lock() == Some(position)
+        let position =
+            (self.engine.shard.get_view().applied.index, self.engine.member.get_map().version);
+        if self.engine.member.activity.is_idle() && *self.repaired_position.lock() == Some(position)
         {
             return Ok(0);
         }
-        let view = self.take_view()?;
+        let view = self.engine.take_view()?;
         let file_count = self.list_files_to_repair(&view)?.len();
         if file_count == 0 {
             self.forget_restored_groups(&view)?;
         }
         // An awaited former member verifies its copies only after it has rejoined the shard.
-        let membership = self.shard.get_membership();
+        let membership = self.engine.shard.get_membership();
         let mut joining = view.topology.retained.clone();
         joining.retain(|node| !membership.members.contains_key(node));
         if !joining.is_empty() {
             joining = &joining & &self.list_referenced_holders(&view)?;
         }
         let count = (file_count + joining.len() + self.repaired_groups.lock().len()) as u64;
-        *self.task_states.repaired_position.lock() = (count == 0).then_some(position);
+        *self.repaired_position.lock() = (count == 0).then_some(position);
         Ok(count)
     }
 
@@ -123,7 +169,7 @@ impl Engine {
     fn forget_restored_groups(&self, view: &View) -> Result<()> {
         let mut groups = self.repaired_groups.lock();
         while let Some(group) = groups.first() {
-            let record = self.get_group(&view.rows, group)?;
+            let record = self.engine.get_group(&view.rows, group)?;
             let is_waiting = record
                 .is_some_and(|r| r.placement.tier == DurableTier::Nvme && r.lacks_local_copies());
             // Without space, a missing local copy is the desired state.
@@ -140,30 +186,32 @@ impl Engine {
         blocked_fingerprint: Option<u64>,
     ) -> Result<TaskReport> {
         let report = self.replace_copies(blocked_fingerprint).await?;
-        *self.task_states.repair_progress.lock() = match report {
+        *self.repair_progress.lock() = match report {
             TaskReport::DONE => None,
             _ if report == TaskReport::DONE.run_after(Duration::ZERO) => {
                 Some(RepairProgress::Running)
             }
-            _ if self.take_view()?.topology.exhausted.is_empty() => Some(RepairProgress::Waiting),
+            _ if self.engine.take_view()?.topology.exhausted.is_empty() => {
+                Some(RepairProgress::Waiting)
+            }
             _ => Some(RepairProgress::LacksSpace),
         };
         Ok(report)
     }
 
     async fn replace_copies(&self, blocked_fingerprint: Option<u64>) -> Result<TaskReport> {
-        let mut state = self.task_states.repair.lock().await;
+        let mut state = self.state.lock().await;
         let (files, report) = self.assess_files()?;
         let mut scopes = files.iter().map(|(file, record)| Scope::new(*file, record));
         let Some(mut scope) = scopes.next() else {
             *state = RepairState::default();
-            *self.task_states.loss_report.lock() = None;
+            *self.loss_report.lock() = None;
             return Ok(report);
         };
         if blocked_fingerprint.map(TaskReport::blocked) == Some(report) {
             return Ok(report);
         }
-        *self.task_states.repair_progress.lock() = Some(RepairProgress::Running);
+        *self.repair_progress.lock() = Some(RepairProgress::Running);
         scopes.for_each(|other| scope.merge(&other));
         scope.files.clear();
         if files.keys().all(|file| state.damaged_files.contains(file)) {
@@ -188,7 +236,7 @@ impl Engine {
 
     /// Returns the files to repair, and the report of a run that leaves them as they are.
     fn assess_files(&self) -> Result<(BTreeMap<FileId, FileRecord>, TaskReport)> {
-        let view = self.take_view()?;
+        let view = self.engine.take_view()?;
         let files = self.list_files_to_repair(&view)?;
         if files.is_empty() {
             return self.forget_restored_groups(&view).map(|()| (files, TaskReport::DONE));
@@ -198,14 +246,14 @@ impl Engine {
         };
         let has_lost_copies =
             files.iter().any(|(file, record)| record.is_damaged || !is_running(file));
-        self.is_restoring_redundancy.store(has_lost_copies, Ordering::Relaxed);
+        self.engine.is_restoring_redundancy.store(has_lost_copies, Ordering::Relaxed);
         let mut work =
             Vec::from_iter(files.iter().map(|(file, record)| (*file, record.live_bytes)));
         if !view.topology.exhausted.is_empty() {
             // A lack of space may last for hours, in which each overwrite would cause a further scan.
             work.clear();
         }
-        Ok((files, self.report_remaining_work(&view, work)))
+        Ok((files, self.engine.report_remaining_work(&view, work)))
     }
 
     /// Replaces the copies in those of `files` that are on lost nodes, unless the holders change meanwhile.
@@ -214,7 +262,7 @@ impl Engine {
         scope: &Scope,
         files: &BTreeMap<FileId, FileRecord>,
     ) -> Result<()> {
-        let initial = self.take_view()?.topology;
+        let initial = self.engine.take_view()?.topology;
         if !files
             .keys()
             .filter_map(|file| file.segment())
@@ -227,21 +275,21 @@ impl Engine {
         let may_continue = |view: &View| {
             view.topology.retained.is_superset(&initial.retained)
                 && view.topology.damaged.is_subset(&initial.damaged)
-                && !self.store.packs.get_health().has_failure()
+                && !self.engine.store.packs.get_health().has_failure()
         };
-        if self.get_shard_record()?.usage.warm_bytes > 0 {
-            self.rebuild_from_archive(may_continue).await?;
+        if self.engine.get_shard_record()?.usage.warm_bytes > 0 {
+            self.warm_copy_manager.rebuild_from_archive(may_continue).await?;
         }
         Ok(())
     }
 
     /// Scans the groups for copies that need repair. Returns the groups that had one.
     async fn repair_all_groups(&self, scope: &Scope, mode: ScanMode) -> Result<Vec<GroupKey>> {
-        reach_failpoint(self.member.id, "Repair.before_scan").await;
+        reach_failpoint(self.engine.member.id, "Repair.before_scan").await;
         let (mut cursor, mut batch, mut groups) = (None, RepairBatch::default(), Vec::new());
         loop {
-            let view = self.take_view()?;
-            for (group, record) in self.read_group_page(&view, &mut cursor)? {
+            let view = self.engine.take_view()?;
+            for (group, record) in self.engine.read_group_page(&view, &mut cursor)? {
                 if mode == ScanMode::AllCopies || self.lacks_redundancy(&view, &group, &record)? {
                     self.plan_repair(&view, scope, &group, &record, &mut batch)?;
                 }
@@ -271,7 +319,7 @@ impl Engine {
         let scope = Scope { files: view.topology.damaged.clone(), versions: 0..=u64::MAX };
         let (rows, purpose) = (&view.rows, Purpose::SegmentCompaction);
         let job = Job::plan_maintenance(rows, group, record, purpose, scope, &view.topology);
-        Ok(self.member.check_index(job)?.is_some())
+        Ok(self.engine.member.check_index(job)?.is_some())
     }
 
     /// Repairs `groups`, and returns those that had a copy to repair.
@@ -282,9 +330,9 @@ impl Engine {
     ) -> Result<Vec<GroupKey>> {
         let mut remaining = Vec::new();
         for page in groups.chunks(PAGE_LENGTH) {
-            let (view, mut batch) = (self.take_view()?, RepairBatch::default());
+            let (view, mut batch) = (self.engine.take_view()?, RepairBatch::default());
             for group in page {
-                if let Some(record) = self.get_group(&view.rows, group)? {
+                if let Some(record) = self.engine.get_group(&view.rows, group)? {
                     self.plan_repair(&view, scope, group, &record, &mut batch)?;
                 }
             }
@@ -305,12 +353,14 @@ impl Engine {
     ) -> Result<()> {
         // The compaction may be moving the same copies, and a fence would discard them. The retry of the
         // task moves the rest.
-        if self.is_rebalancing(Purpose::Repair) && self.claims.lock().is_compacting(group) {
+        if self.engine.is_rebalancing(Purpose::Repair)
+            && self.engine.claims.lock().is_compacting(group)
+        {
             return Ok(());
         }
         let (rows, scope, topology) = (&view.rows, scope.clone(), &view.topology);
         let job = Job::plan_maintenance(rows, group, record, Purpose::Repair, scope, topology);
-        if let Some(job) = self.member.check_index(job)? {
+        if let Some(job) = self.engine.member.check_index(job)? {
             batch.warm_groups.extend((record.usage.warm_bytes > 0).then(|| group.clone()));
             batch.jobs.push(job);
         }
@@ -324,8 +374,8 @@ impl Engine {
     ) -> Vec<GroupKey> {
         let groups = jobs.iter().map(|job| job.group.clone()).collect();
         self.repaired_groups.lock().extend(warm_groups.iter().cloned());
-        self.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await;
-        warm_groups.into_iter().for_each(|group| self.restorations.push(group));
+        self.attempt_runner.run_jobs(jobs, MAINTENANCE_CONCURRENCY).await;
+        warm_groups.into_iter().for_each(|group| self.engine.restorations.push(group));
         groups
     }
 }

@@ -16,7 +16,8 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{Extent, Result, StorageError};
 use tokio::time::Instant;
 
-use crate::engine::{Engine, RETRY_DELAY};
+use crate::attempt::AttemptRunner;
+use crate::engine::RETRY_DELAY;
 
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 
@@ -48,14 +49,14 @@ impl UnreadablePayloads {
     }
 }
 
-impl Engine {
+impl AttemptRunner {
     /// As `Node::fetch_payloads`, for `payloads` that exist only in the archive.
     pub(crate) async fn salvage_payloads(
         &self,
         payloads: &[(&GroupKey, &PayloadRecord)],
         priority: Priority,
     ) -> Vec<Result<Bytes>> {
-        let unreadable = &self.migrator.unreadable_payloads;
+        let unreadable = &self.engine.migrator.unreadable_payloads;
         unreadable.remove_expired();
         let mut results: Vec<_> = (payloads.iter())
             .map(|(_, payload)| {
@@ -64,7 +65,7 @@ impl Engine {
             .collect();
         let indexes = Vec::from_iter((0..results.len()).filter(|i| results[*i].is_ok()));
         let selected = Vec::from_iter(indexes.iter().map(|index| payloads[*index]));
-        let values = self.store.fetch_payloads(&selected, priority).await;
+        let values = self.engine.store.fetch_payloads(&selected, priority).await;
         let mut suspects = BTreeMap::<PackId, (Vec<usize>, Vec<Extent>)>::new();
         for (index, value) in indexes.iter().copied().zip(values) {
             let PayloadRecord { size, checksum, ref locations, .. } = *payloads[index].1;
@@ -79,7 +80,7 @@ impl Engine {
             results[index] = value;
         }
         for (pack, (indexes, extents)) in suspects {
-            let values = self.store.packs.salvage_extents(pack, &extents, priority).await;
+            let values = self.engine.store.packs.salvage_extents(pack, &extents, priority).await;
             let values = values.unwrap_or_else(|error| vec![Err(error); extents.len()]);
             for (index, value) in indexes.into_iter().zip(values) {
                 if results[index].is_err() {

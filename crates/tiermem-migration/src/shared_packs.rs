@@ -11,8 +11,9 @@ use tiermem_proto::{KeyRange, PackId, Result};
 use tiermem_shard::ShardRecord;
 use tokio::time::Instant;
 
-use crate::engine::{Engine, PAGE_LENGTH};
+use crate::engine::PAGE_LENGTH;
 use crate::leadership::Leadership;
+use crate::packs::PackCollector;
 
 const MIN_LIFETIME: Duration = Duration::from_secs(600);
 /// Keeps the rate of the calls constant as the number of shared packs grows.
@@ -52,7 +53,7 @@ impl SharedPacks {
     }
 }
 
-impl Engine {
+impl PackCollector {
     /// Measures those of `packs` that are shared and have no figure. Returns the sum of all figures.
     pub(crate) async fn measure_shared_packs(
         &self,
@@ -66,7 +67,8 @@ impl Engine {
             .filter(|pack| !state.foreign_bytes.contains_key(pack))
             .collect();
         for page in unmeasured.chunks(PAGE_LENGTH) {
-            let bytes = self.migrator.count_foreign_live_bytes(&shard.range, lineage, page).await?;
+            let bytes =
+                self.engine.migrator.count_foreign_live_bytes(&shard.range, lineage, page).await?;
             state.origin.get_or_insert_with(|| (shard.range.clone(), Instant::now()));
             state.foreign_bytes.extend(page.iter().copied().zip(bytes));
         }
@@ -79,6 +81,6 @@ impl Engine {
 impl Leadership {
     /// The part of `ShardRecord::pack_bytes` that other shards are known to count as their payloads.
     pub fn get_foreign_pack_bytes(&self) -> u64 {
-        self.engine.foreign_pack_bytes.load(Ordering::Relaxed)
+        self.components.pack_collector.foreign_pack_bytes.load(Ordering::Relaxed)
     }
 }

@@ -10,14 +10,14 @@ use tiermem_proto::Result;
 use tiermem_replica::{Shard, submit_and_broadcast};
 use tiermem_shard::{Command, query};
 
-use crate::engine::Engine;
+use crate::housekeeping::Housekeeper;
 use crate::migrator::Migrator;
 
-impl Engine {
+impl Housekeeper {
     pub(crate) async fn repair_times(&self) -> Result<TaskReport> {
-        let result = repair_request_clock(&self.migrator, &self.shard).await;
+        let result = repair_request_clock(&self.engine.migrator, &self.engine.shard).await;
         result
-            .and(repair_stored_times(&self.migrator, &self.shard).await)
+            .and(repair_stored_times(&self.engine.migrator, &self.engine.shard).await)
             .map(|()| TaskReport::DONE)
     }
 }

@@ -15,6 +15,7 @@ use tiermem_shard::{Command, DurableTier, GroupRecord, Slot};
 use crate::engine::Engine;
 use crate::payload_touches::PayloadTouches;
 use crate::queue::GroupQueue;
+use crate::rebuild::WarmCopyManager;
 use crate::reconciler::TaskTrigger;
 
 /// The time for which touches are collected into one entry.
@@ -66,14 +67,26 @@ impl Touches {
     }
 }
 
-impl Engine {
+/// Records and persists the touches of one led shard.
+pub(crate) struct TouchRecorder {
+    engine: Arc<Engine>,
+    warm_copy_manager: Arc<WarmCopyManager>,
+}
+
+impl TouchRecorder {
+    pub fn new(engine: Arc<Engine>, warm_copy_manager: Arc<WarmCopyManager>) -> Self {
+        Self { engine, warm_copy_manager }
+    }
+
     pub(crate) fn record_touch(&self, group: &GroupKey, record: &GroupRecord, time: AgingTime) {
-        self.record_namespace_use(group);
+        self.warm_copy_manager.record_namespace_use(group);
         // No repair lowers a time in memory, so it must not be in the future.
-        self.touches.record_recent_time(group, time.min(self.member.get_aging_time()));
-        let must_persist = plan_touch(group, record, time, &self.policy.lock()).is_some();
-        if must_persist || !self.store.dram.is_resident(group) {
-            self.touches.pending.record_time(group.clone(), time);
+        self.engine
+            .touches
+            .record_recent_time(group, time.min(self.engine.member.get_aging_time()));
+        let must_persist = plan_touch(group, record, time, &self.engine.policy.lock()).is_some();
+        if must_persist || !self.engine.store.dram.is_resident(group) {
+            self.engine.touches.pending.record_time(group.clone(), time);
         }
     }
 
@@ -84,28 +97,28 @@ impl Engine {
         slots: Option<&[Slot]>,
         time: AgingTime,
     ) {
-        self.touches.payloads.lock().add_reads(group, slots);
-        self.touches.pending.record_time(group.clone(), time);
+        self.engine.touches.payloads.lock().add_reads(group, slots);
+        self.engine.touches.pending.record_time(group.clone(), time);
     }
 
     pub(crate) fn record_commit(&self, group: &GroupKey, is_new_group: bool, time: AgingTime) {
-        self.record_namespace_use(group);
+        self.warm_copy_manager.record_namespace_use(group);
         if is_new_group {
             // The commit has written all of the group through.
-            self.store.dram.mark_resident(group, time);
-        } else if !self.store.dram.is_resident(group) {
-            self.touches.pending.record_time(group.clone(), time);
+            self.engine.store.dram.mark_resident(group, time);
+        } else if !self.engine.store.dram.is_resident(group) {
+            self.engine.touches.pending.record_time(group.clone(), time);
         }
     }
 
     pub(crate) async fn persist_touches(&self) -> Result<TaskReport> {
         tokio::time::sleep(BATCH_DELAY).await;
-        let _flush_guard = self.touches.flush_lock.lock().await;
+        let _flush_guard = self.engine.touches.flush_lock.lock().await;
         let mut result = Ok(TaskReport::DONE);
-        for touches in self.touches.pending.take_all().chunks(ENTRY_TOUCH_COUNT) {
+        for touches in self.engine.touches.pending.take_all().chunks(ENTRY_TOUCH_COUNT) {
             if let Err(error) = self.flush_touches(touches).await {
                 touches.iter().for_each(|(group, time)| {
-                    self.touches.pending.record_time(group.clone(), *time)
+                    self.engine.touches.pending.record_time(group.clone(), *time)
                 });
                 result = Err(error);
             }
@@ -122,7 +135,7 @@ impl Engine {
         time: AgingTime,
         entry: &mut Vec<PayloadTouch>,
     ) -> Result<bool> {
-        let mut payloads = self.touches.payloads.lock();
+        let mut payloads = self.engine.touches.payloads.lock();
         let slot_count = entry.iter().flat_map(|touch| &touch.slots).map(Vec::len).sum();
         // A group in the archive needs its reads in this entry, which precedes its promotion.
         let limit = match record.placement.tier {
@@ -131,13 +144,13 @@ impl Engine {
         };
         let Some(reads) = payloads.take_reads(group, limit) else { return Ok(false) };
         if payloads.contains(group) {
-            self.touches.pending.record_time(group.clone(), time);
+            self.engine.touches.pending.record_time(group.clone(), time);
         }
         drop(payloads);
-        let (view, slots) = (self.take_view()?, Vec::from_iter(reads.slots));
+        let (view, slots) = (self.engine.take_view()?, Vec::from_iter(reads.slots));
         let (context, previous_count) = (view.get_context(), entry.len());
         let touch = plan_payload_touch(&view.rows, group, record, &slots, time, &context);
-        entry.extend(self.member.check_index(touch)?);
+        entry.extend(self.engine.member.check_index(touch)?);
         entry.extend(
             plan_prefetch(group, record, time, &view.policy).filter(|_| reads.is_prefetched),
         );
@@ -146,39 +159,41 @@ impl Engine {
 
     /// Persists the touches that need it, then queues the promotions.
     async fn flush_touches(&self, touches: &[(GroupKey, AgingTime)]) -> Result<()> {
-        let (rows, policy) = (self.shard.take_snapshot().rows, self.policy.lock().clone());
+        let (rows, policy) =
+            (self.engine.shard.take_snapshot().rows, self.engine.policy.lock().clone());
         let (mut persisted, mut promotions) = (Vec::new(), Vec::new());
         let mut payload_touches = Vec::new();
         for (group, time) in touches {
-            let Some(record) = self.get_group(&rows, group)? else {
-                self.touches.payloads.lock().take_reads(group, usize::MAX);
+            let Some(record) = self.engine.get_group(&rows, group)? else {
+                self.engine.touches.payloads.lock().take_reads(group, usize::MAX);
                 continue;
             };
             let has_request =
                 self.plan_payload_touches(group, &record, *time, &mut payload_touches)?;
             persisted.extend(plan_touch(group, &record, *time, &policy));
             let queue = match record.lacks_local_copies() || has_request {
-                true => &self.nvme_promotions,
-                false => &self.dram_promotions,
+                true => &self.engine.nvme_promotions,
+                false => &self.engine.dram_promotions,
             };
             promotions.push((queue, group, *time));
         }
         drop(rows);
-        let aging_time = self.member.get_aging_time();
+        let aging_time = self.engine.member.get_aging_time();
         if (!persisted.is_empty() || !payload_touches.is_empty())
             && touches.iter().any(|(_, time)| *time > aging_time)
         {
             // The upper bound of a provisional time may be in the future, and must then be repaired.
-            self.shard
-                .propose(&Command::RecordTimeBound(self.member.get_ttl_start_time().await?))
+            self.engine
+                .shard
+                .propose(&Command::RecordTimeBound(self.engine.member.get_ttl_start_time().await?))
                 .await?;
         }
         // These come first, so that the promotion of a cold group finds what was read.
         if !payload_touches.is_empty() {
-            self.shard.propose(&Command::TouchPayloads(payload_touches)).await?;
+            self.engine.shard.propose(&Command::TouchPayloads(payload_touches)).await?;
         }
         if !persisted.is_empty() {
-            self.shard.propose(&Command::Touch(persisted)).await?;
+            self.engine.shard.propose(&Command::Touch(persisted)).await?;
         }
         for (queue, group, time) in promotions {
             queue.record_time(group.clone(), time);

@@ -19,8 +19,8 @@ use tiermem_storage::segment::{Lifetime, SegmentWrite};
 use tiermem_storage::{Payload, StorageError};
 use tiermem_transport::split_by_size;
 
-use crate::engine::Engine;
 use crate::migrator::Migrator;
+use crate::pack_erasure::PackEraser;
 use crate::payload_write::PayloadWrite;
 
 /// The payload bytes of one entry.
@@ -31,7 +31,8 @@ pub(crate) fn register_calls(migrator: &Arc<Migrator>) {
         migrator,
         |migrator, shard, RewriteTrimmedPayloads(traces)| async move {
             let leadership = migrator.get_leadership(&shard)?;
-            let rewrite = leadership.tasks.bind(leadership.engine.rewrite_payloads(&traces));
+            let rewrite =
+                leadership.tasks.bind(leadership.components.pack_eraser.rewrite_payloads(&traces));
             rewrite.await.unwrap_or_else(|| Err(Error::not_leader(None)))
         },
     );
@@ -45,11 +46,12 @@ struct Suffix {
     uncompressed_size: Option<u32>,
 }
 
-impl Engine {
+impl PackEraser {
     async fn rewrite_payloads(&self, traces: &[TraceAddress]) -> Result<()> {
-        let _lock = self.task_states.payload_rewrite.lock().await;
-        let rows = self.shard.take_linearizable_snapshot().await?.rows;
-        let version = self.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
+        let _lock = self.payload_rewrite.lock().await;
+        let rows = self.engine.shard.take_linearizable_snapshot().await?.rows;
+        let version =
+            self.engine.member.check_index(query::get_shard_extension(&rows))?.cluster_version;
         if !version.supports(Feature::TRIMMED_PAYLOAD_REPLACEMENT) {
             return Err(Error::unavailable("the shard has not activated cluster version 5"));
         }
@@ -57,11 +59,11 @@ impl Engine {
             return Ok(());
         }
         drop(rows);
-        let _attempt = PayloadWrite::begin(self).await?;
+        let _attempt = PayloadWrite::begin(&*self.engine).await?;
         let (suffixes, result) = self.read_suffixes(traces).await?;
         // After `Unavailable`, the caller would look for another leader and report none.
         let mut result = result.map_err(|error| Error::internal(error.message));
-        reach_failpoint(self.member.id, "TrimmedPayloads.after_read").await;
+        reach_failpoint(self.engine.member.id, "TrimmedPayloads.after_read").await;
         for run in split_by_size(suffixes, WRITE_BYTES, |suffix| suffix.payload.data.len() as u32) {
             result = result.and(self.store_suffixes(&run).await);
         }
@@ -75,12 +77,15 @@ impl Engine {
         traces: &[TraceAddress],
     ) -> Result<Vec<(TraceAddress, TrimmedPayload)>> {
         let (range, mut payloads) =
-            (self.member.check_index(query::get_shard(rows))?.range, Vec::new());
+            (self.engine.member.check_index(query::get_shard(rows))?.range, Vec::new());
         for trace in traces {
             if !range.contains(trace.0.as_bytes()) {
-                return Err(Error::unavailable(format!("shard {} has split", self.shard.id)));
+                return Err(Error::unavailable(format!(
+                    "shard {} has split",
+                    self.engine.shard.id
+                )));
             }
-            let payload = self.member.check_index(find_trimmed_payload(rows, trace))?;
+            let payload = self.engine.member.check_index(find_trimmed_payload(rows, trace))?;
             payloads.extend(payload.map(|payload| (trace.clone(), payload)));
         }
         Ok(payloads)
@@ -88,10 +93,10 @@ impl Engine {
 
     /// Returns the suffixes of the readable payloads, and the error of the first other one.
     async fn read_suffixes(&self, traces: &[TraceAddress]) -> Result<(Vec<Suffix>, Result<()>)> {
-        let rows = self.shard.take_snapshot().rows;
+        let rows = self.engine.shard.take_snapshot().rows;
         let (mut inline, mut stored, mut values) = (Vec::new(), Vec::new(), Vec::new());
         for (trace, old) in self.find_trimmed_payloads(&rows, traces)? {
-            let data = self.member.check_index(get_inline_data(&rows, old.slot))?;
+            let data = self.engine.member.check_index(get_inline_data(&rows, old.slot))?;
             if data.is_some() { &mut inline } else { &mut stored }.push((trace, old));
             values.extend(data.map(Ok));
         }
@@ -100,11 +105,11 @@ impl Engine {
             stored.into_iter().partition(|(_, old)| old.record.is_cold());
         let [cold_reads, local_reads] = [&cold, &local]
             .map(|list| Vec::from_iter(list.iter().map(|(trace, old)| (&trace.0, &old.record))));
-        values.extend(self.store.fetch_payloads(&local_reads, Priority::Promotion).await);
-        values.extend(self.salvage_payloads(&cold_reads, Priority::Promotion).await);
+        values.extend(self.engine.store.fetch_payloads(&local_reads, Priority::Promotion).await);
+        values.extend(self.attempt_runner.salvage_payloads(&cold_reads, Priority::Promotion).await);
 
         let (mut suffixes, mut result) = (Vec::new(), Ok(()));
-        let rows = self.shard.take_snapshot().rows;
+        let rows = self.engine.shard.take_snapshot().rows;
         for ((trace, old), value) in inline.into_iter().chain(local).chain(cold).zip(values) {
             match value {
                 Ok(data) if compute_checksum(&data) == old.record.checksum => {
@@ -137,12 +142,13 @@ impl Engine {
         let (old_id, range) =
             (old.record.id, old.trimmed_bytes as u32..old.record.get_logical_size());
         let slices = vec![query::Slice { slot: old.slot, payload: old.record, range }];
-        let data =
-            Bytes::from(self.store.extract_slices(slices, [data].into_iter()).await?.concat());
-        let (id, checksum) = (self.store.allocate_payload_id(), compute_checksum(&data));
+        let data = Bytes::from(
+            self.engine.store.extract_slices(slices, [data].into_iter()).await?.concat(),
+        );
+        let (id, checksum) = (self.engine.store.allocate_payload_id(), compute_checksum(&data));
         let mut payload = Payload { id, checksum, data };
         let uncompressed_size =
-            self.store.compress_payloads(&self.shard, vec![&mut payload]).await?[0];
+            self.engine.store.compress_payloads(&self.engine.shard, vec![&mut payload]).await?[0];
         Ok(Suffix { trace, old_id, payload, uncompressed_size })
     }
 
@@ -153,7 +159,8 @@ impl Engine {
                 lifetime: Lifetime::Long,
                 payload: payload.clone(),
             }));
-        let copies = self.store.replicate(&self.shard, &writes, get_copy_count(), &[]).await?;
+        let copies =
+            self.engine.store.replicate(&self.engine.shard, &writes, get_copy_count(), &[]).await?;
         let replacements =
             Vec::from_iter(suffixes.iter().zip(copies).map(|(suffix, locations)| {
                 let Payload { id, checksum, ref data } = suffix.payload;
@@ -170,10 +177,11 @@ impl Engine {
                     },
                 }
             }));
-        let time = self.member.get_aging_time();
-        self.shard.propose(&create_replacement_command(replacements, time)).await?;
+        let time = self.engine.member.get_aging_time();
+        self.engine.shard.propose(&create_replacement_command(replacements, time)).await?;
 
-        let (rows, dram, mut result) = (self.shard.take_snapshot().rows, &self.store.dram, Ok(()));
+        let (rows, dram, mut result) =
+            (self.engine.shard.take_snapshot().rows, &self.engine.store.dram, Ok(()));
         for Suffix { trace, old_id, payload, .. } in suffixes {
             // A later trim may leave trimmed records again, which this call need not remove. The
             // replacement of an interrupted call may have earlier ones.

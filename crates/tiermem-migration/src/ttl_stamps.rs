@@ -6,27 +6,32 @@
 use std::time::Duration;
 
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Result, TimeBounds};
-use tiermem_shard::{Command, ShardExtension, query};
+use tiermem_shard::Command;
 use tokio::time::{Instant, sleep};
 
-use crate::engine::{Engine, RETRY_DELAY};
+use crate::engine::RETRY_DELAY;
+use crate::expiry::TtlManager;
 
-impl Engine {
+impl TtlManager {
     pub(crate) async fn stamp_ttls(&self) -> Result<TaskReport> {
         // A map without the TTL clock is outdated, and would convert the time by the aging clock.
-        if self.get_shard_extension()?.stamp_cursor.is_none()
-            || !self.member.get_map().has_ttl_clock()
+        if self.engine.get_shard_extension()?.stamp_cursor.is_none()
+            || !self.engine.member.get_map().has_ttl_clock()
         {
             return Ok(TaskReport::DONE);
         }
         let (counter, bounds) = self.sample_counter_and_time().await?;
-        let time = self.member.get_map().convert_to_ttl_time(bounds.latest_us);
-        reach_failpoint(self.member.id, "TtlStamps.before_proposal").await;
-        while self.get_shard_extension()?.stamp_cursor.is_some_and(|cursor| cursor <= counter) {
-            self.shard.propose(&Command::StampTtls { counter, time }).await?;
+        let time = self.engine.member.get_map().convert_to_ttl_time(bounds.latest_us);
+        reach_failpoint(self.engine.member.id, "TtlStamps.before_proposal").await;
+        while self
+            .engine
+            .get_shard_extension()?
+            .stamp_cursor
+            .is_some_and(|cursor| cursor <= counter)
+        {
+            self.engine.shard.propose(&Command::StampTtls { counter, time }).await?;
         }
         Ok(TaskReport::DONE)
     }
@@ -39,8 +44,8 @@ impl Engine {
     async fn sample_counter_and_time(&self) -> Result<(u64, TimeBounds)> {
         let mut wait_duration = Duration::ZERO;
         loop {
-            let (start_time, counter) = (Instant::now(), self.get_shard_record()?.counter);
-            let bounds = self.member.clock.sample_bounds().await?;
+            let (start_time, counter) = (Instant::now(), self.engine.get_shard_record()?.counter);
+            let bounds = self.engine.member.clock.sample_bounds().await?;
             let width = Duration::from_micros(bounds.latest_us.saturating_sub(bounds.earliest_us));
             if width <= TimeBounds::MAX_PRECISE_WIDTH + wait_duration {
                 return Ok((counter, bounds));
@@ -49,14 +54,5 @@ impl Engine {
             // A jump of the local monotonic clock widens the bounds, and must not count as a wait.
             wait_duration += start_time.elapsed().min(2 * RETRY_DELAY);
         }
-    }
-
-    /// Whether the shard has activated a cluster version with stamps.
-    pub(crate) fn has_ttl_stamps(&self) -> Result<bool> {
-        Ok(self.get_shard_extension()?.cluster_version.supports(Feature::TTL_STAMPS))
-    }
-
-    pub(crate) fn get_shard_extension(&self) -> Result<ShardExtension> {
-        self.member.check_index(query::get_shard_extension(&self.shard.take_snapshot().rows))
     }
 }

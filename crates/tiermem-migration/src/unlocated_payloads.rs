@@ -9,11 +9,11 @@ use tiermem_proto::{Error, GroupKey, Result};
 use tiermem_shard::{PayloadRecord, Slot, query};
 use tokio::time::Instant;
 
-use crate::engine::Engine;
+use crate::attempt::AttemptRunner;
 
 const LOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Engine {
+impl AttemptRunner {
     /// Gives the unlocated payloads of `tasks` their locations, and drops those that have been deleted
     /// meanwhile, so that a busy writer cannot make an attempt fail.
     pub(crate) async fn locate_tasks(&self, tasks: Vec<CopyTask>) -> Result<Vec<CopyTask>> {
@@ -44,14 +44,14 @@ impl Engine {
                     return Err(Error::unavailable(format!(
                         "shard {} has not committed the locations of its new payloads within \
                          {LOCATION_TIMEOUT:?}",
-                        self.shard.id
+                        self.engine.shard.id
                     )));
                 }
-                request_locations(&self.shard).await;
+                request_locations(&self.engine.shard).await;
             }
             deadline.get_or_insert_with(|| Instant::now() + LOCATION_TIMEOUT);
-            let current = query::get_payload(&self.shard.take_snapshot().rows, group, slot);
-            let Some(current) = self.member.check_index(current)? else { return Ok(None) };
+            let current = query::get_payload(&self.engine.shard.take_snapshot().rows, group, slot);
+            let Some(current) = self.engine.member.check_index(current)? else { return Ok(None) };
             payload = current;
         }
         Ok(Some(payload))

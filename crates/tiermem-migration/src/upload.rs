@@ -5,6 +5,8 @@
 //! - The name of an upload with an unanswered request is never freed: it has the pack or a tombstone
 //!   from its fence on.
 
+use std::sync::Arc;
+
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, PackId, Result};
@@ -17,6 +19,7 @@ use tokio::time::Instant;
 use crate::engine::Engine;
 use crate::ownership::authorize_upload;
 use crate::packs::REQUEST_CONCURRENCY;
+use crate::packs::orphans::PackRegistry;
 
 /// An upload whose PUT has succeeded. No entry may refer to it before [`Engine::finish_upload`].
 pub(crate) struct PendingUpload {
@@ -28,7 +31,17 @@ pub(crate) struct PendingUpload {
     unmarked_time: Option<Instant>,
 }
 
-impl Engine {
+/// Uploads the packs of one led shard.
+pub(crate) struct Uploader {
+    engine: Arc<Engine>,
+    pack_registry: Arc<PackRegistry>,
+}
+
+impl Uploader {
+    pub fn new(engine: Arc<Engine>, pack_registry: Arc<PackRegistry>) -> Self {
+        Self { engine, pack_registry }
+    }
+
     /// Sends `pack` for its open attempt. With `is_only_copy`, a payload in it keeps no local copy.
     pub(crate) async fn start_upload(
         &self,
@@ -38,8 +51,8 @@ impl Engine {
         confirmation: Confirmation,
     ) -> Result<PendingUpload> {
         match is_only_copy {
-            true => self.migrator.ownership.authorize_marked_upload().await?,
-            false => authorize_upload(&self.migrator.ownership).await?,
+            true => self.engine.migrator.ownership.authorize_marked_upload().await?,
+            false => authorize_upload(&self.engine.migrator.ownership).await?,
         }
         // During an outage this fails, so that the retries do not leave one tombstone each.
         self.fence_abandoned_uploads().await?;
@@ -47,14 +60,15 @@ impl Engine {
             let message = format!("the migration attempt of epoch {} is closed", pack.epoch.0);
             return Err(Error::unavailable(message));
         }
-        reach_failpoint(self.member.id, "Upload.before_put").await;
+        reach_failpoint(self.engine.member.id, "Upload.before_put").await;
         let contents = PackContents::from_groups(builder.list_groups());
         let open_requests = OpenRequests::default();
-        let result = self.store.packs.send_pack(pack, builder, confirmation, &open_requests).await;
+        let result =
+            self.engine.store.packs.send_pack(pack, builder, confirmation, &open_requests).await;
         let unmarked_time = is_only_copy.then(Instant::now);
         if result.is_ok() {
-            self.last_upload.record_change();
-            self.migrator.ownership.record_archive_change();
+            self.engine.last_upload.record_change();
+            self.engine.migrator.ownership.record_archive_change();
         }
         if open_requests.is_empty() {
             self.propose_upload_step(UploadStep::End(pack)).await?;
@@ -66,20 +80,20 @@ impl Engine {
     pub(crate) async fn finish_upload(&self, upload: PendingUpload) -> Result<()> {
         let PendingUpload { pack, sent, contents, open_requests, unmarked_time } = upload;
         let verification = async {
-            let ownership = &self.migrator.ownership;
+            let ownership = &self.engine.migrator.ownership;
             let marker_result = match unmarked_time {
                 Some(put_time) if sent.has_own_check => ownership.require_marker(put_time).await,
                 Some(put_time) => ownership.check_and_require_marker(put_time).await,
                 None => Ok(()),
             };
             if let Err(error) = marker_result {
-                self.store.packs.abandon_upload(sent).await;
+                self.engine.store.packs.abandon_upload(sent).await;
                 return Err(error);
             }
-            self.store.packs.verify_upload(sent, &open_requests).await
+            self.engine.store.packs.verify_upload(sent, &open_requests).await
         };
         let result = verification.await;
-        self.upload_backoff.record_upload(result.is_ok());
+        self.engine.upload_backoff.record_upload(result.is_ok());
         let size = result?;
         if open_requests.is_empty() {
             self.propose_upload_step(UploadStep::Complete { pack, size, contents }).await?;
@@ -89,20 +103,25 @@ impl Engine {
 
     /// Ensures that the uploads of closed attempts add no further pack to the archive.
     pub(crate) async fn fence_abandoned_uploads(&self) -> Result<()> {
-        let packs =
-            self.member.check_index(list_abandoned_uploads(&self.shard.take_snapshot().rows))?;
+        let packs = self
+            .engine
+            .member
+            .check_index(list_abandoned_uploads(&self.engine.shard.take_snapshot().rows))?;
         if packs.is_empty() {
             return Ok(());
         }
-        let requests = stream::iter(packs.clone()).map(|pack| self.store.packs.fence_upload(pack));
+        let requests =
+            stream::iter(packs.clone()).map(|pack| self.engine.store.packs.fence_upload(pack));
         requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         // Some of the packs may have arrived before their fence.
-        self.register_packs(self.measure_packs(packs.clone()).await?).await?;
-        self.record_removal(packs.clone()).await?;
+        self.pack_registry
+            .register_packs(self.pack_registry.measure_packs(packs.clone()).await?)
+            .await?;
+        self.pack_registry.record_removal(packs.clone()).await?;
         self.propose_upload_step(UploadStep::Fence(packs)).await.map(drop)
     }
 
     async fn propose_upload_step(&self, step: UploadStep) -> Result<Outcome> {
-        self.shard.propose(&Command::Upload(step)).await
+        self.engine.shard.propose(&Command::Upload(step)).await
     }
 }

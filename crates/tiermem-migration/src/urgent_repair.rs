@@ -11,45 +11,48 @@ use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{FileId, NodeId, Result};
 use tiermem_shard::{LOCAL_COPY_COUNT, Slot, scan_unlocated_payloads};
 
-use crate::engine::Engine;
 use crate::job_limits::MAINTENANCE_CONCURRENCY;
+use crate::repair::Repairer;
 use crate::view::View;
 
-impl Engine {
+impl Repairer {
     pub(crate) async fn repair_single_copies(
         &self,
         blocked_fingerprint: Option<u64>,
     ) -> Result<TaskReport> {
-        let view = self.take_view()?;
+        let view = self.engine.take_view()?;
         let mut unreadable = self.list_referenced_holders(&view)?;
         unreadable.retain(|node| !view.topology.is_readable(*node));
-        let mut report = self.report_remaining_work(&view, &unreadable);
+        let mut report = self.engine.report_remaining_work(&view, &unreadable);
         let unresponsive = view.topology.unresponsive.clone();
         drop(view);
-        let compensated_holders = &self.task_states.compensated_holders;
+        let compensated_holders = &self.compensated_holders;
         compensated_holders.lock().retain(|node| unreadable.contains(node));
         if self.count_copies_without(&unreadable)? > 1 {
             report = TaskReport::DONE;
         } else if blocked_fingerprint.map(TaskReport::blocked) != Some(report) {
-            self.is_restoring_redundancy.store(true, Ordering::Relaxed);
+            self.engine.is_restoring_redundancy.store(true, Ordering::Relaxed);
             // The scan would skip the payloads of a node that has returned.
             let may_continue =
                 |view: &View| unreadable.iter().all(|node| !view.topology.is_readable(*node));
-            let scan =
-                self.scan_groups(may_continue, Job::plan_urgent_repair, MAINTENANCE_CONCURRENCY);
+            let scan = self.warm_copy_manager.scan_groups(
+                may_continue,
+                Job::plan_urgent_repair,
+                MAINTENANCE_CONCURRENCY,
+            );
             if scan.await? {
                 (*compensated_holders.lock(), report) = (unreadable, TaskReport::DONE);
             }
         }
-        Ok(report.run_after(self.get_inactivity_check_delay(&unresponsive)))
+        Ok(report.run_after(self.warm_copy_manager.get_inactivity_check_delay(&unresponsive)))
     }
 
     /// A lower bound of the copies that each fresh payload has on other nodes than `holders`.
     fn count_copies_without(&self, holders: &BTreeSet<NodeId>) -> Result<usize> {
-        if holders.is_empty() || self.get_shard_record()?.usage.fresh_bytes == 0 {
+        if holders.is_empty() || self.engine.get_shard_record()?.usage.fresh_bytes == 0 {
             return Ok(LOCAL_COPY_COUNT);
         }
-        let compensated = self.task_states.compensated_holders.lock();
+        let compensated = self.compensated_holders.lock();
         let missing_count = holders.difference(&compensated).count()
             + usize::from(!holders.is_disjoint(&compensated));
         Ok(LOCAL_COPY_COUNT.saturating_sub(missing_count))
@@ -58,16 +61,16 @@ impl Engine {
     /// Whether attached payloads may have lost copies: they have failed to get their locations, or are
     /// from another leader.
     pub(crate) fn has_unconfirmed_attachments(&self) -> Result<bool> {
-        let is_stalled = self.shard.attachments.is_locating_stalled.load(Ordering::Relaxed);
+        let is_stalled = self.engine.shard.attachments.is_locating_stalled.load(Ordering::Relaxed);
         // The scan passes the tombstones of all located payloads, so a heartbeat must not repeat it.
         if !is_stalled && self.has_located_earlier_payloads.load(Ordering::Relaxed) {
             return Ok(false);
         }
-        let rows = self.shard.take_snapshot().rows;
+        let rows = self.engine.shard.take_snapshot().rows;
         let oldest = scan_unlocated_payloads(&rows, Slot::default()).next().transpose();
-        let is_unconfirmed = self.member.check_index(oldest)?.is_some_and(|payload| {
+        let is_unconfirmed = self.engine.member.check_index(oldest)?.is_some_and(|payload| {
             payload.inline_data.is_none()
-                && (is_stalled || payload.record.id.boot != self.member.boot)
+                && (is_stalled || payload.record.id.boot != self.engine.member.boot)
         });
         self.has_located_earlier_payloads.store(!is_unconfirmed, Ordering::Relaxed);
         Ok(is_unconfirmed)
@@ -79,10 +82,11 @@ impl Engine {
         if self.has_unconfirmed_attachments()? {
             return Ok(0);
         }
-        let (membership, record) = (self.shard.get_membership(), self.get_shard_record()?);
+        let (membership, record) =
+            (self.engine.shard.get_membership(), self.engine.get_shard_record()?);
         let is_unconfirmed = |node: &NodeId| {
             membership.members.get(node).is_some_and(|member| {
-                !self.member.get_peer_health(*node).is_responsive
+                !self.engine.member.get_peer_health(*node).is_responsive
                     || member.boot.is_none()
                     || record.checked_boots.get(node) != member.boot.as_ref()
             })
@@ -90,7 +94,7 @@ impl Engine {
         if !membership.members.keys().any(is_unconfirmed) && self.count_pending_repairs()? == 0 {
             return Ok(LOCAL_COPY_COUNT);
         }
-        let view = self.take_view()?;
+        let view = self.engine.take_view()?;
         let mut holders = self.list_referenced_holders(&view)?;
         holders.retain(|node| is_unconfirmed(node) || !view.topology.is_readable(*node));
         for file in &view.topology.damaged {

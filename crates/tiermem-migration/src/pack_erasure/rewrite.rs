@@ -14,7 +14,8 @@ use tiermem_storage::pack::ArchiveOperation;
 use tokio::time::{Instant, sleep};
 
 use super::MAX_POLLED_COUNT;
-use crate::engine::{Engine, RETRY_DELAY};
+use crate::engine::RETRY_DELAY;
+use crate::pack_erasure::PackEraser;
 use crate::packs::REQUEST_CONCURRENCY;
 
 const MAX_RUNNING_COUNT: usize = 128;
@@ -26,9 +27,10 @@ const MAX_EXCLUSIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// The longest pause before a poll is repeated. The first is `RETRY_DELAY`.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
-impl Engine {
+impl PackEraser {
     async fn wait_for_next_poll(&self, progress_time: Instant) {
-        let pause = (progress_time.elapsed() / 4).min(compute_max_erasure_pause(&self.store));
+        let pause =
+            (progress_time.elapsed() / 4).min(compute_max_erasure_pause(&self.engine.store));
         sleep(pause.clamp(RETRY_DELAY, MAX_RETRY_DELAY)).await;
     }
 
@@ -43,12 +45,20 @@ impl Engine {
             self.report_activity(
                 "waits until the backups with rewritten packs have expired".to_owned(),
             );
-            unpin_packs(&self.replicas, &self.shard, range, packs, needs_space).await?;
+            unpin_packs(&self.engine.replicas, &self.engine.shard, range, packs, needs_space)
+                .await?;
             self.report_activity(format!("{} must be deleted", packs.len()));
             // A released pack that is absent may still have versions in the bucket, so only the removal
             // of its row counts.
             let start_time = Instant::now();
-            while self.migrator.sum_pack_rows(range, packs).await?.iter().any(Option::is_some) {
+            while self
+                .engine
+                .migrator
+                .sum_pack_rows(range, packs)
+                .await?
+                .iter()
+                .any(Option::is_some)
+            {
                 self.wait_for_next_poll(start_time).await;
             }
         }
@@ -71,7 +81,7 @@ impl Engine {
         while !remaining.is_empty() {
             self.report_activity(format!("{} must be rewritten or deleted", remaining.len()));
             let mut due_packs = Vec::new();
-            let failure = self.store.packs.get_health().get_failure(ArchiveOperation::Write);
+            let failure = self.engine.store.packs.get_health().get_failure(ArchiveOperation::Write);
             if matches!(failure, Some(StorageError::Full(_))) {
                 (is_archive_full, max_bytes) = (true, 0);
             }
@@ -81,7 +91,7 @@ impl Engine {
                 progress_time = Instant::now();
             }
             let first_packs = Vec::from_iter(remaining.keys().copied().take(MAX_RUNNING_COUNT));
-            let sizes = self.migrator.sum_pack_rows(range, &first_packs).await?;
+            let sizes = self.engine.migrator.sum_pack_rows(range, &first_packs).await?;
             let mut total_bytes = 0;
             for (size, pack) in BTreeSet::from_iter(sizes.into_iter().zip(&first_packs)) {
                 let Some((time, interval)) = remaining.get_mut(pack) else { continue };
@@ -93,7 +103,7 @@ impl Engine {
                 }
                 if *time <= Instant::now() && size > Some(0) {
                     due_packs.push(*pack);
-                    let pause = compute_max_erasure_pause(&self.store)
+                    let pause = compute_max_erasure_pause(&self.engine.store)
                         .clamp(MIN_REQUEST_INTERVAL, *interval);
                     (*time, *interval) =
                         (Instant::now() + pause, (2 * *interval).min(MAX_REQUEST_INTERVAL));
@@ -105,7 +115,7 @@ impl Engine {
             self.wait_for_next_poll(progress_time).await;
             let polled = Vec::from_iter(remaining.keys().copied().take(MAX_POLLED_COUNT));
             let (live_bytes, previous_count) =
-                (self.migrator.sum_pack_rows(range, &polled).await?, remaining.len());
+                (self.engine.migrator.sum_pack_rows(range, &polled).await?, remaining.len());
             for (pack, live_bytes) in polled.into_iter().zip(live_bytes) {
                 emptied.extend((live_bytes == Some(0)).then_some(pack));
                 // A lost pack keeps its row while it has live payloads.
@@ -126,12 +136,12 @@ impl Engine {
     /// Starts to empty `pack`, and returns whether the archive has it.
     async fn compact_pack(&self, pack: PackId) -> Result<bool> {
         let file = FileId::Pack(pack);
-        match self.store.packs.read_directory(pack).await {
-            Ok(entries) => request_compaction(&self.store, file, entries).await,
+        match self.engine.store.packs.read_directory(pack).await {
+            Ok(entries) => request_compaction(&self.engine.store, file, entries).await,
             Err(StorageError::NotFound(_)) => return Ok(false),
             // Repair finds the groups in a file without its directory.
             Err(StorageError::Corrupt(_)) => {
-                self.shard.propose(&Command::MarkDamaged(vec![file])).await?;
+                self.engine.shard.propose(&Command::MarkDamaged(vec![file])).await?;
             }
             Err(error) => return Err(error.into()),
         }

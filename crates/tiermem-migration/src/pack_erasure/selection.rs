@@ -15,25 +15,25 @@ use tiermem_shard::uploads::inventory::{InventoryQuery, PackContents};
 use tiermem_storage::{DirectoryEntry, StorageError};
 
 use super::MAX_POLLED_COUNT;
-use crate::engine::Engine;
+use crate::pack_erasure::PackEraser;
 use crate::packs::REQUEST_CONCURRENCY;
 
 /// What the directories of packs without recorded contents say; `None` for a corrupt or missing one.
 pub(super) type DirectoryContents = BTreeMap<PackId, Option<PackContents>>;
 
-impl Engine {
+impl PackEraser {
     /// Returns the range of the shards that may have a row of a pack of `pass`, and the query for those packs.
     pub(super) fn select_inventory(
         &self,
         pass: &ArchivePass,
     ) -> Result<(KeyRange, InventoryQuery)> {
-        let record = self.get_shard_record()?;
+        let record = self.engine.get_shard_record()?;
         let Lineage { root_range, split_counter } =
             record.lineage.unwrap_or(Lineage { root_range: record.range, split_counter: 0 });
         let (last_epoch, split_counter) = (pass.counter, split_counter.min(pass.counter));
         Ok((
             root_range,
-            InventoryQuery { shard: self.shard.id, last_epoch, split_counter, after: None },
+            InventoryQuery { shard: self.engine.shard.id, last_epoch, split_counter, after: None },
         ))
     }
 
@@ -49,7 +49,7 @@ impl Engine {
         visited_packs: &mut Option<BTreeSet<PackId>>,
     ) -> Result<Vec<PackId>> {
         self.report_activity("reads their directories".to_owned());
-        self.complete_inventory().await?;
+        self.pack_registry.complete_inventory().await?;
         let (root_range, mut query) = self.select_inventory(pass)?;
         // With a cursor, the shards do not look for their removed packs in the archive again.
         query.after = visited_packs.is_some().then(|| PackId {
@@ -81,7 +81,7 @@ impl Engine {
         let mut empty_packs = Vec::new();
         for page in Vec::from_iter(packs.clone()).chunks(MAX_POLLED_COUNT) {
             for (pack, live_bytes) in
-                page.iter().zip(self.migrator.sum_pack_rows(range, page).await?)
+                page.iter().zip(self.engine.migrator.sum_pack_rows(range, page).await?)
             {
                 if live_bytes.unwrap_or(0) == 0 {
                     empty_packs.extend(packs.take(pack));
@@ -100,18 +100,21 @@ impl Engine {
         shared_range: Option<&KeyRange>,
     ) -> Result<Vec<PackId>> {
         let mut packs = BTreeSet::new();
-        self.migrator.scan_inventories(root_range, query, |(pack, _)| packs.extend([pack])).await?;
+        self.engine
+            .migrator
+            .scan_inventories(root_range, query, |(pack, _)| packs.extend([pack]))
+            .await?;
         let mut selected = self.take_empty_packs(root_range, &mut packs).await?;
         if let Some(range) = shared_range {
             // An own pack to which this shard refers has only writes that it knows.
-            for pack in
-                Vec::from_iter(packs.iter().copied().filter(|pack| pack.shard == self.shard.id))
-            {
+            for pack in Vec::from_iter(
+                packs.iter().copied().filter(|pack| pack.shard == self.engine.shard.id),
+            ) {
                 let file = tiermem_shard::query::get_file(
-                    &self.shard.take_snapshot().rows,
+                    &self.engine.shard.take_snapshot().rows,
                     FileId::Pack(pack),
                 );
-                if self.member.check_index(file)?.is_some_and(|file| file.live_bytes > 0) {
+                if self.engine.member.check_index(file)?.is_some_and(|file| file.live_bytes > 0) {
                     packs.remove(&pack);
                 }
                 tokio::task::coop::consume_budget().await;
@@ -135,7 +138,7 @@ impl Engine {
                 let groups = entries.iter().map(|entry| &entry.group);
                 let groups = Vec::from_iter(groups.filter(|group| is_affected(group)));
                 let file = FileId::Pack(pack);
-                if !live_bytes.has_dead_payload(&self.store, file, &entries, groups).await? {
+                if !live_bytes.has_dead_payload(&self.engine.store, file, &entries, groups).await? {
                     continue;
                 }
             }
@@ -148,7 +151,8 @@ impl Engine {
         &self,
         packs: BTreeSet<PackId>,
     ) -> impl Stream<Item = (PackId, Result<Vec<DirectoryEntry>, StorageError>)> {
-        let read = move |pack| async move { (pack, self.store.packs.read_directory(pack).await) };
+        let read =
+            move |pack| async move { (pack, self.engine.store.packs.read_directory(pack).await) };
         stream::iter(packs).map(read).buffered(REQUEST_CONCURRENCY)
     }
 
@@ -169,7 +173,7 @@ impl Engine {
             Some(content) => candidates.extend(is_affected(&content).then_some(pack)),
             None => drop(unknown_packs.insert(pack)),
         };
-        self.migrator.scan_inventories(range, query, visit).await?;
+        self.engine.migrator.scan_inventories(range, query, visit).await?;
         contents.retain(|pack, _| unknown_packs.remove(pack));
         let mut directories = self.read_directories(unknown_packs);
         while let Some((pack, directory)) = directories.next().await {
@@ -181,7 +185,7 @@ impl Engine {
                 Err(error) => return Err(error.into()),
             };
             contents.insert(pack, content);
-            self.store.segments.scheduler().acquire_cpu_step().await;
+            self.engine.store.segments.scheduler().acquire_cpu_step().await;
         }
         let affected =
             contents.iter().filter(|(_, content)| content.as_ref().is_none_or(is_affected));

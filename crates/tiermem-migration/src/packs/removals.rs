@@ -22,9 +22,10 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::REQUEST_CONCURRENCY;
-use crate::engine::{Engine, PAGE_LENGTH};
+use crate::engine::PAGE_LENGTH;
 use crate::leadership::Leadership;
 use crate::pack_scrub::LISTED_PACKS_PER_REQUEST;
+use crate::packs::orphans::PackRegistry;
 
 /// An erasure checks this many tombstones even if their removals have expired.
 const CHECKED_TOMBSTONE_COUNT: usize = 64;
@@ -41,11 +42,12 @@ impl Leadership {
     /// The check runs as a task, because it may outlast the timeout of the peer call. This function then
     /// fails, and the next call with the same `query` waits for the same task.
     pub(crate) async fn check_removed_packs(&self, query: InventoryQuery) -> Result<()> {
-        let checks = &self.engine.task_states.removal_checks;
+        let checks = &self.components.pack_registry.removal_checks;
         let start_check = || {
-            let (engine, (sender, receiver)) = (self.engine.clone(), oneshot::channel());
+            let (registry, (sender, receiver)) =
+                (self.components.pack_registry.clone(), oneshot::channel());
             self.tasks.spawn_background(async move {
-                let _ = sender.send(engine.check_selected_removals(query).await);
+                let _ = sender.send(registry.check_selected_removals(query).await);
             });
             (query, receiver.shared())
         };
@@ -63,7 +65,7 @@ impl Leadership {
     }
 }
 
-impl Engine {
+impl PackRegistry {
     /// Checks all packs that have a recorded removal or one of the newest tombstones, if `query` selects
     /// one of them. The shards that ask at the same time share one check.
     async fn check_selected_removals(&self, query: InventoryQuery) -> Result<()> {
@@ -71,7 +73,7 @@ impl Engine {
         if !self.list_checked_packs().await?.into_iter().any(|pack| query.selects_pack(pack)) {
             return Ok(());
         }
-        let mut last_start_time = self.task_states.full_removal_check_time.lock().await;
+        let mut last_start_time = self.full_removal_check_time.lock().await;
         if *last_start_time <= Some(request_time) {
             let start_time = Instant::now();
             self.register_existing_packs(self.list_checked_packs().await?).await?;
@@ -81,9 +83,9 @@ impl Engine {
     }
 
     async fn list_checked_packs(&self) -> Result<Vec<PackId>> {
-        let mut packs = self.member.check_index(list_newest_fenced_uploads(
-            &self.shard.take_snapshot().rows,
-            self.shard.id,
+        let mut packs = self.engine.member.check_index(list_newest_fenced_uploads(
+            &self.engine.shard.take_snapshot().rows,
+            self.engine.shard.id,
             CHECKED_TOMBSTONE_COUNT,
         ))?;
         packs.extend(self.list_removed_packs(0..=u64::MAX).await?);
@@ -92,15 +94,19 @@ impl Engine {
 
     /// Records that `packs` have just been deleted or fenced.
     pub async fn record_removal(&self, packs: Vec<PackId>) -> Result<()> {
-        self.member.clock.wait_for_estimate().await;
+        self.engine.member.clock.wait_for_estimate().await;
         let removal =
-            PackRemoval { time_us: self.member.clock.estimate_bounds()?.latest_us, packs };
-        self.shard.propose(&Command::Upload(UploadStep::RecordRemoval(removal))).await.map(drop)
+            PackRemoval { time_us: self.engine.member.clock.estimate_bounds()?.latest_us, packs };
+        self.engine
+            .shard
+            .propose(&Command::Upload(UploadStep::RecordRemoval(removal)))
+            .await
+            .map(drop)
     }
 
     pub async fn check_due_removals(&self) -> Result<TaskReport> {
-        let mut check_time_us = self.task_states.removal_check_time_us.lock().await;
-        let now_us = self.member.get_unix_time_us();
+        let mut check_time_us = self.removal_check_time_us.lock().await;
+        let now_us = self.engine.member.get_unix_time_us();
         let previous_us = *check_time_us.get_or_insert(now_us.saturating_sub(TAKEOVER_PERIOD_US));
         let mut report = TaskReport::DONE;
         if self.find_first_removal_time_us(0..=u64::MAX)?.is_some() {
@@ -112,11 +118,11 @@ impl Engine {
                 // Forgetting is irreversible, so it needs the time of a quorum.
                 if has_expired_removal
                     && let Ok(TimeBounds { earliest_us, .. }) =
-                        self.member.clock.fetch_recent_bounds().await
+                        self.engine.member.clock.fetch_recent_bounds().await
                     && (TimeBounds { earliest_us, latest_us: now_us }).is_precise()
                 {
                     let step = UploadStep::ExpireRemovals { last_time_us };
-                    self.shard.propose(&Command::Upload(step)).await?;
+                    self.engine.shard.propose(&Command::Upload(step)).await?;
                 }
                 let next_time_us = self.find_first_removal_time_us(last_time_us + 1..=u64::MAX)?;
                 report = report.run_after(
@@ -129,15 +135,15 @@ impl Engine {
     }
 
     fn find_first_removal_time_us(&self, times_us: RangeInclusive<u64>) -> Result<Option<u64>> {
-        let removals = list_removals(&self.shard.take_snapshot().rows, times_us, 1);
-        Ok(self.member.check_index(removals)?.first().map(|removal| removal.time_us))
+        let removals = list_removals(&self.engine.shard.take_snapshot().rows, times_us, 1);
+        Ok(self.engine.member.check_index(removals)?.first().map(|removal| removal.time_us))
     }
 
     async fn list_removed_packs(&self, times_us: RangeInclusive<u64>) -> Result<Vec<PackId>> {
         let ((mut cursor_us, end_us), mut packs) = (times_us.into_inner(), Vec::new());
         let mut read_page = |times_us, limit| {
-            let page = list_removals(&self.shard.take_snapshot().rows, times_us, limit);
-            let page = self.member.check_index(page)?;
+            let page = list_removals(&self.engine.shard.take_snapshot().rows, times_us, limit);
+            let page = self.engine.member.check_index(page)?;
             packs.extend(page.iter().flat_map(|removal| &removal.packs));
             Result::<_>::Ok(page.get(limit - 1).map(|removal| removal.time_us))
         };
@@ -145,7 +151,7 @@ impl Engine {
             // Several removals can have the time at which the page ends.
             read_page(last_us..=last_us, usize::MAX)?;
             cursor_us = last_us + 1;
-            self.store.segments.scheduler().acquire_cpu_step().await;
+            self.engine.store.segments.scheduler().acquire_cpu_step().await;
         }
         Ok(packs)
     }
@@ -155,23 +161,24 @@ impl Engine {
     async fn register_existing_packs(&self, packs: Vec<PackId>) -> Result<()> {
         let mut prefixes = BTreeMap::<_, BTreeSet<PackId>>::new();
         for pack in packs {
-            let record = query::get_file(&self.shard.take_snapshot().rows, FileId::Pack(pack));
-            if self.member.check_index(record)?.is_none() {
+            let record =
+                query::get_file(&self.engine.shard.take_snapshot().rows, FileId::Pack(pack));
+            if self.engine.member.check_index(record)?.is_none() {
                 let prefix = (pack.shard, pack.get_backup_kind().is_some());
                 prefixes.entry(prefix).or_default().insert(pack);
             }
             tokio::task::coop::consume_budget().await;
         }
         let check_prefix = |((shard, is_backup), packs): (_, BTreeSet<PackId>)| async move {
-            let stored_count = (self.get_shard_record()?.pack_bytes / PACK_BYTES) as usize;
+            let stored_count = (self.engine.get_shard_record()?.pack_bytes / PACK_BYTES) as usize;
             let max_head_count =
                 REQUEST_CONCURRENCY * (1 + stored_count / LISTED_PACKS_PER_REQUEST);
             let mut existing = match is_backup {
                 _ if packs.len() <= max_head_count => {
                     self.measure_packs(Vec::from_iter(packs.clone())).await?
                 }
-                true => self.store.packs.list_backup_objects(shard).await?,
-                false => self.store.packs.list_packs(shard).await?,
+                true => self.engine.store.packs.list_backup_objects(shard).await?,
+                false => self.engine.store.packs.list_packs(shard).await?,
             };
             existing.retain(|(pack, _)| packs.contains(pack));
             self.register_orphans(&existing).await

@@ -38,7 +38,11 @@ fn report_map_changes(migrator: &Migrator, previous: &ClusterMap, map: &ClusterM
         return reconciler.update_queue(|queue, now| queue.record_node_event(Event::Cluster, now));
     };
     let engines = Vec::from_iter(
-        reconciler.engines.lock().iter().map(|(id, (engine, _))| (*id, engine.shard.id)),
+        reconciler
+            .engines
+            .lock()
+            .iter()
+            .map(|(id, (components, _))| (*id, components.engine.shard.id)),
     );
     for (engine_id, _) in engines.into_iter().filter(|(_, shard_id)| shard_ids.contains(shard_id)) {
         reconciler

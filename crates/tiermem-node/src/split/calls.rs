@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::boundary::resolve_in_namespace;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_shard::{
     Command, Outcome, OverrideAddress, Receipt, WriteOutcome, check_entry_version, decode_entry,
