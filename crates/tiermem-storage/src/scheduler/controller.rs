@@ -382,6 +382,7 @@ impl RateController {
             state.sample_count = 0;
             state.slow_counts = [0; 2];
             state.stall_count = 0;
+            state.delayed_count = 0;
         }
     }
 
@@ -393,7 +394,7 @@ impl RateController {
         self.floor_limit.record_window(window, MIN_FLOOR_BYTES_PER_SECOND / self.node_count);
         if self.get_floor() < floor {
             let bytes_per_second = self.get_floor() as u64;
-            tracing::info!(bytes_per_second, "congestion limits background work");
+            tracing::info!(bytes_per_second, window.is_throttled, "congestion limits background work");
         }
     }
 
