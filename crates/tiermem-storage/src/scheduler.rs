@@ -15,6 +15,7 @@ mod pacer;
 mod slowdown;
 #[cfg(test)]
 mod tests;
+mod upload_lag;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,8 +38,6 @@ pub(crate) const DELETION_STEP_BYTES: u64 = 1 << 20;
 /// A wave frees two bytes for each that it uploads, so deletion must be over twice as fast. At three times
 /// the rate, its discards doubled the p99 of commits.
 const DELETION_STEP_CHARGE_BYTES: u64 = DELETION_STEP_BYTES * 4 / 9;
-/// A longer pause between two chunks ends a series of uploads.
-const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The charge for a small request, whose cost is not its size.
 const MIN_CHARGE_BYTES: u64 = 16 << 10;
 /// The charge for one step of CPU work.
@@ -140,7 +139,6 @@ struct State {
     budget_pacers: [Pacer; BUDGET_COUNT],
     in_flight_bytes: u64,
     admitted_bytes: u64,
-    last_paced_upload_time: Option<Instant>,
 }
 
 enum Decision {
@@ -161,7 +159,6 @@ impl Default for Scheduler {
             budget_pacers: std::array::from_fn(|_| Pacer::new(now)),
             in_flight_bytes: 0,
             admitted_bytes: 0,
-            last_paced_upload_time: None,
         };
         Self { state: Mutex::new(state), budget_queues: Default::default() }
     }
@@ -206,10 +203,7 @@ impl Scheduler {
 
     /// Whether uploads are running beside foreground load.
     pub(crate) fn has_paced_uploads(&self) -> bool {
-        self.state
-            .lock()
-            .last_paced_upload_time
-            .is_some_and(|time| time.elapsed() < UPLOAD_IDLE_TIMEOUT)
+        self.state.lock().controller.upload_lag.has_uploads(Instant::now())
     }
 
     /// Reports the latency of one foreground operation.
@@ -346,13 +340,17 @@ impl State {
             _ if self.mode == SchedulerMode::Off => None,
             Admission::Unlimited => None,
             Admission::Paused => Some(now + MAX_SLEEP),
-            Admission::Limited { bytes_per_second: rate } => {
+            Admission::Limited { bytes_per_second } => {
+                let rate = match budget {
+                    Budget::Upload => self.controller.get_upload_rate(),
+                    Budget::Deletion | Budget::IndexChange => bytes_per_second,
+                };
                 let slowdown = self.controller.get_slowdown(now);
                 if let Err(time) = pacer.try_admit(compute_cost(bytes, rate), slowdown, now) {
                     return Some(time);
                 }
                 match budget {
-                    Budget::Upload => self.last_paced_upload_time = Some(now),
+                    Budget::Upload => self.controller.upload_lag.record_upload(now),
                     Budget::IndexChange => self.controller.record_index_charge(bytes),
                     Budget::Deletion => {}
                 }

@@ -2,12 +2,11 @@
 //!
 //! A disk with a bandwidth quota is fast up to the quota and stalls above it, so latency gives no
 //! warning. The limit therefore remembers the rate at which the device was congested, and returns
-//! to it more slowly each time that the congestion recurs. It is dropped when the foreground
+//! to it the more slowly, the longer the congestion has recurred. It is dropped when the foreground
 //! traffic that shared the device then has ended, as after an import. It does no I/O and reads no
 //! clock.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 /// The recent windows among which those with stalls are counted.
 const WINDOW_COUNT: usize = 5;
@@ -15,14 +14,16 @@ const WINDOW_COUNT: usize = 5;
 const DECREASE_FACTOR: f64 = 0.7;
 /// The time after a decrease in which queues drain.
 const DRAIN_SECONDS: f64 = 0.5;
-/// The relative growth of the limit each second after a first congestion, which may have had
-/// another cause. Each recurrence near the same rate divides it by `GROWTH_BACKOFF`.
-const INITIAL_GROWTH: f64 = 0.15;
-const GROWTH_BACKOFF: f64 = 12.0;
+/// The relative growth of the limit each second while the congestion may have another cause.
+const INITIAL_GROWTH: f64 = 0.25;
+/// Congestion that has recurred for longer is a property of the device, and not one of its episodes. The limit
+/// then takes about the excess time to return to the congested rate.
+const MAX_EPISODE_SECONDS: f64 = 20.0;
+/// Congestion within this time after the end of a limit is a recurrence.
+const RECURRENCE_SECONDS: f64 = 3.0;
 const MIN_GROWTH: f64 = 0.001;
-/// The multiples of a congested rate at which congestion counts as a recurrence. Below them, it is
-/// the same congestion or has another cause. Above them, the limit is dropped.
-const RECURRENCE_FACTORS: Range<f64> = 0.85..1.6;
+/// The multiple of the congested rate at which the limit is dropped.
+const MAX_RATE_FACTOR: f64 = 1.6;
 
 /// One window of the controller.
 #[derive(Clone, Copy)]
@@ -53,11 +54,21 @@ pub(super) struct CongestionLimit {
     congested_window_count: usize,
     windows: VecDeque<Window>,
     limit: Option<Limit>,
+    /// The time for which limits have been tested since the congestion began.
+    congestion_seconds: f64,
+    /// The time since the last limit was dropped.
+    unlimited_seconds: f64,
 }
 
 impl CongestionLimit {
     pub fn new(congested_window_count: usize) -> Self {
-        Self { congested_window_count, windows: VecDeque::new(), limit: None }
+        Self {
+            congested_window_count,
+            windows: VecDeque::new(),
+            limit: None,
+            congestion_seconds: 0.0,
+            unlimited_seconds: 0.0,
+        }
     }
 
     /// In bytes per second; infinite without congestion.
@@ -73,14 +84,17 @@ impl CongestionLimit {
             let is_tested = window.background_bytes >= limit.rate * window.seconds / 2.0;
             if is_tested || limit.growth == INITIAL_GROWTH {
                 limit.rate *= (1.0 + limit.growth).powf(window.seconds);
+                self.congestion_seconds += window.seconds;
             }
             if limit.age_seconds < DRAIN_SECONDS {
                 return;
             }
+        } else {
+            self.unlimited_seconds += window.seconds;
         }
         self.limit.take_if(|limit| {
             let freed_rate = (limit.foreground_rate - window.foreground_rate).max(0.0);
-            limit.rate + freed_rate > limit.congested_rate * RECURRENCE_FACTORS.end
+            limit.rate + freed_rate > limit.congested_rate * MAX_RATE_FACTOR
         });
         if self.windows.len() == WINDOW_COUNT {
             self.windows.pop_front();
@@ -101,9 +115,11 @@ impl CongestionLimit {
         let min_traffic =
             if has_other_cause { window.permitted_rate * DECREASE_FACTOR } else { 0.0 };
         let congested_rate = (bytes / seconds).max(min_traffic).min(self.get_rate());
-        let growth = (self.limit.as_ref())
-            .filter(|limit| RECURRENCE_FACTORS.contains(&(limit.rate / limit.congested_rate)))
-            .map_or(INITIAL_GROWTH, |limit| (limit.growth / GROWTH_BACKOFF).max(MIN_GROWTH));
+        if std::mem::take(&mut self.unlimited_seconds) > RECURRENCE_SECONDS {
+            self.congestion_seconds = 0.0;
+        }
+        let return_seconds = (self.congestion_seconds - MAX_EPISODE_SECONDS).max(1.0);
+        let growth = (-DECREASE_FACTOR.ln() / return_seconds).clamp(MIN_GROWTH, INITIAL_GROWTH);
         let congested_rate = congested_rate.max(min_rate / DECREASE_FACTOR);
         let rate = congested_rate * DECREASE_FACTOR;
         let foreground_rate = window.foreground_rate;

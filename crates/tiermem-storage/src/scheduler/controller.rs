@@ -7,7 +7,7 @@
 //! pauses for a *probe* window.
 //!
 //! The rate stays at or above the configured one, so that migrations finish on time, unless that
-//! rate congests the device; see [`CongestionLimit`].
+//! rate congests the device; see [`CongestionLimit`]. For uploads it is a mean; see [`UploadLag`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::congestion::{CongestionLimit, Window};
 use super::slowdown::SlowdownTracker;
+use super::upload_lag::UploadLag;
 
 const MIN_WINDOW: Duration = Duration::from_millis(100);
 /// A window with fewer than `WINDOW_SAMPLE_COUNT` samples is extended up to this duration.
@@ -109,6 +110,12 @@ struct ClassState {
     /// Stalls are measured against it, because other nodes on the disk can put stalls into a baseline.
     median: Option<Duration>,
     window_samples: Vec<Duration>,
+    counts: OperationCounts,
+}
+
+/// The operations of one class in a window.
+#[derive(Default)]
+struct OperationCounts {
     sample_count: usize,
     slow_counts: [usize; 2],
     stall_count: usize,
@@ -119,15 +126,17 @@ struct ClassState {
 impl ClassState {
     /// The number of slow operations in the window over the permitted number.
     fn compute_pressure(&self) -> Option<f64> {
-        self.thresholds.filter(|_| self.sample_count > 0)?;
-        let ratios = TAIL_FRACTIONS.iter().zip(self.slow_counts).map(|(fraction, slow_count)| {
-            slow_count as f64 / (fraction * self.sample_count as f64)
-        });
+        let OperationCounts { sample_count, slow_counts, .. } = self.counts;
+        self.thresholds.filter(|_| sample_count > 0)?;
+        let ratios = TAIL_FRACTIONS
+            .iter()
+            .zip(slow_counts)
+            .map(|(fraction, slow_count)| slow_count as f64 / (fraction * sample_count as f64));
         ratios.reduce(f64::max)
     }
 
     fn has_stalls(&self) -> bool {
-        self.stall_count as f64 > self.sample_count as f64 * STALL_FRACTION
+        self.counts.stall_count as f64 > self.counts.sample_count as f64 * STALL_FRACTION
     }
 
     fn extend_baseline(&mut self, tolerance: f64, now: Instant) {
@@ -176,6 +185,7 @@ struct Transfers {
 pub(super) struct RateController {
     classes: [(LatencyClass, ClassState); CLASS_COUNT],
     slowdown: SlowdownTracker,
+    pub upload_lag: UploadLag,
     is_fixed: bool,
     /// The nodes that share the disk.
     node_count: f64,
@@ -210,6 +220,7 @@ impl RateController {
         Self {
             classes: classes.map(|class| (class, ClassState::default())),
             slowdown: SlowdownTracker::default(),
+            upload_lag: UploadLag::default(),
             is_fixed: false,
             node_count: 1.0,
             disk_rate: SchedulerConfig::default().rate.as_u64() as f64,
@@ -236,15 +247,24 @@ impl RateController {
         self.disk_rate = config.rate.as_u64() as f64;
     }
 
+    fn get_configured_rate(&self) -> f64 {
+        self.disk_rate / self.node_count
+    }
+
     pub fn get_floor(&self) -> f64 {
-        (self.disk_rate / self.node_count).min(self.floor_limit.get_rate())
+        self.get_configured_rate().min(self.floor_limit.get_rate())
     }
 
     pub fn get_rate(&self) -> f64 {
-        let limit = self.floor_limit.get_rate().min(self.surplus_limit.get_rate());
-        let urgent_rate =
-            self.space_urgency * URGENT_RATE_FACTOR * self.disk_rate / self.node_count;
-        self.rate.min(limit).max(self.get_floor()).max(urgent_rate)
+        let urgent_rate = self.space_urgency * URGENT_RATE_FACTOR * self.get_configured_rate();
+        let catch_up_rate = self.upload_lag.get_catch_up_factor() * self.get_configured_rate();
+        let rate = self.rate.min(self.surplus_limit.get_rate()).max(catch_up_rate);
+        rate.min(self.floor_limit.get_rate()).max(urgent_rate)
+    }
+
+    /// Uploads free space, so they do not yield when the tier is almost full.
+    pub fn get_upload_rate(&self) -> f64 {
+        self.get_rate() * self.upload_lag.get_yield_factor().max(self.space_urgency)
     }
 
     /// See [`SlowdownTracker::get_slowdown`].
@@ -292,7 +312,7 @@ impl RateController {
 
     fn is_throttled(&self) -> bool {
         let Transfers { count, delayed_count, .. } = self.window_transfers;
-        let reads = &self.classes[LatencyClass::Read as usize].1;
+        let reads = &self.classes[LatencyClass::Read as usize].1.counts;
         delayed_count > 0
             && delayed_count as f64 <= count as f64 * MAX_THROTTLED_FRACTION
             && reads.delayed_count as f64 > reads.sample_count as f64 * STALL_FRACTION
@@ -308,26 +328,27 @@ impl RateController {
         self.advance_window(now);
         self.slowdown.record_latency(class, latency, now);
         let state = &mut self.classes[class as usize].1;
-        state.sample_count += 1;
+        state.counts.sample_count += 1;
         if state.window_samples.len() < MAX_WINDOW_SAMPLE_COUNT {
             state.window_samples.push(latency);
         }
         for (count, threshold) in
-            state.slow_counts.iter_mut().zip(state.thresholds.iter().flatten())
+            state.counts.slow_counts.iter_mut().zip(state.thresholds.iter().flatten())
         {
             *count += usize::from(latency > *threshold);
         }
-        if class != LatencyClass::Request
-            && state.median.is_some_and(|median| latency >= median * STALL_FACTOR)
-        {
-            state.stall_count += usize::from(latency >= MIN_STALL);
-            state.delayed_count += usize::from(latency >= MIN_THROTTLE_DELAY);
+        let Some(median) = state.median.filter(|_| class != LatencyClass::Request) else { return };
+        self.upload_lag.record_completion(latency, median, now);
+        if latency >= median * STALL_FACTOR {
+            state.counts.stall_count += usize::from(latency >= MIN_STALL);
+            state.counts.delayed_count += usize::from(latency >= MIN_THROTTLE_DELAY);
         }
     }
 
     fn advance_window(&mut self, now: Instant) {
         let elapsed = now - self.window_start;
-        let sample_count: usize = self.classes.iter().map(|(_, state)| state.sample_count).sum();
+        let sample_count: usize =
+            self.classes.iter().map(|(_, state)| state.counts.sample_count).sum();
         let is_throttled = self.is_throttled();
         let has_stalls = is_throttled || self.classes.iter().any(|(_, state)| state.has_stalls());
         let is_complete = self.is_probing || has_stalls || sample_count >= WINDOW_SAMPLE_COUNT;
@@ -341,9 +362,14 @@ impl RateController {
         let foreground_traffic = self.window_foreground_bytes as f64 / seconds;
         self.foreground_traffic +=
             (foreground_traffic - self.foreground_traffic) * seconds.min(1.0);
-        let is_idle = traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION
+        // The stalls for which uploads are suspended are neither a baseline nor their congestion.
+        let is_suspended = self.upload_lag.is_suspended(now);
+        let is_idle = !is_suspended
+            && traffic.max(self.recent_traffic) < self.get_floor() * QUIET_FRACTION
             && self.window_transfers.duration < elapsed.mul_f64(QUIET_FRACTION);
-        let has_stalls = has_stalls && !is_idle && !self.is_probing;
+        let has_stalls = has_stalls && !is_idle && !is_suspended && !self.is_probing;
+        let upload_rate_ratio = self.get_upload_rate() / self.get_configured_rate();
+        self.upload_lag.finish_window(seconds, upload_rate_ratio, now);
         self.update_limits(Window {
             seconds,
             background_bytes,
@@ -379,9 +405,7 @@ impl RateController {
         self.window_transfers = Transfers::default();
         for (_, state) in &mut self.classes {
             state.window_samples.clear();
-            state.sample_count = 0;
-            state.slow_counts = [0; 2];
-            state.stall_count = 0;
+            state.counts = OperationCounts::default();
         }
     }
 

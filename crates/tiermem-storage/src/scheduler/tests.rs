@@ -105,6 +105,69 @@ fn rate_recovers_from_a_stall_with_another_cause() {
 }
 
 #[test]
+fn rate_recovers_from_an_episode_of_recurring_congestion() {
+    let now = &mut Instant::now();
+    let controller = &mut create_controller(*now, 200);
+    run_controller(controller, now, 5, false, |_| 1.0);
+    run_controller(controller, now, 15, true, |rate| if rate > 80.0 { 50.0 } else { 1.5 });
+    run_controller(controller, now, 5, true, |_| 1.5);
+    assert_eq!(controller.get_floor(), 200.0 * MIB);
+}
+
+#[test]
+fn delayed_reads_of_earlier_windows_do_not_indicate_a_quota() {
+    let now = &mut Instant::now();
+    let controller = &mut create_controller(*now, 200);
+    run_controller(controller, now, 5, false, |_| 1.0);
+    run_controller(controller, now, 1, true, |_| 30.0);
+    for step_index in 0..1000 {
+        *now += Duration::from_millis(1);
+        controller.record_admission(CHUNK_BYTES);
+        controller.record_transfer(Duration::from_millis(if step_index % 50 == 0 {
+            10
+        } else {
+            1
+        }));
+        controller.record_latency(LatencyClass::Read, Duration::from_millis(1), *now);
+    }
+    assert_eq!(controller.get_floor(), 200.0 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_yield_to_stalls_for_a_bounded_time_and_catch_up() {
+    // The seconds of an episode, and the expected uploads during it, in seconds at the configured rate.
+    for (episode_seconds, expected) in [(10, 0.5..2.5), (60, 47.0..50.0)] {
+        let scheduler = &Scheduler::default();
+        scheduler.apply_config(&SchedulerConfig { rate: ByteSize::mib(25), ..Default::default() });
+        let run_phase = async |seconds, latency_us, has_uploads| {
+            let (latency, chunk_count) = (Duration::from_micros(latency_us), Cell::new(0));
+            let report_writes = async {
+                loop {
+                    sleep(latency).await;
+                    scheduler.record_latency(LatencyClass::Write, latency);
+                }
+            };
+            let uploads =
+                futures::stream::repeat(()).take(if has_uploads { usize::MAX } else { 0 });
+            let uploads = uploads.for_each(async |()| {
+                scheduler.acquire(Priority::Demotion, CHUNK_BYTES).await;
+                scheduler.acquire_budget(Budget::Upload, CHUNK_BYTES).await;
+                chunk_count.update(|count| count + 1);
+            });
+            let work = futures::future::join(report_writes, uploads);
+            let _ = timeout(Duration::from_secs(seconds), work).await;
+            f64::from(chunk_count.get()) / 100.0
+        };
+        run_phase(5, 500, false).await;
+        run_phase(2, 1000, true).await;
+        let episode_uploads = run_phase(episode_seconds, 4000, true).await;
+        assert!(expected.contains(&episode_uploads), "episode_uploads={episode_uploads}");
+        let total_uploads = episode_uploads + run_phase(30, 1000, true).await;
+        assert!(total_uploads > (episode_seconds + 28) as f64, "total_uploads={total_uploads}");
+    }
+}
+
+#[test]
 fn baseline_follows_a_change_of_the_foreground_load() {
     let now = &mut Instant::now();
     let controller = &mut create_controller(*now, 16);
