@@ -26,6 +26,7 @@ const CATCH_UP_FACTOR: f64 = 1.5;
 /// A longer time without an upload chunk ends a wave, whose lag is then irrelevant.
 const WAVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
+static PARAMETERS: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| std::env::var("PARAMETERS").map_or(vec![STALLED_FRACTIONS.start, STALLED_FRACTIONS.end, CATCH_UP_FACTOR], |text| text.split(',').map(|x| x.parse().unwrap()).collect()));
 #[derive(Default)]
 pub(super) struct UploadLag {
     /// The time by which uploads are behind the configured rate.
@@ -60,6 +61,7 @@ impl UploadLag {
         let fraction = std::mem::take(&mut self.window_stall_duration).as_secs_f64() / seconds;
         self.stalled_fraction +=
             (fraction.min(1.0) - self.stalled_fraction) * (seconds / SMOOTHING_SECONDS).min(1.0);
+        tracing::info!("LAG {fraction:.3} {:.1} {rate_ratio:.2} {}", self.lag_seconds, u8::from(self.has_uploads(now)));
         self.lag_seconds = match self.has_uploads(now) {
             true => (self.lag_seconds + seconds * (1.0 - rate_ratio)).clamp(0.0, MAX_LAG_SECONDS),
             false => 0.0,
@@ -68,7 +70,7 @@ impl UploadLag {
 
     /// The fraction of the background rate that uploads may use.
     pub fn get_yield_factor(&self) -> f64 {
-        let Range { start, end } = STALLED_FRACTIONS;
+        let Range { start, end } = PARAMETERS[0]..PARAMETERS[1];
         let min_factor = 1.0 - (MAX_LAG_SECONDS - self.lag_seconds) / RAMP_SECONDS;
         ((end - self.stalled_fraction) / (end - start)).max(min_factor).clamp(MIN_YIELD_FACTOR, 1.0)
     }
@@ -80,6 +82,6 @@ impl UploadLag {
 
     /// The multiple of the configured rate at which background work makes up for the lag.
     pub fn get_catch_up_factor(&self) -> f64 {
-        (1.0 + self.lag_seconds / RAMP_SECONDS).min(CATCH_UP_FACTOR)
+        (1.0 + self.lag_seconds / RAMP_SECONDS).min(PARAMETERS[2])
     }
 }
