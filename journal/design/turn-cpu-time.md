@@ -75,7 +75,7 @@ isolate any step. At 2,000 turns/s:
 | All kept steps | 1,522; 1,479; 1,386 | 1.00; 0.95; 0.85 | **3.86; 3.50; 3.14** |
 
 **Recall p99 has regressed by a quarter.** The likely cause is that the nodes now stay on one thread at this load. The other suspect is the entry with the
-locations of 250 ms of commits. A run with both limits at 50% would tell them apart.
+locations of 250 ms of commits. A run with both limits at 50% would tell them apart. [Long polls](long-polls.md) has that run and the fix.
 
 Saturation has not changed. 20 vCPUs serve 1.2 to 1.4 times what 8 do, and use 16 of them, because a turn then costs 700 to 750 us instead of 400 to 480. The generator uses under 3 of
 its 12 vCPUs. The cause is still unknown; two separate clusters on 8 vCPUs each would show whether it is the host.
