@@ -142,11 +142,14 @@ async fn stalls_do_not_throttle_a_light_tenant_beside_an_overload() {
                     _ = server.serve_call("busy").await
                 }));
         }
-        // Beside the overload, calls take 8 ms, and stall for 80 ms in every 2 s.
-        let duration_ms =
-            if time_ms < 5000 { 2 } else { 80u32.saturating_sub(time_ms % 2000).max(8) };
+        // Beside the overload, calls take 8 ms. Every 2 s, those of 100 ms arrive together after a stall.
+        let (duration_ms, stall_ms) = match time_ms {
+            ..5000 => (2, 0),
+            _ => (8, 100u32.saturating_sub(time_ms % 2000)),
+        };
         let admission = server.admission.clone();
         calls.spawn(async move {
+            sleep(stall_ms * MILLISECOND).await;
             let (start_time, flow) = (Instant::now(), FlowId::of_tenant("quiet"));
             let permit = admission.admit(Resource::Calls, flow, 1).await;
             let delay = start_time.elapsed();
