@@ -39,7 +39,7 @@ impl<T: Send + 'static> OffloadedJob<T> {
                 inbox.send(shard, Input::Wake);
             }
         };
-        if let Some(runtime) = host.member.tasks.get_apply_runtime() {
+        if let Some(runtime) = host.member.tasks.get_apply_runtime().filter(|_| woken_shard.is_some() || tiermem_storage::read_switch!("X_SEARCH", 1) > 0) {
             runtime.spawn_blocking(move || wake_replica(run_work()));
             return Self(receiver);
         }

@@ -113,7 +113,9 @@ impl ReplicaSet {
     ) -> Result<()> {
         assert!(self.suspended_outputs.is_empty(), "a round began before the end of an output");
         self.is_poisoned = true;
+        tiermem_storage::tag_poll("tick");
         self.run_ticks(tick_count);
+        tiermem_storage::tag_poll("input");
         for (id, input) in inputs {
             self.handle_input(id, input)?;
         }
@@ -237,6 +239,7 @@ impl ReplicaSet {
     /// Sends and logs the output of all replicas first, so that the peers and the disk work while
     /// this node applies entries.
     fn process_changed_replicas(&mut self) -> Result<()> {
+        tiermem_storage::tag_poll("collect");
         let mut pending = Vec::new();
         for id in std::mem::take(&mut self.changed) {
             pending.extend(self.collect_output(id)?.map(|output| (id, output)));
@@ -306,6 +309,7 @@ impl ReplicaSet {
 
     /// Submits the queued log writes and messages.
     pub fn dispatch(&mut self) {
+        tiermem_storage::tag_poll("dispatch");
         if !self.log_batch.writes.is_empty() {
             self.log_writer.submit(std::mem::take(&mut self.log_batch));
         }

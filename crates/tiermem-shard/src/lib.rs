@@ -137,6 +137,16 @@ pub fn apply_batch<'a>(
 }
 
 fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome> {
+    tiermem_storage::tag_poll(match command {
+        Command::Commit(_) => "Commit",
+        Command::LocatePayloads(_) => "Locate",
+        Command::Relocate(_) => "Relocate",
+        Command::CollectGarbage { .. } => "CollectGarbage",
+        Command::BeginMigration(_) => "BeginMigration",
+        Command::Schedule(_) => "Schedule",
+        Command::Touch(_) | Command::TouchPayloads(_) => "Touch",
+        _ => "OtherCommand",
+    });
     writer.track_backup_state(&command);
     match command {
         Command::Commit(commit) => return writer.commit(commit).map(Outcome::Write),

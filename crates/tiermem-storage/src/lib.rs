@@ -29,3 +29,13 @@ pub use payload::{DirectoryEntry, Extent, Payload};
 pub use scrub::{find_unreadable_file, names_media_error};
 pub use tasks::Tasks;
 pub use workers::Workers;
+
+/// Reads the experimental switch `$name` from the environment, once.
+#[macro_export]
+macro_rules! read_switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<Option<usize>> = std::sync::OnceLock::new();
+        VALUE.get_or_init(|| std::env::var($name).ok()?.parse().ok()).unwrap_or($default)
+    }};
+}
+pub use workers::tag_poll;

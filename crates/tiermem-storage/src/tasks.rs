@@ -52,7 +52,7 @@ impl Tasks {
                 .on_thread_start(lower_thread_priority)
                 .build()?;
             let apply = Builder::new_current_thread()
-                .thread_name("apply")
+                .thread_name("apply").on_thread_start(|| if crate::read_switch!("X_NICE", 0) > 0 { lower_thread_priority() })
                 .max_blocking_threads(1)
                 .build()?;
             let handles = [&runtime, &computation, &apply].map(|runtime| runtime.handle().clone());

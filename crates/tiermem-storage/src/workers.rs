@@ -44,8 +44,13 @@ struct TimeLimit {
 impl TimeLimit {
     /// Adds a poll to a leaky bucket that is empty at `empty_time_ns`, and returns whether it is full.
     fn record_poll(&self, empty_time_ns: &AtomicU64, start_ns: u64, end_ns: u64) -> bool {
-        let cost_ns = (end_ns - start_ns) * 100 / self.percent;
-        let limit_ns = end_ns + self.burst.as_nanos() as u64 * 100 / self.percent;
+        let percent = match self.percent {
+            65 => crate::read_switch!("X_BUSY", 65) as u64,
+            85 => crate::read_switch!("X_POOL", 85) as u64,
+            percent => percent,
+        };
+        let cost_ns = (end_ns - start_ns) * 100 / percent;
+        let limit_ns = end_ns + self.burst.as_nanos() as u64 * 100 / percent;
         let add_poll = |time_ns: u64| (time_ns.max(start_ns) + cost_ns).min(limit_ns);
         add_poll(empty_time_ns.update(Ordering::Relaxed, Ordering::Relaxed, add_poll)) == limit_ns
     }
@@ -146,6 +151,50 @@ impl Pool {
     }
 }
 
+thread_local! {
+    static POLL_TAGS: std::cell::RefCell<Vec<(&'static str, Instant)>> = Default::default();
+}
+
+/// Attributes the rest of the running poll to `tag`.
+pub fn tag_poll(tag: &'static str) {
+    if crate::read_switch!("X_TRACE", 0) > 0 {
+        POLL_TAGS.with_borrow_mut(|tags| if tags.len() < 9999 { tags.push((tag, Instant::now())) });
+    }
+}
+
+#[allow(unsafe_code)]
+fn get_thread_time_us() -> usize {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is writable.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
+    (time.tv_sec * 1_000_000 + time.tv_nsec / 1000) as usize
+}
+
+/// Prints each poll that takes more than `X_TRACE` microseconds of CPU time.
+async fn trace_polls<F: Future>(future: F) -> F::Output {
+    let mut future = std::pin::pin!(future);
+    std::future::poll_fn(|context| {
+        let limit_us = crate::read_switch!("X_TRACE", 0);
+        if limit_us == 0 {
+            return future.as_mut().poll(context);
+        }
+        POLL_TAGS.with_borrow_mut(Vec::clear);
+        let start_us = get_thread_time_us();
+        tag_poll("other");
+        let result = future.as_mut().poll(context);
+        tag_poll("end");
+        let cpu_us = get_thread_time_us() - start_us;
+        if cpu_us > limit_us {
+            let mut totals = std::collections::BTreeMap::<_, u128>::new();
+            POLL_TAGS.with_borrow(|tags| tags.windows(2).for_each(|pair| *totals.entry(pair[0].0).or_default() += (pair[1].1 - pair[0].1).as_micros()));
+            let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+            let line = format!("POLL|{time_ms}|{:?}|{cpu_us}|{totals:?}|{}\n", std::thread::current().name(), std::any::type_name::<F>());
+            eprint!("{line}");
+        }
+        result
+    }).await
+}
+
 /// Stops the pool when the primary runtime drops its tasks. After that, its timers panic if polled.
 struct PoolGuard {
     pool: Arc<Pool>,
@@ -212,6 +261,7 @@ impl Workers {
 
     /// Runs `future` to completion.
     pub fn spawn(&self, future: impl Future<Output: Send> + Send + 'static) {
+        let future = trace_polls(future);
         match &self.pool {
             Some(pool) => pool.clone().spawn(Box::pin(futures::FutureExt::map(future, drop))),
             None => drop(self.primary.spawn(future)),
@@ -224,7 +274,7 @@ impl Workers {
         group: TaskGroup,
         future: impl Future<Output: Send> + Send + 'static,
     ) {
-        let mut future = Box::pin(futures::FutureExt::map(future, drop));
+        let mut future = Box::pin(futures::FutureExt::map(trace_polls(future), drop));
         match &self.pool {
             Some(pool) => pool.clone().spawn_in_group(group, future),
             None => self.spawn(std::future::poll_fn(move |context| {

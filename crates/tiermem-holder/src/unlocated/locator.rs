@@ -261,8 +261,8 @@ impl Locator<'_> {
         let payloads = Vec::from_iter(complete.map(|Candidate { payload, locations }| {
             PayloadLocations { slot: payload.slot, id: payload.record.id, locations }
         }));
-        if !payloads.is_empty() {
-            self.shard.propose(&Command::LocatePayloads(payloads)).await?;
+        for chunk in payloads.chunks(tiermem_storage::read_switch!("X_LOCATE", 512)) {
+            self.shard.propose(&Command::LocatePayloads(chunk.to_vec())).await?;
         }
         Ok(())
     }

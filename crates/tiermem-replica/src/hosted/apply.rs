@@ -109,7 +109,7 @@ impl HostedReplica {
         // Each step of the merge of inherited rows changes the layers, which would discard the batch.
         self.has_data()
             && !self.row.layers.has_base()
-            && size_bytes >= MIN_OFFLOADED_BYTES
+            && size_bytes >= tiermem_storage::read_switch!("X_OFFLOAD", MIN_OFFLOADED_BYTES)
             && self.deferred_commands.len() < MAX_OFFLOAD_BACKLOG
     }
 
@@ -133,6 +133,7 @@ impl HostedReplica {
 
     /// Writes `changes` and the replica row in one batch.
     fn write_changes(&self, host: &ReplicaHost, changes: &Changes) {
+        tiermem_storage::tag_poll(if self.replica.is_leader() { "leader_write" } else { "follower_write" });
         let row = self.row.to_row(self.shard.id);
         self.shard.write_with_key_log(changes, || {
             self.row.layers.write_changes(&*host.member.environment.index, changes, row);
@@ -179,6 +180,7 @@ impl HostedReplica {
                 return Ok(split);
             }
         }
+        tiermem_storage::tag_poll("other");
         self.observe_term(host);
         self.publish();
         for (reply, outcome) in self.replies.drain(..) {
