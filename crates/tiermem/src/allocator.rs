@@ -5,12 +5,15 @@
 
 #![allow(unsafe_code)]
 
+mod prefault;
 mod thread_cache;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
 use libmimalloc_sys::{mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
+
+pub use self::prefault::start_prefault_thread;
 
 const MAX_SMALL_BYTES: usize = thread_cache::MAX_BYTES;
 

@@ -118,6 +118,7 @@ impl NodeArguments {
         });
         let archive_addresses = self.select_archive(&mut config.archive, has_bundled_key)?;
         let (name, zone) = (self.name, self.zone.unwrap_or_default());
+        crate::allocator::start_prefault_thread().context("cannot start the prefault thread")?;
         let workers = Workers::start(self.server.get_worker_threads())
             .context("cannot start the worker threads")?;
         let options = ServerOptions {
