@@ -21,6 +21,14 @@ const MAX_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Starts the thread, which runs until the process exits. It needs [`super::retain_freed_memory`].
 pub fn start_prefault_thread() -> std::io::Result<()> {
+    if let Ok(slice_us) = std::env::var("X_SLICE") {
+        let attributes = libc::sched_attr { size: size_of::<libc::sched_attr>() as u32, sched_policy: 0, sched_flags: 1, sched_nice: 0, sched_priority: 0, sched_runtime: slice_us.parse::<u64>().unwrap() * 1000, sched_deadline: 0, sched_period: 0 };
+        // SAFETY: `attributes` is valid for reads of its `size`.
+        assert_eq!(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) }, 0);
+    }
+    if std::env::var("X_PREFAULT").is_ok_and(|value| value == "0") {
+        return Ok(());
+    }
     let run_passes = || {
         let mut interval = MIN_INTERVAL;
         loop {
