@@ -1,10 +1,10 @@
 //! Takes the page faults of a growing heap on a thread of its own.
 //!
-//! mimalloc asks for huge pages. In a virtual machine, the first access to one takes about 5 ms, for
+//! mimalloc asks for huge pages. In a virtual machine, the first access to one takes 1 to 5 ms, for
 //! which a request thread would stall its whole node. This thread allocates the memory that mimalloc
 //! would hand out next, writes to it, and frees it. See `journal/design/long-polls.md`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc};
 
@@ -13,11 +13,10 @@ use libmimalloc_sys::{mi_collect, mi_free, mi_malloc};
 const BLOCK_SIZES: [usize; 2] = [7 << 10, 48 << 10];
 /// The free memory that stays resident for each of `BLOCK_SIZES`: two huge pages.
 const RESERVE_BYTES: usize = 4 << 20;
-/// A pass that takes longer has probably faulted, so the next one follows after `MIN_INTERVAL`.
-const SLOW_PASS_DURATION: Duration = Duration::from_millis(1);
+/// The interval after a pass with a page fault.
 const MIN_INTERVAL: Duration = Duration::from_millis(125);
 /// The interval doubles up to this value while the heap does not grow.
-const MAX_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Starts the thread, which runs until the process exits. It needs [`super::retain_freed_memory`].
 pub fn start_prefault_thread() -> std::io::Result<()> {
@@ -33,15 +32,25 @@ pub fn start_prefault_thread() -> std::io::Result<()> {
         let mut interval = MIN_INTERVAL;
         loop {
             std::thread::sleep(interval);
-            let start_time = Instant::now();
+            let fault_count = count_page_faults();
             prefault_reserve();
-            interval = match start_time.elapsed() >= SLOW_PASS_DURATION {
+            interval = match count_page_faults() > fault_count {
                 true => MIN_INTERVAL,
                 false => (interval * 2).min(MAX_INTERVAL),
             };
         }
     };
     std::thread::Builder::new().name("prefault".into()).spawn(run_passes).map(drop)
+}
+
+/// The minor page faults of the calling thread so far.
+fn count_page_faults() -> libc::c_long {
+    // SAFETY: `rusage` consists of integers, and `usage` is valid for writes.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &raw mut usage);
+        usage.ru_minflt
+    }
 }
 
 fn prefault_reserve() {
@@ -58,4 +67,20 @@ fn prefault_reserve() {
     }
     // SAFETY: the call has no precondition. It returns the empty pages of this thread to all threads.
     unsafe { mi_collect(false) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_passes_reuse_the_reserve() {
+        let is_free_of_faults = |_| {
+            let fault_count = count_page_faults();
+            prefault_reserve();
+            count_page_faults() == fault_count
+        };
+        // A concurrent test may take the reserve between two passes.
+        assert!((0..200).any(is_free_of_faults), "each pass has touched new memory");
+    }
 }
