@@ -23,6 +23,7 @@ use tiermem_storage::log::StoredLog;
 use tokio::time::Instant;
 
 pub(crate) use self::apply::CommittedSplit;
+use self::apply::OffloadedBatch;
 use crate::attachments::tracker::AttachmentTracker;
 use crate::host::{ReplicaHost, ReplicaObserver};
 use crate::latency_samples::LatencySamples;
@@ -52,6 +53,8 @@ pub(crate) struct HostedReplica {
     deferred_commands: Vec<CommittedCommand>,
     /// Until then a follower defers its commands.
     next_apply_time: Instant,
+    /// The first of `deferred_commands`, while the apply thread computes their changes.
+    offloaded_batch: Option<OffloadedBatch>,
     queued_proposals: Vec<(tiermem_consensus::Proposal, Reply<Outcome>)>,
     proposals: Waiters<Outcome>,
     /// The outcomes of applied commands whose state has not been published yet.
@@ -103,6 +106,7 @@ impl HostedReplica {
             inherits_leadership: false,
             deferred_commands: Vec::new(),
             next_apply_time: Instant::now(),
+            offloaded_batch: None,
             queued_proposals: Vec::new(),
             proposals: Waiters::default(),
             replies: Vec::new(),
@@ -271,6 +275,7 @@ impl HostedReplica {
         self.shard.halt.lock().cause = Some(cause);
         self.queued_proposals.clear();
         self.deferred_commands.clear();
+        self.offloaded_batch = None;
         self.replies.clear();
         self.stop_leading(host);
         let mut view = self.shard.view.write();
@@ -298,7 +303,7 @@ impl HostedReplica {
 
     /// Switches to `row`, which the index already has.
     pub fn adopt_row(&mut self, host: &ReplicaHost, row: ReplicaRow) -> Result<()> {
-        self.row = row;
+        (self.row, self.offloaded_batch) = (row, None);
         self.load_range(host)?;
         self.observe_term(host);
         self.publish();

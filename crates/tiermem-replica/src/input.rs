@@ -35,7 +35,7 @@ pub(crate) enum Input {
     AnnounceHalt,
     /// One step of the merge of the rows that a replica has inherited in a split.
     MergeLayers(oneshot::Sender<()>),
-    /// Another event loop has changed the replica, so it may have output.
+    /// Another event loop has changed the replica, or its offloaded job has finished.
     Wake,
     Lifecycle(LifecycleRequest),
 }

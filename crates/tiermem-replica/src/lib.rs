@@ -25,6 +25,7 @@ mod leader_calls;
 mod lifecycle;
 mod load;
 mod log_writer;
+mod offload;
 mod owner_calls;
 mod replica_set;
 mod row_repair;

@@ -75,7 +75,8 @@ use tiermem_storage::{Result, index::Transaction};
 pub use trace_trimming::TrimBound;
 pub use unlocated_payloads::{
     PayloadLocations, UnlocatedPayload, create_lost_location, find_unlocated_slot, get_inline_data,
-    get_unlocated_payload, scan_unlocated_payloads, select_referenceable_segments,
+    get_unlocated_payload, is_slot_unlocated, scan_unlocated_payloads,
+    select_referenceable_segments,
 };
 pub use verify::rebuild::{RepairRules, list_damaged_groups, rebuild_derived_rows};
 pub use verify::{Audit, list_live_payloads, verify_invariants};

@@ -114,12 +114,13 @@ pub fn get_inline_data(index: &dyn IndexRead, slot: Slot) -> Result<Option<Bytes
     Ok(row.map(|row| row.data).filter(|data| !data.is_empty()))
 }
 
+/// Whether `slot` has a payload without a location.
+pub fn is_slot_unlocated(index: &dyn IndexRead, slot: Slot) -> Result<bool> {
+    Ok(index.get(&encode_key(slot))?.is_some())
+}
+
 /// The first slot from `start` on whose payload has no location.
 pub fn find_unlocated_slot(index: &dyn IndexRead, start: Slot) -> Result<Option<Slot>> {
-    // Each tick repeats the call with its last result, and a scan would seek in every table.
-    if index.get(&encode_key(start))?.is_some() {
-        return Ok(Some(start));
-    }
     let rows = RowRange::of_table(Table::UnlocatedPayloads).starting_at(encode_key(start));
     rows.scan(index).next().map(|row| KeyReader::new(&row?.0).read_slot()).transpose()
 }

@@ -30,6 +30,8 @@ struct Runtimes {
     background: Handle,
     /// Only its blocking threads are used.
     computation: Handle,
+    /// Only its one blocking thread is used, which exits while the node is idle.
+    apply: Handle,
 }
 
 impl Tasks {
@@ -49,18 +51,23 @@ impl Tasks {
                 .max_blocking_threads(std::thread::available_parallelism()?.get())
                 .on_thread_start(lower_thread_priority)
                 .build()?;
-            let handles = (runtime.handle().clone(), computation.handle().clone());
+            let apply = Builder::new_current_thread()
+                .thread_name("apply")
+                .max_blocking_threads(1)
+                .build()?;
+            let handles = [&runtime, &computation, &apply].map(|runtime| runtime.handle().clone());
             let run = move || {
                 runtime.block_on(token.cancelled());
-                drop(computation);
+                drop((computation, apply));
             };
             let thread = std::thread::Builder::new().name("background".into());
             thread.spawn(run).map(|_| handles)
         };
-        let (background, computation) = start_thread().map_err(|error: std::io::Error| {
-            StorageError::Fatal(format!("cannot start the background thread: {error}"))
-        })?;
-        tasks.runtimes = Some(Arc::new(Runtimes { foreground, background, computation }));
+        let [background, computation, apply] =
+            start_thread().map_err(|error: std::io::Error| {
+                StorageError::Fatal(format!("cannot start the background thread: {error}"))
+            })?;
+        tasks.runtimes = Some(Arc::new(Runtimes { foreground, background, computation, apply }));
         Ok(tasks)
     }
 
@@ -111,6 +118,11 @@ impl Tasks {
         let work = move || group.run_poll(std::time::Instant::now(), false, work);
         let result = runtimes.computation.spawn_blocking(work).await;
         result.map_err(|error| StorageError::Unavailable(format!("a computation failed: {error}")))
+    }
+
+    /// The runtime whose blocking thread reads the index for the event loops. The simulation has none.
+    pub fn get_apply_runtime(&self) -> Option<&Handle> {
+        self.runtimes.as_ref().map(|runtimes| &runtimes.apply)
     }
 
     /// Wraps `future` so that it is not polled again after the node stops.

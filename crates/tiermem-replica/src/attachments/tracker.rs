@@ -12,7 +12,7 @@ use tiermem_consensus::{AppliedState, AttachmentWrite, Replica};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Location, PayloadId, ShardId};
-use tiermem_shard::{Slot, find_unlocated_slot, query, scan_unlocated_payloads};
+use tiermem_shard::{Slot, find_unlocated_slot, is_slot_unlocated, query, scan_unlocated_payloads};
 use tiermem_storage::index::IndexRead;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{SegmentPin, SegmentWrite};
@@ -23,6 +23,7 @@ use super::{AttachedCopies, AttachedCopy, recovery};
 use crate::host::ReplicaHost;
 use crate::input::Input;
 use crate::log_writer::report_stall;
+use crate::offload::{JobStatus, OffloadedJob};
 use crate::shard::Shard;
 
 /// The ticks between two repetitions of a failed write, and between two requests for a log write.
@@ -62,6 +63,13 @@ pub(super) struct Batch {
     pub pins: Vec<SegmentPin>,
 }
 
+/// A search for the first unlocated payload in the state with `applied_index` and the latest `version`.
+struct SlotSearch {
+    applied_index: u64,
+    version: u64,
+    job: OffloadedJob<Result<Option<Slot>>>,
+}
+
 #[derive(Default)]
 pub(crate) struct AttachmentTracker {
     pub(super) batches: VecDeque<Batch>,
@@ -71,6 +79,7 @@ pub(crate) struct AttachmentTracker {
     checkpoint: Option<(u64, u64)>,
     /// No earlier payload is unlocated. A scan starts here, past the tombstones of their rows.
     first_slot: Slot,
+    search: Option<SlotSearch>,
     next_retry_tick: u64,
     backlog_end_tick: u64,
 }
@@ -200,7 +209,7 @@ impl AttachmentTracker {
         tick_count: u64,
     ) {
         if self.located_index < applied.index {
-            let _ = host.member.check_index(self.advance_located_index(shard, applied.index));
+            let _ = host.member.check_index(self.advance_located_index(host, shard, applied.index));
         }
         replica.set_located_index(self.located_index);
         let located_index =
@@ -249,24 +258,58 @@ impl AttachmentTracker {
         shard.attachments.released_index.store(released_index, Ordering::Release);
     }
 
-    fn advance_located_index(&mut self, shard: &Shard, applied_index: u64) -> Result<()> {
-        let rows = shard.take_snapshot().rows;
+    fn advance_located_index(
+        &mut self,
+        host: &ReplicaHost,
+        shard: &Shard,
+        applied_index: u64,
+    ) -> Result<()> {
+        if !self.finish_search()? {
+            return Ok(());
+        }
+        let (rows, start) = (shard.take_snapshot().rows, self.first_slot);
         let (extension, version) =
             (query::get_shard_extension(&rows)?, query::get_shard(&rows)?.counter);
         let may_have_attachments = extension.unlocated_bytes > 0
             && extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS);
-        let first_slot = may_have_attachments.then(|| find_unlocated_slot(&rows, self.first_slot));
-        let Some(first_slot) = first_slot.transpose()?.flatten() else {
+        if !may_have_attachments || is_slot_unlocated(&rows, start)? {
+            self.record_first_slot(applied_index, version, may_have_attachments.then_some(start));
+            return Ok(());
+        }
+        // The scan seeks in every table, and steps over each payload that has got its locations.
+        let job = OffloadedJob::start(host, None, move || Some(find_unlocated_slot(&rows, start)));
+        self.search = Some(SlotSearch { applied_index, version, job });
+        self.finish_search().map(drop)
+    }
+
+    /// Adopts the result of the search, if there is one. Returns false while it is running.
+    fn finish_search(&mut self) -> Result<bool> {
+        let Some(mut search) = self.search.take() else { return Ok(true) };
+        match search.job.poll_status() {
+            JobStatus::Running => self.search = Some(search),
+            JobStatus::Finished(slot) => {
+                self.record_first_slot(search.applied_index, search.version, slot?);
+            }
+            JobStatus::Failed => {
+                let message = "the search for the first unlocated payload has panicked";
+                return Err(StorageError::Invariant(message.to_owned()));
+            }
+        }
+        Ok(self.search.is_none())
+    }
+
+    /// Records the first unlocated payload of the state with `applied_index` and the latest `version`.
+    fn record_first_slot(&mut self, applied_index: u64, version: u64, first_slot: Option<Slot>) {
+        let Some(first_slot) = first_slot else {
             self.first_slot = Slot { version, ordinal: 0 };
             (self.located_index, self.checkpoint) = (applied_index, None);
-            return Ok(());
+            return;
         };
         self.first_slot = first_slot;
         if let Some((index, _)) = self.checkpoint.take_if(|(_, v)| *v < first_slot.version) {
             self.located_index = index;
         }
         self.checkpoint.get_or_insert((applied_index, version));
-        Ok(())
     }
 }
 

@@ -12,10 +12,28 @@ use tokio::time::Instant;
 
 use super::HostedReplica;
 use crate::host::{ReplicaHost, ReplicaObserver};
+use crate::layers::Layers;
 use crate::layout::MAP_KEY;
+use crate::offload::{JobStatus, OffloadedJob};
 
 /// Bounds the time for which applying blocks the event loop.
 const MAX_DEFERRED_COMMANDS: usize = 32;
+/// A follower offloads a batch from this encoded size on. A smaller one takes about as long as the
+/// two thread wake-ups.
+const MIN_OFFLOADED_BYTES: usize = 1 << 10;
+/// With this many unapplied commands, a follower no longer waits for the apply thread.
+const MAX_OFFLOAD_BACKLOG: usize = 1024;
+
+/// Deferred commands whose changes the apply thread computes.
+pub(super) struct OffloadedBatch {
+    /// The changes are valid only for the rows with this applied index and these layers.
+    base_index: u64,
+    base_layers: Layers,
+    /// The position after the commands.
+    applied: AppliedState,
+    /// It fails at a split and at any error. The event loop then applies the commands itself.
+    job: OffloadedJob<Changes>,
+}
 
 /// A committed split. The index has the writes of all earlier entries.
 pub(crate) struct CommittedSplit {
@@ -33,23 +51,92 @@ impl HostedReplica {
         self.deferred_commands = commands.split_off(commands.partition_point(|c| c.index <= index));
         self.row.applied =
             locate_command(commands.last().expect("the repair has applied a command"));
-        let row = self.row.to_row(self.shard.id);
-        self.shard.write_with_key_log(changes, || {
-            self.row.layers.write_changes(&*host.member.environment.index, changes, row);
-        });
+        self.write_changes(host, changes);
         self.shard.halt.lock().cause = None;
     }
 
     /// Nobody waits for a follower, and its commands share the reads and writes of common rows if
-    /// they are applied together. A change of the members or a split ends the wait. Each replica has
-    /// its own deadline, because all batches together would stall the reads of the node.
+    /// they are applied together. A change of the members or a split ends the wait.
     fn can_defer_commands(&self, host: &ReplicaHost) -> bool {
         !self.replica.is_leader()
             && self.led_term.is_none()
-            && Instant::now() < self.next_apply_time
-            && self.deferred_commands.len() < MAX_DEFERRED_COMMANDS
             && self.replica.applied().membership == self.row.applied.membership
             && !host.member.get_map().split_requests.contains_key(&self.shard.id)
+    }
+
+    /// Defers or offloads the unapplied commands, and stores the changes of a finished batch. Returns
+    /// false if the event loop must apply them now. Each replica has its own deadline, because all
+    /// batches together would stall the reads of the node.
+    fn defer_commands(&mut self, host: &ReplicaHost) -> bool {
+        while self.replica.applied().index != self.row.applied.index {
+            let batch = self.offloaded_batch.take().filter(|batch| {
+                batch.base_index == self.row.applied.index && batch.base_layers == self.row.layers
+            });
+            if !self.can_defer_commands(host) {
+                return false;
+            }
+            let (is_due, command_count) =
+                (Instant::now() >= self.next_apply_time, self.deferred_commands.len());
+            let Some(mut batch) = batch else {
+                if !is_due && command_count < MAX_DEFERRED_COMMANDS {
+                    return true;
+                }
+                if !self.should_offload_commands() {
+                    return false;
+                }
+                self.offload_commands(host);
+                continue;
+            };
+            match batch.job.poll_status() {
+                JobStatus::Finished(changes) => {
+                    self.deferred_commands.retain(|command| command.index > batch.applied.index);
+                    self.row.applied = batch.applied;
+                    self.write_changes(host, &changes);
+                    self.shard.attachments.apply_signal.notify_waiters();
+                }
+                JobStatus::Running if !is_due && command_count < MAX_OFFLOAD_BACKLOG => {
+                    self.offloaded_batch = Some(batch);
+                    return true;
+                }
+                JobStatus::Running | JobStatus::Failed => return false,
+            }
+        }
+        true
+    }
+
+    fn should_offload_commands(&self) -> bool {
+        let size_bytes: usize = self.deferred_commands.iter().map(|c| c.data.len()).sum();
+        // Each step of the merge of inherited rows changes the layers, which would discard the batch.
+        self.has_data()
+            && !self.row.layers.has_base()
+            && size_bytes >= MIN_OFFLOADED_BYTES
+            && self.deferred_commands.len() < MAX_OFFLOAD_BACKLOG
+    }
+
+    fn offload_commands(&mut self, host: &ReplicaHost) {
+        let rows = self.row.layers.open(host.member.environment.index.snapshot());
+        let (observer, commands) = (self.observer.clone(), self.deferred_commands.clone());
+        let compute_changes = move || {
+            let mut transaction = Transaction::new(&rows);
+            let result =
+                catch_violation(|| apply_data_commands(&*observer, &mut transaction, &commands));
+            matches!(result, Ok((_, None))).then(|| transaction.into_changes())
+        };
+        self.next_apply_time = Instant::now() + TICK_INTERVAL;
+        self.offloaded_batch = Some(OffloadedBatch {
+            base_index: self.row.applied.index,
+            base_layers: self.row.layers.clone(),
+            applied: self.replica.applied().clone(),
+            job: OffloadedJob::start(host, Some(self.shard.id), compute_changes),
+        });
+    }
+
+    /// Writes `changes` and the replica row in one batch.
+    fn write_changes(&self, host: &ReplicaHost, changes: &Changes) {
+        let row = self.row.to_row(self.shard.id);
+        self.shard.write_with_key_log(changes, || {
+            self.row.layers.write_changes(&*host.member.environment.index, changes, row);
+        });
     }
 
     /// Applies `commands`, publishes the new state, and answers the callers that waited for it.
@@ -60,8 +147,7 @@ impl HostedReplica {
         commands: Vec<CommittedCommand>,
     ) -> Result<Option<CommittedSplit>> {
         self.deferred_commands.extend(commands);
-        if self.replica.applied().index != self.row.applied.index && !self.can_defer_commands(host)
-        {
+        if !self.defer_commands(host) {
             self.next_apply_time = Instant::now() + TICK_INTERVAL;
             let mut commands = std::mem::take(&mut self.deferred_commands);
             let index = &host.member.environment.index;
@@ -87,9 +173,7 @@ impl HostedReplica {
             let changes = transaction.into_changes();
             // Without a live snapshot, the index overwrites rows in place.
             drop(rows);
-            self.shard.write_with_key_log(&changes, || {
-                self.row.layers.write_changes(&**index, &changes, self.row.to_row(self.shard.id));
-            });
+            self.write_changes(host, &changes);
             self.shard.attachments.apply_signal.notify_waiters();
             if split.is_some() {
                 return Ok(split);
@@ -119,12 +203,20 @@ fn apply_commands(
     transaction: &mut Transaction<'_>,
     commands: &[CommittedCommand],
 ) -> Result<AppliedCommands> {
-    let commands = commands.iter();
     if shard == ShardId::CONTROL {
-        let outcomes = commands.map(|command| apply_control(host, transaction, &command.data));
+        let outcomes =
+            commands.iter().map(|command| apply_control(host, transaction, &command.data));
         return Ok((outcomes.collect::<Result<_>>()?, None));
     }
-    let mut split = None;
+    apply_data_commands(observer, transaction, commands)
+}
+
+fn apply_data_commands(
+    observer: &dyn ReplicaObserver,
+    transaction: &mut Transaction<'_>,
+    commands: &[CommittedCommand],
+) -> Result<AppliedCommands> {
+    let (commands, mut split) = (commands.iter(), None);
     let decoded = commands.map_while(|command| match tiermem_shard::decode_entry(&command.data) {
         Ok(Command::Split { child, key }) => {
             split = Some(CommittedSplit { child, key, applied: locate_command(command) });
