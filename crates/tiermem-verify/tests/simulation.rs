@@ -46,6 +46,7 @@ fn seed_with_all_shapes_replays_exactly() {
         has_upgrade: true,
         has_log_audit: true,
         has_zones: true,
+        has_slow_apply_thread: true,
     };
     let run = move || run_seed_with_shape(1005, shape).unwrap();
     assert_eq!(run(), std::thread::spawn(run).join().unwrap());

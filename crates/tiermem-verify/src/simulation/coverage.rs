@@ -30,6 +30,7 @@ pub enum CoveragePoint {
     UpgradeDuringFaults,
     InterruptedLogWrite,
     AwaitedZone,
+    DelayedOffloadedJob,
 }
 
 impl CoveragePoint {
@@ -51,6 +52,7 @@ impl CoveragePoint {
         (Self::UpgradeDuringFaults, "upgrades that were activated during the faults"),
         (Self::AwaitedZone, "zone outages in which an awaited replica was replaced"),
         (Self::InterruptedLogWrite, "sampled recoveries of the real log with unsynced batches"),
+        (Self::DelayedOffloadedJob, "delayed jobs of an apply thread"),
     ];
 }
 

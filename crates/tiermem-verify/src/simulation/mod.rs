@@ -7,6 +7,7 @@
 //! After every step in which a replica applied an entry or a file was deleted, the auditor checks
 //! that each live payload has its copies.
 
+mod apply_thread;
 mod archive;
 mod archive_audit;
 mod attachment_audit;

@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Tier, api};
 
+use super::apply_thread::delay_offloaded_jobs;
 use super::clocks::{draw_clock_skew_us, run_clock_audit, run_clock_faults, run_monotonic_jumps};
 use super::copies::RestoreDrill;
 use super::log_audit::run_log_audit;
@@ -162,6 +163,9 @@ async fn run_workload(
     let clients = spawn_clients(&cluster, &workload, shape, sets_overrides);
     let upgrade =
         shape.has_upgrade.then(|| tokio::spawn(cluster.clone().run_upgrade(FAULT_DURATION)));
+    if shape.has_slow_apply_thread {
+        delay_offloaded_jobs(cluster.clone());
+    }
     if shape.has_log_audit {
         tokio::spawn(run_log_audit(cluster.clone(), workload.clone()));
     }

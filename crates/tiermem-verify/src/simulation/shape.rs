@@ -31,6 +31,8 @@ pub struct RunShape {
     pub has_log_audit: bool,
     /// Whether the cluster has nine nodes in three zones, and loses whole zones.
     pub has_zones: bool,
+    /// Whether the jobs that event loops offload take simulated time.
+    pub has_slow_apply_thread: bool,
 }
 
 impl RunShape {
@@ -54,6 +56,7 @@ impl RunShape {
             has_upgrade: random.random_bool(0.25),
             has_log_audit: seed.is_multiple_of(3),
             has_zones: seed % 19 == 8,
+            has_slow_apply_thread: seed % 23 >= 17,
         }
     }
 }
