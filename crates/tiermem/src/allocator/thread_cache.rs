@@ -20,6 +20,7 @@ const MAX_LINEAR_BYTES: usize = 128;
 const CLASS_COUNT: usize = select_class(MAX_BYTES) + 1;
 /// The limit of one stack. All stacks of a thread hold at most 2.5 MiB.
 const MAX_STACK_BYTES: usize = 64 << 10;
+const MAX_STACK_LENGTH: usize = 127;
 
 /// The class for `size`, which is in `1..=MAX_BYTES`.
 #[inline]
@@ -36,32 +37,33 @@ const fn get_class_bytes(class: usize) -> usize {
     if class < 4 { (class + 1) * ALIGNMENT } else { (class % 4 + 5) << (class / 4 + 3) }
 }
 
+/// The addresses are in an array. In a linked list, each allocation would wait for a read of its block.
 struct BlockStack {
-    /// Each block starts with the address of the next.
-    top: Cell<*mut u8>,
-    total_bytes: Cell<usize>,
+    length: Cell<usize>,
+    /// The stack owns the first `length` of them.
+    blocks: [Cell<*mut u8>; MAX_STACK_LENGTH],
 }
 
 impl BlockStack {
+    const fn new() -> Self {
+        Self { length: Cell::new(0), blocks: [const { Cell::new(null_mut()) }; _] }
+    }
+
     #[inline]
-    fn pop_block(&self, block_bytes: usize) -> Option<*mut u8> {
-        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: the stack owns `block`, and `push_block` has written the address.
-        self.top.set(unsafe { block.cast::<*mut u8>().read() });
-        self.total_bytes.set(self.total_bytes.get() - block_bytes);
-        Some(block)
+    fn pop_block(&self) -> Option<*mut u8> {
+        self.length.set(self.length.get().checked_sub(1)?);
+        Some(self.blocks[self.length.get()].get())
     }
 
     /// Takes the ownership of `block`, unless the stack is full.
     #[inline]
     unsafe fn push_block(&self, block: *mut u8, block_bytes: usize) -> bool {
-        let total_bytes = self.total_bytes.get() + block_bytes;
-        if total_bytes > MAX_STACK_BYTES {
+        let length = self.length.get();
+        if length >= MAX_STACK_LENGTH || (length + 1) * block_bytes > MAX_STACK_BYTES {
             return false;
         }
-        // SAFETY: the caller no longer uses `block`, which has the size and alignment of an address.
-        unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
-        self.total_bytes.set(total_bytes);
+        self.blocks[length].set(block);
+        self.length.set(length + 1);
         true
     }
 }
@@ -70,8 +72,8 @@ struct ThreadCache([BlockStack; CLASS_COUNT]);
 
 impl Drop for ThreadCache {
     fn drop(&mut self) {
-        for (class, stack) in self.0.iter().enumerate() {
-            while let Some(block) = stack.pop_block(get_class_bytes(class)) {
+        for stack in &self.0 {
+            while let Some(block) = stack.pop_block() {
                 // SAFETY: mimalloc has allocated `block`, and nothing else refers to it.
                 unsafe { mi_free(block.cast()) };
             }
@@ -80,21 +82,16 @@ impl Drop for ThreadCache {
 }
 
 thread_local! {
-    static CACHE: ThreadCache = const {
-        ThreadCache(
-            [const { BlockStack { top: Cell::new(null_mut()), total_bytes: Cell::new(0) } }; CLASS_COUNT],
-        )
-    };
+    static CACHE: ThreadCache = const { ThreadCache([const { BlockStack::new() }; CLASS_COUNT]) };
 }
 
 /// Returns a block of `class`, or null.
 #[inline]
 pub fn allocate_block(class: usize) -> *mut u8 {
-    let block_bytes = get_class_bytes(class);
-    match CACHE.try_with(|cache| cache.0[class].pop_block(block_bytes)) {
+    match CACHE.try_with(|cache| cache.0[class].pop_block()) {
         Ok(Some(block)) => block,
         // SAFETY: `ALIGNMENT` is a power of two.
-        _ => unsafe { mi_malloc_aligned(block_bytes, ALIGNMENT).cast() },
+        _ => unsafe { mi_malloc_aligned(get_class_bytes(class), ALIGNMENT).cast() },
     }
 }
 
@@ -130,10 +127,10 @@ mod tests {
         let blocks = [(); 10].map(|()| allocate_block(class));
         // SAFETY: the blocks are only compared afterward.
         blocks.into_iter().for_each(|block| unsafe { free_block(block, class) });
-        assert_eq!(CACHE.with(|cache| cache.0[class].total_bytes.get()), MAX_STACK_BYTES);
+        assert_eq!(CACHE.with(|cache| cache.0[class].length.get()), cached_count);
         for expected in blocks[..cached_count].iter().rev() {
             assert_eq!(allocate_block(class), *expected);
         }
-        assert!(CACHE.with(|cache| cache.0[class].top.get().is_null()));
+        assert_eq!(CACHE.with(|cache| cache.0[class].length.get()), 0);
     }
 }
