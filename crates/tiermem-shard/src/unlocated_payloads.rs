@@ -175,9 +175,24 @@ impl Writer<'_> {
         Ok(())
     }
 
+    /// Loads the two rows of each of `payloads` into the CPU cache. The caller reports unreadable rows.
+    fn prefetch_unlocated_rows(&self, payloads: &[PayloadLocations]) {
+        let prefetch_keys = |keys: &[Key]| {
+            self.rows.prefetch(&[], &Vec::from_iter(keys.iter().map(|key| &key[..])))
+        };
+        let row_keys = Vec::from_iter(payloads.iter().map(|payload| encode_key(payload.slot)));
+        prefetch_keys(&row_keys);
+        let payload_keys = payloads.iter().zip(&row_keys).filter_map(|(payload, key)| {
+            let (group, _) = codec::decode_prefix::<GroupKey>(&self.rows.get(key).ok()??).ok()?;
+            Some(keys::encode_payload(&group, payload.slot))
+        });
+        prefetch_keys(&Vec::from_iter(payload_keys));
+    }
+
     /// Skips each payload that has locations, or whose segments take no new reference. The leader copies
     /// the latter again.
     pub(crate) fn locate_payloads(&mut self, payloads: Vec<PayloadLocations>) -> Result<()> {
+        self.prefetch_unlocated_rows(&payloads);
         for PayloadLocations { slot, id, locations } in payloads {
             let Some(row) = self.rows.get(&encode_key(slot))? else { continue };
             let is_lost = |location: &&Location| {
