@@ -192,7 +192,11 @@ impl Writer<'_> {
     /// Skips each payload that has locations, or whose segments take no new reference. The leader copies
     /// the latter again.
     pub(crate) fn locate_payloads(&mut self, payloads: Vec<PayloadLocations>) -> Result<()> {
-        self.prefetch_unlocated_rows(&payloads);
+        static IS_ON: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("X_PL").is_ok());
+        if *IS_ON {
+            self.prefetch_unlocated_rows(&payloads);
+        }
         for PayloadLocations { slot, id, locations } in payloads {
             let Some(row) = self.rows.get(&encode_key(slot))? else { continue };
             let is_lost = |location: &&Location| {

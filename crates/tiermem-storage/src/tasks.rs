@@ -122,6 +122,11 @@ impl Tasks {
 
     /// The runtime whose blocking thread reads the index for the event loops. The simulation has none.
     pub fn get_apply_runtime(&self) -> Option<&Handle> {
+        static IS_ON: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("X_INLINE").is_ok());
+        if *IS_ON {
+            return None;
+        }
         self.runtimes.as_ref().map(|runtimes| &runtimes.apply)
     }
 

@@ -183,7 +183,11 @@ impl Index for LsmIndex {
     fn write_changes(&self, prefix: &[u8], changes: &Changes, rows: WriteBatch) {
         // The cache misses then overlap, and precede the lock for which snapshots wait.
         let row_table = self.shared.buffer.lock().get_view().rows.clone();
-        row_table.prefetch(prefix, &Vec::from_iter(changes.list_keys()));
+        static IS_ON: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("X_PW").is_ok());
+        if *IS_ON {
+            row_table.prefetch(prefix, &Vec::from_iter(changes.list_keys()));
+        }
         self.write_batch(changes.iter().map(|change| (prefix, change)).chain(iterate_batch(&rows)));
     }
 
