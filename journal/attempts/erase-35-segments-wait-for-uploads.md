@@ -66,6 +66,8 @@ The cost in foreground latency was not measured. With the default deadline, a no
 
 `check_upgrade.py --seed 1` passed once before this change, with waits for health of up to 54 s. With the change, a development build and a higher load, it failed during the
 rollback. All three late passes at the end were on the two nodes that still ran f5579644.
+An optimized build with all fixes of [ERASE-36](../bugs/erase-36-archive-pass-after-splits.md) passed once, at a load average of over 200. Erasure was still late twice
+while the releases were mixed, with waits of 48 s and 54 s. No wait after that exceeded 19 s.
 
 ## What remains
 
