@@ -25,3 +25,11 @@ A quarter of the heartbeats gained nothing, which I had not expected. With stabl
 tasks of new leaders. The two smaller changes were not measured separately.
 
 **Limit.** The factor follows the local lag only. A node with spare CPU time still deposes an overloaded leader, which is intended.
+
+## With 300 nodes
+
+On 14 cores, no turn failed, and the terms stopped rising 24 s after the return. The cluster was not healthy 80 s after it, when the run ended. The benchmark killed the nodes in turn, which took 66 s and blocked its own
+turns meanwhile, so the outage passed `failure_timeout`. It now kills them at once.
+
+Between 2 and 11% of the nodes counted as slow, also before the loss, and caused 7,281 transfers. Most of those verdicts compared fsyncs on a tmpfs, which
+only measure the wait for a core. That stays open.

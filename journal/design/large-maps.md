@@ -44,15 +44,15 @@ One run each, in release builds without LTO, on a machine whose other cores were
 
 I had suspected the map first. Its clones were about 4% of the first profile; the segment checks and the awake groups mattered more.
 
-**A zone loss under load still collapses.** With 140 turns/s, a `status` that took the first 28 s found leaders for 5,734 shards, and no later one was answered.
+**A zone loss under load still collapsed**, until [QUORUM-81](../bugs/quorum-81-election-storm.md) was fixed. With 140 turns/s, a `status` that took the first 28 s found leaders for 5,734 shards, and no later one was answered.
 The nodes logged 22,666 transfers of leaderships in four minutes. An awake node needs about 3% of a core, most of it for sentinels, probes and pings. The burst of
 elections then probably delays heartbeats, which causes suspicions, further elections and the tasks of new leaders.
 
 ## Not done
 
-- Damp that feedback: no transfers for the balance of shards without requests, election timeouts that follow the lag of the event loop, and a delay before `Event::Holders`.
 - Sentinels for each node instead of each event loop.
-- 1,000 processes. They need about 100 GB of memory and tmpfs.
+- 1,000 processes. One hundred idle nodes with 670 shards took 3.9 GB of proportional memory and 1.2 GB of tmpfs, so they need at least 51 GB.
+  With other work on the machine, two runs that needed 47 GB were ended for lack of memory.
 - A control replica still encodes the whole map for each command, and every delta has all tenants and tokens.
 - `status` returns one record for each replica: 29 MB of JSON here. The reply to a split or an operator command has the whole map.
 - `backup` and `erase` were not measured at this size.

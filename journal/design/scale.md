@@ -266,7 +266,31 @@ The run has not been repeated with that change, or with the limit on concurrent 
 
 ## A wave on 50 machines
 
-docs/reference/scaling.md has the figures of commit 9842e17. `scale` first needed the month-old reads and the TCP exchanges of `wave`.
+Fifty nodes on 8-vCPU VMs with TLS, 40 archive VMs, 42 generators on 14 VMs, and a round trip of about 3 ms through a tunnel.
+The VMs share their hosts, and their speeds differ by up to a factor of two. This is one run of commit `9842e17`, at 133 turns/s
+a node. It had no error and no wrong answer. A ratio is over a plain TCP exchange of the same size in the same seconds.
+
+```sh
+tiermem-bench scale --endpoints ... --tcp-reference ... --slice $I/42 --run-name wave --groups 100000 --rate 6650 \
+  --duration 170 --wave-size 200GB --wave-after 40 --window 5s --probes 4000 --json
+```
+
+The figures are from the 50 s in which 95% of the wave was archived, with over 1,100 reads of each file size.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Recall p50 | 2.0 times; 6.7 ms | 1.7; **missed** |
+| Recall p99 | 1.4 times; 23 ms | 1.7 |
+| Commit p50 | 3.5 times; 11 ms | 2.7; **missed** |
+| Month-old p99, 16 KiB | 1.65 times; 25 ms | 1.7; 50 ms |
+| Month-old p99, 256 KiB | 1.3 times; 50.2 ms | 1.5; 50 ms, **missed** |
+| Month-old p99, 1 MiB | 1.31 times; 121 ms, where the exchange alone takes 92 ms | 1.3; 50 ms; **missed** |
+| First read of a new client, p99 | 107 ms | 50 ms; **missed** |
+| Recall p99 in the wave, over that before it | 1.22; 1.46 over the lowest 5 s window before it | 1.2; **missed** |
+| Demotion for each node | 102 MB/s for 30 s; 77 MB/s with the start and the last shards | 139 MB/s; **missed**, so no row above is at the rate of the gate |
+| A node killed after the wave | Longest recall 500 ms; 4 GB of warm copies rebuilt at 268 MB/s, with a recall p99 of 15 ms | 500 MB/s; **missed** |
+
+`scale` first needed the month-old reads and the TCP exchanges of `wave`.
 
 - The rehearsal on ten machines was wasted: I guessed 110 s for a preload of 40 GB, and it took 177 s, so most of the run had
   passed. One generator imports about 80 MB/s. Generators now agree on their start through a trace in the cluster (`--run-name`).

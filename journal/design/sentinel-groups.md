@@ -28,4 +28,5 @@ idle count. I expected twice the idle count, and had overlooked that each event 
 Sentinels alone did not make 10,000 shards on 300 processes healthy; [the large maps](large-maps.md) have the other causes.
 
 The first version did not become idle on real processes: 60 nodes with 1,997 shards used 3.9% of a core each, against 0.5% before. By reading, a node gained a slow tick whenever it
-became idle, so its followers missed a heartbeat and woke other nodes. Simulated nodes tick together, which hides that. Slow ticks now follow a fixed grid. That change is not measured yet, and has no test.
+became idle, so its followers missed a heartbeat and woke other nodes. Simulated nodes tick together, which hides that. Slow ticks now follow a fixed grid. The same cluster then used 0.55%.
+With the earlier ticks, `nodes_that_tick_at_different_times_return_to_the_idle_message_count` counts 968 messages instead of 736.

@@ -38,3 +38,13 @@ Thirty local processes serve a few hundred turns a second, and share one disk an
 8. Does the first month-old read of a new client take under 50 ms?
 
 The targets name about 30 nodes: at 133 turns/s for each, fewer are not meant to serve that rate, and the rate of a repair grows with the nodes.
+
+[The manual](../../docs/reference/scaling.md#thirty-machines) has the figures, from commit 15c30631.
+
+5. Yes. Recall p99 was 705 ms in the second of the loss, 76 ms in the next, and 22 ms over the rest of the outage.
+6. At its full rate, yes: 171 MB/s, against 102 MB/s before. A wave of 2 GB for each node is too short for its mean to say much: the step of the clock took 3 s, and the last sixth of the bytes 10 s.
+7. No. Fresh copies reach 970 MB/s. The rebuild of warm copies stays at about 300 MB/s, probably because a node holds those of only two shards. I did not verify that.
+8. No: 43 ms at the median and 127 ms at p99 before the wave, where five nodes had 30 and 67 ms. A client with 30 endpoints makes 16 TLS handshakes at once. On 30 local nodes of a busy machine,
+   two pairs of runs had medians of 20 and 41 ms with 30 endpoints, and of 9 and 19 ms with three. Probing fewer seeds at first is the next thing to try.
+
+Two of the four missed, so 300 machines were not started.
