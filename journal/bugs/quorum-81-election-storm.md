@@ -31,5 +31,8 @@ tasks of new leaders. The two smaller changes were not measured separately.
 On 14 cores, no turn failed, and the terms stopped rising 24 s after the return. The cluster was not healthy 80 s after it, when the run ended. The benchmark killed the nodes in turn, which took 66 s and blocked its own
 turns meanwhile, so the outage passed `failure_timeout`. It now kills them at once.
 
+With that, at commit 15c30631, no turn failed either, within a timeout of 60 s, and the cluster was healthy 137 s after the return. The nodes logged 2,487 transfers, against 22,666 before the fix.
+The run was ended during the following restart of all nodes, so its longest turn is unknown.
+
 Between 2 and 11% of the nodes counted as slow, also before the loss, and caused 7,281 transfers. Most of those verdicts compared fsyncs on a tmpfs, which
 only measure the wait for a core. That stays open.
