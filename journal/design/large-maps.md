@@ -51,8 +51,8 @@ elections then probably delays heartbeats, which causes suspicions, further elec
 ## Not done
 
 - Sentinels for each node instead of each event loop.
-- 1,000 processes. One hundred idle nodes with 670 shards took 3.9 GB of proportional memory and 1.2 GB of tmpfs, so they need at least 51 GB.
-  With other work on the machine, two runs that needed 47 GB were ended for lack of memory.
+- 1,000 processes. One hundred idle nodes with 670 shards took 3.9 GB of proportional memory and 1.2 GB of tmpfs, so I expected 51 GB.
+  But with 1,000 nodes and 4,096 shards on 14 cores, the available memory fell from 113 to 19 GiB within 52 s, and I ended the run. I do not know why a node needed twice as much.
 - A control replica still encodes the whole map for each command, and every delta has all tenants and tokens.
 - `status` returns one record for each replica: 29 MB of JSON here. The reply to a split or an operator command has the whole map.
 - `backup` and `erase` were not measured at this size.
