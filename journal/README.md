@@ -18,6 +18,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Changes of all peer addresses at once](design/address-changes.md)
 - [One admission control](design/admission.md)
 - [Tenant isolation](design/tenant-isolation.md)
+- [A retry storm waits in its clients](design/retry-storm.md)
 - [Aging within a group](design/aging-within-groups.md)
 - [The CPU cost of apply](design/apply-cost.md)
 - [The cost of archive requests](design/archive-bill.md)

@@ -50,10 +50,26 @@ The latency beside an overload costs that neighbor three quarters of its rate.
 | Start bulk work at half a step | By calculation, a lone upload after a small call would take eight times as long. | Four steps |
 | A scenario with 30 closed-loop readers of 2 MiB against one | The 30 completed 609 reads beside 20. Probably their steps take no simulated time in DRAM, and never queue. | Not in the suite; it needs a held permit that makes the steps queue. |
 
+## The bulk threads were removed
+
+They are in the history up to the parent of 5af0394b. One binary ran with and without them. Each cell is one run of 8 s beside builds: the recall and commit p99 in ms, and the rate of the neighbor.
+
+| Neighbor | With | Without |
+|---|---|---|
+| Downloads | 22, 41; 39% of solo | 18, 50; 56% |
+| Downloads | 15, 54; 35% | 26, 61; 50% |
+| Uploads | 70, 114; 123 MB/s, with quiet p99s of 35 and 54 | 28, 48; 188 MB/s |
+| Uploads | 17, 42; 146 MB/s | 38, 45; 162 MB/s |
+| Large pages | 14, 20; 20/s | 21, 31; 51/s, at the same ratios |
+| Twice the capacity | 29, 47; 3,236 turns/s | 23, 36; 2,343 turns/s |
+
+The recall p99 was lower with them in three pairs, and higher in three. Bulk work was slower with them in all five pairs. The noise could hide a gain of a third, and nodes with two workers were not measured.
+They did help in the [retry storm](retry-storm.md), until its calls waited in the clients. The separate peer connection for bulk work stays.
+
 ## Remaining work
 
-- Alternate longer runs with and without the bulk threads, also with two workers, and remove the threads if they still gain nothing.
-- In the retry storm, the p99 of the victim grew from 60 to 246 ms within 7 s. Its guaranteed rate may fade while it is backlogged, or the throttle may relearn its baseline.
-  About 20,000 attempts a second also cost an HTTP/2 stream before any admission.
+- Commits beside downloads take over five times as long. The pauses are limited by the round of 2 s that 1,000 streams need.
 - Cold readers are not paced, and neither are their checksums.
 - Slow nodes, a lost node, joins and drains were not measured again.
+- Two rounds of all neighbors at a load average of 110 to 400 had quiet p99s of up to 88 ms, and are not reported. No answer was wrong. The victim got errors in two of those twelve runs:
+  the tier was full beside the uploads (SPACE-5), and beside the overload even plain TCP exchanges took up to 1 s.
