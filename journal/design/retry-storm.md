@@ -52,3 +52,8 @@ The load average of the machine was mostly above 100, so this shows a direction 
 Two tenants with 1,200 grpcio clients each, and one with five, appended unique records for 25 s, while one node was killed and restarted. In two runs, all 191,660 acknowledged records were at their offsets,
 none existed twice, and none that was refused as `Unavailable` existed. There were 385 suspensions, and every connection completed at least 129 commits.
 In a separate check of 98,000 calls, grpcio failed 8 by itself with `RESOURCE_EXHAUSTED`, probably because of the limit of 0.
+
+## The first acknowledgement
+
+A model tester suspended a new connection before it had acknowledged the initial settings. The filter hid that acknowledgement, so h2 kept the default window, and refused a valid commit of 200 KB with `FLOW_CONTROL_ERROR`.
+The first one now always passes, which `only_expected_acknowledgements_change_at_any_read_size` requires.

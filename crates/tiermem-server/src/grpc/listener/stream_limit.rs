@@ -70,6 +70,8 @@ pub(super) struct AcknowledgementFilter<Socket> {
     /// How many bytes of the length in that header have arrived, and their value.
     header_offset: usize,
     payload_bytes: usize,
+    /// Whether the client has acknowledged the initial settings of h2, which precede all inserted frames.
+    has_initial_acknowledgement: bool,
 }
 
 impl<Socket> AcknowledgementFilter<Socket> {
@@ -80,6 +82,7 @@ impl<Socket> AcknowledgementFilter<Socket> {
             skipped_bytes: CLIENT_PREFACE_BYTES,
             header_offset: 0,
             payload_bytes: 0,
+            has_initial_acknowledgement: false,
         }
     }
 
@@ -93,7 +96,11 @@ impl<Socket> AcknowledgementFilter<Socket> {
                 continue;
             }
             let count = &self.limit.unacknowledged_count;
-            if *byte == SETTINGS_TYPE && self.payload_bytes == 0 && count.load(Relaxed) > 0 {
+            if *byte == SETTINGS_TYPE
+                && self.payload_bytes == 0
+                && std::mem::replace(&mut self.has_initial_acknowledgement, true)
+                && count.load(Relaxed) > 0
+            {
                 count.fetch_sub(1, Relaxed);
                 *byte = IGNORED_TYPE;
             }
@@ -161,7 +168,8 @@ mod tests {
         let acknowledgement = [0, 0, 0, SETTINGS_TYPE, 1, 0, 0, 0, 0];
         let data_frame = [&[0, 1, 14, 0, 0, 0, 0, 0, 1], &acknowledgement.repeat(30)[..]].concat();
         let settings = [0, 0, 6, SETTINGS_TYPE, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 4];
-        let prefix = [&[0; CLIENT_PREFACE_BYTES], &data_frame[..], &settings].concat();
+        let prefix =
+            [&[0; CLIENT_PREFACE_BYTES], &data_frame[..], &settings, &acknowledgement].concat();
         let input = [&prefix[..], &acknowledgement, &acknowledgement].concat();
         let mut expected = input.clone();
         expected[prefix.len() + LENGTH_BYTES] = IGNORED_TYPE;
