@@ -136,8 +136,9 @@ pub fn get_erasure(index: &dyn IndexRead) -> Result<ErasureRecord> {
     Ok(get_row(index, &Key::new(Table::Erasure))?.unwrap_or_default())
 }
 
+/// The key byte 0 is reserved, because a row with that key may have another layout.
 fn encode_archive_pass() -> Key {
-    Key::new(Table::Erasure).with_bytes(&[0])
+    Key::new(Table::Erasure).with_bytes(&[1])
 }
 
 /// Reads the last recorded pass, which may be complete. A pass from before a restore or an accepted loss
