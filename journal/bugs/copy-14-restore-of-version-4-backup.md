@@ -31,3 +31,5 @@ which has the ID in every build. It does the same before it learns an address. T
 `sender_without_a_restore_id_needs_a_check_after_each_change_of_its_build` tests the rule; only the script tests the calls.
 
 A node that still runs 86a5a7f has no check, and its address stays trusted until it has been upgraded.
+
+Nodes of 86a5a7f can no longer connect, so the code for a mixed cluster and its unit test are [deleted](../design/cluster-versions.md#builds-of-version-4).

@@ -7,3 +7,5 @@
 **Fix.** At cluster version 4, only the replicas and move sources in the map count. QUORUM-25 thus needs version 5.
 
 **Test.** `third_retired_node_needs_no_accepted_loss_during_an_upgrade`.
+
+Nodes of 86a5a7f can no longer connect, so the code for a mixed cluster and its unit test are [deleted](../design/cluster-versions.md#builds-of-version-4).

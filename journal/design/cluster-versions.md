@@ -36,3 +36,20 @@ not store that map first: it would drop the unknown fields, and keep the incompl
 In `tiermem-verify upgrade`, a debug build acts as version 5, which differs only in its number. That covers the
 handshake, the rollback, the activation and the refusals. Unknown calls and fields are covered by a transport test
 with two sets of types. Whether a real version 5 withholds its new records has to be tested with `--new-binary`.
+
+## Builds of version 4
+
+Data of formats 3 and 4 opens at cluster version 4, so every check that guards a stored format stays. Activating version 5 at the first start would remove those too. That was not built:
+an accepted loss of version 4 must be replaced before any activation, so such a cluster has to run at version 4 anyway.
+
+Ten other checks only spared a node of 86a5a7f from calls that it lacks. They are deleted with two peer calls and the restore check by map, and the handshake now refuses that build.
+
+A model tester opened plain, restored and degraded clusters of 86a5a7f after a stop of all nodes, and finalized them. Against the changelog, it also tried two rolling upgrades, and neither lost data:
+
+- From 86a5a7f, the cluster is unavailable from the third node to the fifth.
+- From f5579644 at version 4, the prefetch of a split namespace can time out until the upgrade ends.
+
+## Unreleased builds of version 6
+
+b910d3fa added two fields to `ArchivePass`. The tester found that the row of ec69b736 then failed to decode, and stopped erasure while `status` was healthy. The row therefore has a new key.
+A `RecordArchivePass` entry of such a build that is still in a log does not decode. No release has written one.

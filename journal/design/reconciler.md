@@ -44,3 +44,9 @@ failure detector between nodes that wakes the groups.
 
 The price of the slower clock: a group that nobody uses notices a dead leader after 7 to 13 s. A request, a status call or a failed
 heartbeat to the control leader wakes it at once.
+
+## Components
+
+`Engine` had `impl` blocks in over 30 files, and each task could reach the state of all others. It is now the shared context, in two files. Seventeen components own their state and receive
+those that they call; `components.rs` creates them, and their dependencies have no cycle. Free functions would have moved the methods but left the state shared. The price is `self.engine.` before each shared handle.
+The queues between tasks remain in `Engine`.

@@ -178,8 +178,6 @@ pub struct ClusterView {
     pub cluster_id: BootId,
     /// The ID of the restore that created the cluster, which keeps the `cluster_id` of its source.
     pub restore_id: Option<u64>,
-    /// The peers that have to prove `restore_id`.
-    pub restore_checks: crate::senders::RestoreChecks,
     /// The announced addresses, which overrule the map.
     pub addresses: AddressBook,
     /// Why a map was not adopted. Storing it would have dropped the fields that this build lacks.
@@ -204,7 +202,6 @@ impl ClusterView {
             history,
             cluster_id: record.map.cluster_id,
             restore_id: record.map.get_restore_id(),
-            restore_checks: Default::default(),
             addresses: AddressBook::default(),
             version_refusal: OnceLock::new(),
             record: RwLock::new(record),

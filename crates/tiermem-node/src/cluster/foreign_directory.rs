@@ -31,29 +31,6 @@ impl PeerCall for ReportForeignNode {
 
 pub(super) fn start(node: &Arc<Node>) {
     node.member.tasks.spawn(run_checks(node.clone()));
-    node.member.tasks.spawn(run_restore_checks(node.clone()));
-}
-
-/// Asks the peers that send no restore ID for their maps.
-async fn run_restore_checks(node: Arc<Node>) {
-    let (member, checks) = (&node.member, &node.member.cluster.restore_checks);
-    let check_peer = |id| async move {
-        let map = member.get_map();
-        let description = fetch_description(member, &map, id).await?;
-        match description.map?.get_restore_id() == map.get_restore_id() {
-            true => checks.confirm_peer(id),
-            false => member.report_foreign_node(&map.nodes[&id].info.name),
-        }
-        Some(())
-    };
-    loop {
-        checks.request.notified().await;
-        let peers = checks.list_unverified_peers();
-        join_all(Vec::from_iter(peers.iter().copied().map(check_peer))).await;
-        if checks.list_unverified_peers().iter().any(|id| peers.contains(id)) {
-            tokio::time::sleep(CHECK_INTERVAL).await;
-        }
-    }
 }
 
 async fn fetch_description(member: &Member, map: &ClusterMap, id: NodeId) -> Option<Description> {
