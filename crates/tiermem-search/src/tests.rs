@@ -161,6 +161,25 @@ fn approximate_search_fills_its_limit_with_distinct_selected_documents() {
 }
 
 #[test]
+fn approximate_search_of_sparse_vectors_fills_its_limit() {
+    let mut random = SmallRng::seed_from_u64(4);
+    let mut draw_vector = || {
+        let mut vector = vec![0.0; 50];
+        for _ in 0..random.random_range(1..4) {
+            vector[random.random_range(0..50)] = random.random_range(-1.0..1.0);
+        }
+        vector
+    };
+    let fields = Vec::from_iter((0..3000).map(|_| create_fields([draw_vector()], "")));
+    let fixture = Fixture::new(&fields, 700, &[]);
+    for _ in 0..400 {
+        let vector = draw_vector();
+        let request = SearchRequest { vector, limit: 4, approximate: true, ..Default::default() };
+        assert_eq!(fixture.search(request).0.len(), 4);
+    }
+}
+
+#[test]
 fn text_and_hybrid_scores_ignore_pages_and_removed_documents() {
     let texts = ["Lisbon in May", "lisbon, LISBON", "Porto in June and July", "", "May Lisbon"];
     let fields = texts.iter().zip(0u8..).map(|(t, y)| create_fields([vec![1.0, y.into()]], t));

@@ -231,13 +231,15 @@ impl VectorQuery {
         let product = i8::dot(&query.codes, codes).expect("the lengths are equal");
         let margin = compute_margin(error + f64::from(query.error) * (1.0 + error));
         let max_cosine = product * scale * f64::from(query.scale) + margin;
-        if self.convert_bound(max_cosine, norm, 1.0) < min_score {
+        let max_score = self.convert_bound(max_cosine, norm, 1.0);
+        if max_score < min_score {
             return None;
         }
         // The unquantized query halves the margin, so fewer full vectors are fetched.
         let (cosine, margin) =
             (compute_dot(&query.direction, codes) * scale, compute_margin(error));
         let bounds = [-1.0, 1.0].map(|sign| self.convert_bound(cosine + sign * margin, norm, sign));
-        (bounds[1] >= min_score).then_some(bounds)
+        // Approximate bounds can contradict each other, but a vector must pass at its own lower bound.
+        (bounds[1] >= min_score).then_some([bounds[0].min(max_score), bounds[1]])
     }
 }
