@@ -33,6 +33,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Review of the caveats](design/caveat-review.md)
 - [Chaos runs on real processes](design/chaos.md)
 - [How a client leaves a silent leader](design/client-failover.md)
+- [The closing check](design/closing-check.md)
 - [Copies that nothing identifies](design/cluster-copies.md)
 - [The core quorum](design/core-quorum.md)
 - [Stopping and restarting a zone](design/planned-stops.md)
