@@ -60,6 +60,7 @@ Side by side on one shared core, ec69b736 and 15c30631 both failed the health li
 
 To find the cause, the five failed parts ran again with the same seeds on 14 otherwise idle cores. That does not replace the failures above.
 The four of `history` and `restore` passed, with 122,435 calls and 1,310 refusals by a full tier. `upgrade` missed the erasure deadline twice even there, and was stopped unfinished after 295 s.
+A third run of it, beside builds, failed the health limit. No upgrade with the deadline of 90 s has passed.
 
 ## Tests of the latest changes
 
@@ -70,17 +71,19 @@ The four of `history` and `restore` passed, with 122,435 calls and 1,310 refusal
 | Vector and text scans | 558 searches of up to 9,000 objects, for seven distributions and 1 to 3,073 dimensions, against NumPy | One wrong: finding 3 |
 | Suspended gRPC connections | 98,271 calls of grpcio under overload, with values of up to 3 MB and 383 suspensions | Right; finding 4 |
 
+On 2f3ca3e8, the last two tests pass, and so do 1,600 approximate searches that reproduce finding 3. Finding 4 remains.
+
 ## Findings
 
 1. **SEARCH-3, fixed.** In ec69b736, a text search of a split namespace took its BM25 statistics and its hits from different versions: 124 of 19,360 searches. None does in 15c30631.
 2. **A false `LimitExceeded`, fixed.** That fix first counted the data of the candidates of all shards toward the limit of 64 MiB, so a search for three hits of 700 kB failed.
 3. **SEARCH-4, fixed after 15c30631.** Since ad4b44c3, a search with `exact=False` of sparse vectors returned too few hits, or none: 45 of 800, against none in ec69b736.
 4. Under overload, 8 of 1,483 large grpcio calls failed with `RESOURCE_EXHAUSTED`, "Too many streams", and without `tiermem-error-bin`. The suspension of connections is the likely cause.
-5. With a debug build at a load average of about 150, 13 of 24 commits found no stable leader for 30 s while two of five nodes were down. No release build showed that. A lack of CPU time is the likely cause.
+5. With a debug build at a load average of about 150, 13 of 24 commits found no stable leader for 30 s while two of five nodes were down. Those commits never failed with a release build. A lack of CPU time is the likely cause.
 
 ## Not covered
 
-- The commits after 15c30631
+- The nine parts did not run on 2f3ca3e8. Its changes include the row key of an erasure pass and a deleted restore check.
 - Separate machines, more than 10 nodes, real S3, TLS and wrong clocks
 - The latency promises of the brief, and the damping of oscillation
 - The framework adapters, MCP, export and import
