@@ -136,6 +136,7 @@ The journal records how each decision was reached, with the options that failed.
 - [A wave on a disk that stalls in episodes](design/wave-write-cache.md)
 - [The TypeScript package](design/typescript-package.md)
 - [The MCP server and the Claude session store](design/mcp-and-claude-store.md)
+- [A trial as a new user](design/new-user-trial.md)
 - [The requests of an upload](design/upload-requests.md)
 - [One thread, and a pool only under load](design/worker-threads.md)
 - [Zone outages and the limits of a repair](design/zone-outages.md)

@@ -95,7 +95,29 @@ The approximate rate went from 0.77 to 0.94 times that of HNSW. I had expected 1
 the decoding of floats 3.7%. These became 20%, 3.6% and under 1%. So the scan of the signs waits for memory, not for instructions. The rest is flat: a filter, which scans almost nothing, is only 1.3 times as fast.
 Twice the rate of HNSW therefore needs both partitions by centroid and a cheaper fetch of the ten hits, which are planned one by one.
 
+### A second attempt at the approximate rate
+
+At ec69b736, an approximate query took about 0.9 ms of server CPU time: 0.5 ms in the scan, and 0.4 ms in a flat profile of HTTP/2, the read confirmation and the hits.
+The machine was busy, and rates of one build vary by more than these gains.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Estimate all vectors, and probe the best ones first (ad4b44c3) | The scan alone: 386 to 290 us from the cache, and 783 to 640 us from memory | Yes; it caused [SEARCH-4](../bugs/search-4-too-few-approximate-hits.md). |
+| Plan the hits of a group together, and decode up to 128 KiB without a change of threads (the same commit) | Filter: 7,443 to 7,597 queries/s. With the probe, approximate: 5,207 to 5,622, and a recall of 0.995 instead of 0.998 | Yes |
+| Software prefetching (47f87449) | 394 to 163 us in a loop over cold signs, but under 10% in the scan and 1% of the rate | No; it needs `unsafe`. |
+| A Hamming kernel with constant lengths | 188 us instead of 73 us | No |
+| Skip low scores in blocks, and weigh each text once (00ddf827) | The scan alone, from the cache: approximate 254 to 205 us, keywords 517 to 403 us | Yes |
+| Compare a third of the signs first | Not built: it needs a new page format, and I expect a gain only for well separated synthetic clusters. | |
+
+I had expected 9,000 queries/s. The servers leave 30% of their cores idle with 32 callers, and a filter reaches only 1.4 times the rate of HNSW, so no faster scan alone reaches twice that rate.
+
+**With all other changes, 15c30631 is slower than ec69b736**: 2,474, 3,904 and 4,394 approximate queries/s against 5,803, 4,638 and 5,037, in three pairs in which it always ran first.
+Filters are slower too. The removal of the bulk threads is the suspect, but no run has isolated it.
+
+A first search reads about 36 MB of pages, and a profile shows it waiting for the disk for most of its time. It is unchanged. Its p99 was 38 to 71 ms over all builds.
+
 ## Remaining work
 
-- Searches raise the p99 of other reads three to four times; the target is 1.5. Profile what a search still does on the request workers.
+- Find the cause of the lower rates of 15c30631 on an idle machine, and then of the idle cores.
+- Scan the pages of a first search while the others load, which would save about 3 ms.
 - The schedule of page writes is only in memory. After a change of the leader, the next commit or search of a group schedules it again.
