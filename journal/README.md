@@ -62,6 +62,7 @@ The journal records how each decision was reached, with the options that failed.
 - [Variations of the repaired faults](design/fault-variations.md)
 - [Files that a power loss could undo](design/file-durability.md)
 - [Final measurements of `wave` and `turn`](design/final-measurements.md)
+- [Earlier and further figures](design/earlier-figures.md)
 - [The first read of a new client](design/first-call.md)
 - [Framework adapters](design/framework-adapters.md)
 - [Fuzzing the decoders](design/fuzzing.md)

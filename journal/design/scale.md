@@ -69,7 +69,7 @@ The join and a drain together copied 2.08 GB, where two mean nodes hold 2.4 GB.
 
 ## Two-core machines
 
-[The manual](../../docs/reference/scaling.md#machines) has the figures. With the changes above, the two destroyed
+[The manual](earlier-figures.md#scaling) has the figures. With the changes above, the two destroyed
 machines were marked down after 20 s, and the final read was complete. A second core lowered the median
 recall from about 60 ms to 9 ms, and raised the CPU time of a turn from 3.1 to 5.2 ms.
 

@@ -65,7 +65,7 @@ and no slack when the host became slower, as in the last three or four of the fi
 
 ## On an idle machine
 
-[The manual](../../docs/reference/benchmarks.md#figures) has the method. These runs also include the one-round commit with its single segment write, so they do not
+[The manual](../../docs/reference/benchmarks.md#turn) has the method. These runs also include the one-round commit with its single segment write, so they do not
 isolate any step. At 2,000 turns/s:
 
 | Build | CPU us a turn | Recall p50, ms | Recall p99, ms |

@@ -1,4 +1,4 @@
-//! The implementation of the `tiermem-bench` command; see `docs/reference/benchmarks.md`.
+//! The implementation of the `tiermem-bench` command; see `docs/reference/benchmark-program.md`.
 //!
 //! It is a library so that tests in the `tiermem` package, for which Cargo builds the server
 //! binary, can run it. Every command verifies every answer and fails on a wrong one.

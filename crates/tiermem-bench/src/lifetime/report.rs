@@ -1,4 +1,4 @@
-//! The report of `lifetime`; `docs/reference/benchmarks.md` defines its keys.
+//! The report of `lifetime`; `docs/reference/benchmark-program.md` defines its keys.
 
 use std::fmt;
 

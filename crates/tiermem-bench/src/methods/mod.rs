@@ -40,7 +40,7 @@ pub struct MethodsArguments {
     run: RunArguments,
 }
 
-/// Values by JSON key; `docs/reference/benchmarks.md` defines them.
+/// Values by JSON key; `docs/reference/benchmark-program.md` defines them.
 type Figures = BTreeMap<&'static str, f64>;
 
 /// The result of one method under one workload.

@@ -1,4 +1,4 @@
-//! The report of `oscillation`; `docs/reference/benchmarks.md` defines its keys.
+//! The report of `oscillation`; `docs/reference/benchmark-program.md` defines its keys.
 
 use std::collections::BTreeMap;
 use std::fmt;

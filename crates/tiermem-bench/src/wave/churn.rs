@@ -43,7 +43,7 @@ pub struct ChurnArguments {
     cluster: ClusterArguments,
 }
 
-/// The output of `churn`; `docs/reference/benchmarks.md` defines the keys.
+/// The output of `churn`; `docs/reference/benchmark-program.md` defines the keys.
 #[derive(Debug, Serialize)]
 struct ChurnReport {
     seed: u64,

@@ -209,7 +209,7 @@ pub struct FailureReport {
     last_month_old_read_s: Option<f64>,
 }
 
-/// The output of `wave`; `docs/reference/benchmarks.md` defines the keys.
+/// The output of `wave`; `docs/reference/benchmark-program.md` defines the keys.
 #[derive(Debug, Serialize)]
 pub struct WaveReport {
     pub seed: u64,
