@@ -344,3 +344,35 @@ Up to 32 KiB of a commit and 160 KiB of a read are converted on the thread of th
 
 The slow-node cases also require that the leaderships of the node return, and that no shard changes its leader more than twice. `node-loss` kills a node at 70% of saturation, and limits both ratios to 2,
 also during the recovery. The peak rate of `retry-storm` is that of 256 such clients without the victim.
+
+## Fault tests
+
+These are the commands of `tiermem-verify`.
+
+| Command | What it does | Latest result |
+|---|---|---|
+| `simulate --seed N --count N` | Runs whole nodes on simulated devices, with lost unsynced writes, delayed, duplicated and reordered messages, and 25 kinds of fault, with wrong clocks, slow links and copies of the cluster. Each seed varies the traffic and replays exactly; `RUST_LOG=info` shows its events. | About 500 seeds pass. |
+| `simulate --plant BUG` | Plants one of 33 bugs. They do not exist in a release build. | The tests catch each one: 16 with random seeds, and 24 with scripted scenarios. |
+| `cargo test -p tiermem-verify --test scenarios` | Crashes a node at each step of a commit and a migration, writes at each step of a promotion, and replays faults that other tiered stores shipped. | All pass |
+| `model restart`, `model membership`, `model cutover`, `model one-round` | Explores every state of a bounded model. `--without RULE` shows why a rule is needed. `one-round` checks the commit with attached payloads. | No counterexample within the bounds |
+| `chaos --seed N --duration 60m` | Injects 27 kinds of fault into real processes on loopback. | Of 23 rounds in two runs, one [failed](../open-leads.md) on an overdue erasure. The longest other recovery took under a minute. |
+| `record --endpoints ...` | Runs the same traffic and checks against a cluster into which you inject faults. | Seven machines for 385 s: after power losses of one, two and all, rolled-back, wiped and full disks, partitions, a slow link, a capped disk and two destroyed machines, all 59,600 answered commits and 56,238 answered reads are right, and the cluster becomes healthy without an operator |
+| `upgrade` | Under load, upgrades five nodes one by one, rolls them back, upgrades again and finalizes. Without `--new-binary`, a debug build acts as the next version. | No commit or read fails, and the history is valid. |
+| `zone-outage` | Under load, kills one of three zones at 63% NVMe use, restarts it, and kills a second one once `status` is healthy. `--warm-copies` measures month-old reads instead. | [Zone outages](../../docs/reference/scaling.md#zone-outages) |
+| `failover --trials 50` | Times each shard of a failed leader until it commits and reads again. `--faults` also takes `idle-kill`, `idle-pause` and `terminate`. | In ten trials of each fault, the longest outage is 578 ms after a kill, 743 ms after a pause and 633 ms after a cut; for an idle leader, 556 ms after a kill and 666 ms after a pause. No client call fails. The 117 samples are too few for a p99 of each fault. |
+
+The figures of `record` are from commit 82f9740. Those of `failover` do not cover commits in one round.
+`failover` ran on loopback, with three clusters at once on 32 cores.
+
+| Addition | Share of seeds | What it does |
+|---|---|---|
+| Pipelined reads | 3 in 4 | A read takes the path of the pipeline first, and a stream if the node defers it. |
+| Streams | 1 in 2 | A commit arrives in parts of random sizes. A retry may use other parts, or one message. |
+| Cancellations | 1 in 2 | The handler of a call is dropped at a random suspension point. A stream without its end must have no effect. Other commits are retried or abandoned. |
+| Byte ranges | 2 in 5 | A read selects several ranges of each object, also across payloads and past the end. |
+| Upgrade | 1 in 4 | The cluster starts at the previous cluster version, and is finalized during the faults. All nodes run this build. |
+| Bursts | 1 in 11 | 16 to 64 clients make eight calls each without pauses, just as a fault is injected. |
+| Large values | 1 in 13 | Values of up to 5.5 MiB and records of up to 1.5 MiB are written, moved and read. |
+| Audit of the Raft log | 1 in 3 | The real log runs on a simulated disk in every seed. Here, copies of it also lose power during their writes, which drops, tears or reorders them. Each recovery must find a prefix of the batches that includes all synced ones. |
+
+The seeds of `cargo xtask test` must exercise every addition. Below cluster version 6, a model in memory replaces the files of the Raft log.

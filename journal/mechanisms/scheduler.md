@@ -1,0 +1,11 @@
+# Mechanisms of the I/O scheduler
+
+These are the rules behind [the keys of `[scheduler]`](../../docs/reference/configuration.md#background-work).
+
+## The mode
+
+`feedback` runs at `rate` on average: it waits up to a second while reads or syncs are slower than usual, and then catches up. Work other than uploads runs faster while their latency does not rise. Uploads yield while the disk stalls, until they are 6 s behind `rate`, and otherwise run at up to 1.5 times `rate`, until they are 6 s ahead. All work goes below `rate` while that rate stalls the disk, down to 16 MiB/s. `fixed` runs at `rate`. `off` does not pace, and is for measurements only.
+
+## The rate
+
+Background bytes each second on one disk, with charges for CPU work. Uploads, file deletion and index changes each follow the same rate with their own budget; an uploaded object counts as 128 KiB of index changes, or twice that in a group with 1,024 payloads or more. At least 1 MB. The default demotes about 160 MB/s or 1,700 objects/s. Higher finishes sooner and raises recall p99.
