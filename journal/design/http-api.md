@@ -21,3 +21,14 @@ Only gRPC served data, so an agent outside Python and Rust needed generated code
 - Every `LimitExceeded` was first a 413. Schemathesis reported that for long names and page limits in 17 cases, its only finding in 2,595. Now only the size of a body is a 413.
 - Its check that valid data is accepted needs 400 and 410 as accepted statuses: no schema states that a request ID is recent, or that names are distinct.
 - By default, serde_json parses some floats of 17 digits one unit in the last place off, which changed stored attributes. The workspace now enables `float_roundtrip`.
+
+## Latency in a development build
+
+Medians in ms for one caller, from `python python/benchmarks/http_latency.py DIR/cluster.json`. The five nodes of a development build ran without TLS on 14 cores of a
+busy machine, so compare the columns and not the absolute values. An HTTP cell has the fastest node, and then the median one, which forwards.
+
+| Value | Python commit | `PUT` | JSON commit | Python read | `GET` | JSON read |
+|---|---|---|---|---|---|---|
+| 1 KiB | 1.2 | 1.3; 1.7 | 1.7; 2.1 | 0.5 | 0.5; 1.0 | 0.8; 1.2 |
+| 1 MiB | 13 | 12; 12 | 14; 16 | 2.2 | 2.6; 5.0 | 6.1; 7.4 |
+| 32 MiB | 196 | 99; 103 | 174; 221 | 85 | 33; 55 | 198; 222 |
