@@ -27,7 +27,7 @@ f6f89e33 is justified, because the quota is approximate. It did let any error ab
 
 ## Review of the change to PLACEMENT-12 in 8624aef7
 
-Accepted, by a helper who did not write it. The passing test has the same seeds, capacities, file count and bounds, and `small_capacity_mib - 4` equals the former 28.
+Accepted, by a model tester that did not write it. The passing test has the same seeds, capacities, file count and bounds, and `small_capacity_mib - 4` equals the former 28.
 The expected failure keeps the bound of 10 points and its panic message, so a refused commit or another error cannot satisfy it. It no longer searches 36 seeds for a marginal failure.
 
 One case is lost: no test requires 10 points at 32 MiB, which the README still lists; the passing test allows 14. A fix of PLACEMENT-12 must therefore also lower that bound to 10,

@@ -78,7 +78,7 @@ The rule contradicts those that let a custom class compact. The replacements wer
 | Random cancellations, a compaction after a cancelled one, and several processes | `test_openai_agents_faults.py` |
 | No replacement ran two refused compactions at once, or one in an asynchronous generator. | Both failed, and are fixed and tested. |
 
-The tester changed two tests. No other helper has reviewed these changes.
+The tester changed two tests. No other model has reviewed these changes.
 
 | Test | It asserted | Reason and replacement |
 |---|---|---|

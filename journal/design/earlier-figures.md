@@ -355,7 +355,7 @@ These are the commands of `tiermem-verify`.
 | `simulate --plant BUG` | Plants one of 33 bugs. They do not exist in a release build. | The tests catch each one: 16 with random seeds, and 24 with scripted scenarios. |
 | `cargo test -p tiermem-verify --test scenarios` | Crashes a node at each step of a commit and a migration, writes at each step of a promotion, and replays faults that other tiered stores shipped. | All pass |
 | `model restart`, `model membership`, `model cutover`, `model one-round` | Explores every state of a bounded model. `--without RULE` shows why a rule is needed. `one-round` checks the commit with attached payloads. | No counterexample within the bounds |
-| `chaos --seed N --duration 60m` | Injects 27 kinds of fault into real processes on loopback. | Of 23 rounds in two runs, one [failed](../open-leads.md) on an overdue erasure. The longest other recovery took under a minute. |
+| `chaos --seed N --duration 60m` | Injects 27 kinds of fault into real processes on loopback. | Of 23 rounds in two runs, one [failed](../bugs/erase-30-missed-deadline.md) on an overdue erasure. The longest other recovery took under a minute. |
 | `record --endpoints ...` | Runs the same traffic and checks against a cluster into which you inject faults. | Seven machines for 385 s: after power losses of one, two and all, rolled-back, wiped and full disks, partitions, a slow link, a capped disk and two destroyed machines, all 59,600 answered commits and 56,238 answered reads are right, and the cluster becomes healthy without an operator |
 | `upgrade` | Under load, upgrades five nodes one by one, rolls them back, upgrades again and finalizes. Without `--new-binary`, a debug build acts as the next version. | No commit or read fails, and the history is valid. |
 | `zone-outage` | Under load, kills one of three zones at 63% NVMe use, restarts it, and kills a second one once `status` is healthy. `--warm-copies` measures month-old reads instead. | [Zone outages](../../docs/reference/scaling.md#zone-outages) |

@@ -19,7 +19,7 @@ These were first weighed by reasoning; the next section has the measurements.
 
 ## Against the baselines
 
-`tiermem-bench methods` has the baselines, and `docs/reference/benchmarks.md` says what it models. One run of ten
+`tiermem-bench methods` has the baselines, and [another entry](earlier-figures.md#migration-methods) says what it models. One run of ten
 trials each on an idle 8-vCPU VM, before the change below; a group of 8 MiB:
 
 | Writer | Method | Time, ms | Copied, MiB | Left on NVMe, MiB | Commit p99, ms |

@@ -65,7 +65,7 @@ cause, and I did not run enough transfers to see where it ends.
 
 ## On a quiet machine
 
-Two full runs of 160 s on an idle 8-vCPU VM, before and after the change below. `docs/reference/benchmarks.md` has the second.
+Two full runs of 160 s on an idle 8-vCPU VM, before and after the change below. [Another entry](earlier-figures.md#single-calls) has the second.
 
 - **Deleting an intact group of a million objects** took 111 ms. I suspected tombstones or the collection of the previous
   group. But a fresh cluster needed 21 ms, and only 3.6 and 3.9 ms after the group had been moved to NVMe: the commit freed

@@ -106,7 +106,7 @@ wave in 52 s and was ended by my time limit before its report. Three runs of one
 
 # Second round
 
-The machines of this round were worse for the purpose. Most runs are from 8-vCPU VMs on busy hosts, with seven vCPUs
+The machines of these runs were worse for the purpose. Most runs are from 8-vCPU VMs on busy hosts, with seven vCPUs
 for the servers, a 3 GB wave and 6,000 groups. Their quiet p99 ranged from 3.5 to 80 ms with the same code, so a
 ratio there says little. I judged mechanisms by profiles, by a disk experiment and by pairs of runs on one VM. Each
 figure is one run. The turn was being optimized at the same time, so only the rows of one pair share all other code.

@@ -1,0 +1,36 @@
+# The content of each cluster version
+
+These are the rows, commands and messages that each [cluster version](../../docs/internals/formats.md#cluster-version) adds.
+
+| New in version 6 | Content |
+|---|---|
+| Commits | The [tagged entry](../../docs/internals/formats.md#commit-entries); the peer call `WriteWithToken`, which forwards an entry and its token ID to another shard |
+| Attachments | [Attached payloads](../../docs/internals/formats.md#commit-entries), their rows without bytes in the table 70, and the records of their entries in segments; locations of lost copies, whose boot ID is all ones; the node row `'a'`; the peer calls `FindAttachedCopies` and `CollectLocations` |
+| Claims | The control command `RotateClaim`, and the `retired_claims` that it keeps in the cluster map; the peer call `CreateHold` |
+| TTL stamps | The shard command `StampTtls`, the table `UnstampedGroups`, `ttl_mark` of a group, `ttl_change_counter` of a namespace and `stamp_cursor` of the shard row. Commits and changes of a TTL set the marks. |
+| Search | The field 3 of a put in a tagged entry, and the shard command `StoreSearchPages`; the table `SearchPages`, `document` of a value, `search_field_size` of a payload and `search` of a group. The first payload of such a value begins with a `SearchFields` message. An index page starts with its own version; one of another version is ignored. |
+| Compression | [Compressed payloads](../../docs/internals/formats.md#compressed-payloads): `uncompressed_size` in the entry and the row of a payload, `uncompressed_sizes` of `ReplaceTrimmedPayloads`, and `savings` of the group and shard rows |
+| Erasure | The step `RecordArchivePass`, and a second row of the table `Erasure` with the bounds of that pass |
+| Tokens | A third variant of the tenant of a token, with its namespace and expiry time, in `CreateToken` and the cluster map; the access command `RemoveExpiredTokens` |
+| Repairs | The control command `Outage`, the shard change `ReverseMove`, and `outages` in the cluster map. Applying a command no longer replaces the replicas of nodes that are not up. Version 5 ignores the extensions of the peer calls `Heartbeat` and `CopyPayloads`. |
+| Large maps | Splits beyond 4,096 shards. A change of a floor raises the version of its shard, and a map delta has only the floors of its shards. The peer calls `RecordFloors` and `AdoptDelta`, the control command `RegisterNodes`, and the delta rows after `00 'c'`. The first rows of a shard have the segment checks of its founders. Version 5 ignores `base_map_version` of `GetRouting`. |
+| Archive | The [join markers](../../docs/internals/formats.md#markers) |
+| Raft log | Its [frames](../../docs/internals/formats.md#raft-log), and version 6 in the file `identity` |
+| Shard repair | `complete_row_repairs` in the cluster map selects the rules of version 5 for a shard of version 4. In any shard, such a repair skips 2^32 versions if it deletes groups. |
+| Core | The configuration entry `SetCore`. A membership stores its core as an outgoing half of three current voters. |
+| Accepted losses | `unapplied_splits` and `attachments` in the reply to `PrepareDeclaration`. Version 5 ignores them, so they need no `finalize`. |
+| Activation in a shard | It deletes the inline rows of absent groups. A shard of version 4 also records its dropped and foreign writes as deleted. |
+| Restore | `damaged_object` in the reply to the peer call `PollRestore`. Version 5 ignores it. |
+| Time | `Routing.time_bounds`, and the metadata key `provisional` of a LangGraph store item. Version 5 ignores both, so they need no `finalize`. |
+
+| New in version 5 | Content |
+|---|---|
+| Shard commands | `FenceTenant`, `Resume`, `ExtendRestoredTtl`, `ReplaceTrimmedPayloads`, `EnablePromptScheduling`, `RaiseTtlStart`; `is_import` of a commit; the erasure steps `RecordDroppedWrites` and `RecordForeignWrites`; a group version and a restore ID in the guard of an override; initial offsets up to 2^63 |
+| Shard repair | It also rebuilds the tags and `inline_bytes`, deletes the inline rows of deleted groups, outdates the backup, and keeps the packs of earlier backups. |
+| Request digest | It covers the operations of a commit in the order of their names. |
+| Shard row | `resume_term`, `recorded_loss_term`, `has_prompt_scheduling` |
+| Other rows | `ttl_restore_id` of a namespace, `replacement_count` of a group, the deletion scope 2 for dropped writes, `ignored_load_time` of a payload and `has_later_imports` of the parts of a group. Payload ordinals from 2^31 replace trimmed payloads, and a due time may be infinite. |
+| Control commands | `ApplyOnce`, `RaiseFloors`, `Resume`, `Archive`, `AdvanceLossHold`; the steps `Seal` and `Unseal` of a tenant deletion |
+| Cluster map | `commit_floors`, `resume_term`, `request_log`, `archive`, `loss_hold`; the seals and first shard IDs of deleted tenants |
+| Archive | The extension of a [claim](../../docs/internals/formats.md#claims), and `sequence/` |
+| Node directory | `device`; the rows `'h'` and `'u'`; the prepared and aborted losses in the row `'c'` |
