@@ -60,3 +60,10 @@ lacks no pack that is the only copy of a payload. If the cluster has used such a
 `cargo xtask test-s3` starts SeaweedFS on loopback, checks the replies that nodes depend on with boto3, and runs the demo
 and three minutes of chaos with SeaweedFS as the archive. `cargo xtask test` makes the same boto3 checks
 against the bundled service, with and without TLS. No test has run against Amazon S3 itself.
+
+## Replies and the bundled service
+
+A node does not retry a 401, 403 or 404, an expired token or a refused header. It treats an archive without a claim of the cluster as empty.
+
+The bundled service serves path-style requests for buckets, PUT (conditional too), GET with ranges, HEAD, copy, DELETE, DeleteObjects, both ListObjects versions and multipart uploads.
+It answers a write after it is synced, and a restart aborts unfinished uploads. Beyond loopback it is not durable by default, even if `archive.endpoint` names it.

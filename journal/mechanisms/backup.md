@@ -32,3 +32,11 @@ A node with a copied directory or a new address serves no shard until it has rea
 With 10 million objects, all processes on one overloaded machine and their directories in tmpfs, a full backup took 63 s,
 111 PUTs and 1.25 GB, and the restored cluster was healthy after 108 s. That run verified the groups of the agents, but
 was stopped before it had verified all imported objects.
+
+## Rarer cases
+
+- The first backup follows 5 to 10 minutes after `init`. A changed shard sends one LIST and two PUTs for each backup, and more only if its changes fill several objects.
+- The next backup of a shard waits for the control group after a restart of its leader's node, a split, or a change of tenants, tokens or policy.
+- A failed TLS handshake at an old address has no time limit if the archive is full or the claim of the old cluster is empty.
+- A restore returns the writes that an accepted loss dropped, if the shard has no later backup. It splits shards if there are too few for the new nodes.
+- A restore of version 4 is raised to version 5 only if all new nodes support that. A service without its volume can make it take older backups.

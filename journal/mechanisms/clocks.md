@@ -50,3 +50,17 @@ any date.
 | Start of a TTL or of a minimum residency, last access, write time of a payload, origin of the aging clock | It is lowered to the present. | After the cluster time has had no step for 10 minutes |
 
 During a dispute, a request ID has the time of its client, if that is within the interval.
+
+## Disputes
+
+A dispute needs a node that was paused, has jumped with both the wall clock and the monotonic clock, or has restarted with a wrong wall clock. It ends when a further node answers, or when
+NTP has set the clocks. In data format 3, a single wrong clock could leave times in the future. The charts of the dashboard use the clock of the node that serves them.
+
+## Items of the LangGraph store
+
+- An item that expires within the interval is still live if the interval is at most 2 s wide. If it is wider, a read raises
+  `UnavailableError`, the migration fails for that namespace, and a sweep keeps the item.
+- A TTL counts from before the commit of a put or a refresh. After concurrent refreshes, it starts at most 1 s before the latest of those reads.
+- A TTL that starts during a dispute may end late. The first refresh or sweep afterwards limits the remaining time to the TTL. If a worker of an
+  earlier release has written or swept that namespace, only a refresh is certain to do so.
+- An item without a TTL never waits for the clocks. During a dispute, its `created_at` and `updated_at` may be any time in the interval.

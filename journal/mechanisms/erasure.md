@@ -82,3 +82,8 @@ A split accepts halves as uneven as 1 to 9 to keep its boundary short. The bound
 cargo test -p tiermem --test cluster erasure::           # searches the disks of real processes
 cargo test -p tiermem-verify --test scenarios erasure::  # crashes, migrations and outages
 ```
+
+## Older cluster versions
+
+At cluster version 4, `tiermem erase` fails until `tiermem upgrade finalize`, but deleted data is still erased within the deadline. Trimmed records then stay while they share a payload with a
+remaining record. Before version 6, a new leader starts the pass of its shard again.
