@@ -200,11 +200,16 @@ async fn run_workload(
 
     let (counts, client) = (&workload.counts, SimulatedClient::new(cluster.clone()));
     let deadline = cluster.get_elapsed_time() + RECOVERY_TIMEOUT;
+    let mut move_result = Ok(());
     while counts.commits.load(Ordering::Relaxed) < MIN_COMMIT_COUNT
         || counts.moves.load(Ordering::Relaxed) == 0
     {
-        ensure!(cluster.get_elapsed_time() < deadline, "no progress after the faults: {counts:?}");
-        let _ = workload.move_group(&client, 0, Tier::Archive).await;
+        ensure!(
+            cluster.get_elapsed_time() < deadline,
+            "no progress after the faults: {counts:?}; the last move gave {move_result:?}"
+        );
+        move_result = workload.move_group(&client, 0, Tier::Archive).await;
+        tracing::info!(?move_result, ?counts, "TEMP");
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
     let has_copy = nemesis.drill.take().map(RestoreDrill::finish).transpose()?.is_some();
