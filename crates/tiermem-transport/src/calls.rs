@@ -73,6 +73,11 @@ impl PeerRequest {
         if is_bulk { Lane::Bulk } else { self.lane }
     }
 
+    /// Returns the [`PeerCall::NAME`] of the call.
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
     /// Returns the call, if it is a valid `C`.
     pub fn decode_call<C: PeerCall>(&self) -> Option<C> {
         (self.name == C::NAME).then(|| codec::decode(&self.arguments).ok()).flatten()

@@ -22,7 +22,7 @@ use tiermem_proto::{Error, ShardId};
 use tiermem_storage::StorageError;
 use tiermem_storage::pack::{ArchiveOperation, SequenceAdvance, SequenceMarkers, SequenceWriter};
 use tiermem_transport::PeerCall;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::claims::{CHECK_INTERVAL, ClaimError};
 use super::{
@@ -34,6 +34,8 @@ use super::{
 const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// The timeout for a control replica that does not answer, after which the next one is called.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Limits a [`RecordMarkers`] call, which needs no archive request and blocks all advances of its caller.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
 /// The markers of this many advances share one listing for their deletion.
 const MAX_OBSOLETE_COUNT: u64 = 16;
 /// Limits the attempts of an advance that conflicts with those of other nodes.
@@ -295,7 +297,10 @@ async fn record_new_markers(
         let request = RecordMarkers { sequence, markers: markers.clone() };
         // A writer that has missed the reply could add two later markers to a copy without these.
         let writer = std::mem::take(&mut state.writer);
-        let recorded = call_responsive_leader(manager, request, UNRESPONSIVE_TIMEOUT).await?;
+        let call = call_responsive_leader(manager, request, UNRESPONSIVE_TIMEOUT);
+        let recorded = timeout(RECORD_TIMEOUT, call).await.map_err(|_| {
+            Error::unavailable(format!("no markers were recorded within {RECORD_TIMEOUT:?}"))
+        })??;
         state.writer = writer;
         packs.require_markers(recorded.0, recorded.1.clone());
         // Otherwise another node has recorded markers that this attempt has not checked.

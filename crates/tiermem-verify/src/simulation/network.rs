@@ -29,6 +29,8 @@ pub struct NetworkFaults {
     pub call_cuts: BTreeSet<usize>,
     /// Exempts the calls that read clocks from `call_cuts`, because no TTL ends without them.
     pub allows_clock_calls: bool,
+    /// The next call with this name is lost, which resets the field.
+    pub lost_call_name: Option<&'static str>,
     /// The share of messages that are lost.
     pub loss_rate: f64,
     /// The share of messages that arrive twice.
@@ -150,6 +152,9 @@ impl Network for SimulatedNetwork {
         let is_cut = |index| cluster.network.lock().call_cuts.contains(&index);
         if !is_exempt && (is_cut(self.index) || is_cut(to)) {
             return Err(refused().into());
+        }
+        if cluster.network.lock().lost_call_name.take_if(|n| *n == request.get_name()).is_some() {
+            return std::future::pending().await;
         }
         let lane = request.lane;
         cluster.transfer_frame((self.index, to, lane), || measure_encoding(&request)).await;

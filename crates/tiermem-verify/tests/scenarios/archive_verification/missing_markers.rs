@@ -15,6 +15,26 @@ async fn stop_control_group(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn lost_call_that_records_markers_delays_a_move_only_briefly() -> Result<()> {
+    run_script(async |scenario| {
+        scenario.write_turns().await?;
+        let (archive, network) = (&scenario.cluster.archive, &scenario.cluster.network);
+        // The leader of the shard then writes the markers, and the control leader records them.
+        archive.set_disconnected_machine(Some(separate_leaders(scenario).await?));
+        network.lock().lost_call_name = Some("RecordMarkers");
+        let retried_move = async {
+            while scenario.move_group(0, Tier::Archive).await.is_err() {
+                sleep_seconds(1).await;
+            }
+        };
+        let result = tokio::time::timeout(Duration::from_secs(60), retried_move).await;
+        ensure!(network.lock().lost_call_name.is_none(), "no call was lost");
+        archive.set_disconnected_machine(None);
+        result.context("the move has timed out")
+    })
+}
+
 /// Requests a move of the warm `group`, which must fail with an error that has `expected_text`.
 async fn check_refused_demotion(
     scenario: &Scenario,
