@@ -78,7 +78,7 @@ On 2f3ca3e8, the last two tests pass, and so do 1,600 approximate searches that 
 1. **SEARCH-3, fixed.** In ec69b736, a text search of a split namespace took its BM25 statistics and its hits from different versions: 124 of 19,360 searches. None does in 15c30631.
 2. **A false `LimitExceeded`, fixed.** That fix first counted the data of the candidates of all shards toward the limit of 64 MiB, so a search for three hits of 700 kB failed.
 3. **SEARCH-4, fixed after 15c30631.** Since ad4b44c3, a search with `exact=False` of sparse vectors returned too few hits, or none: 45 of 800, against none in ec69b736.
-4. Under overload, 8 of 1,483 large grpcio calls failed with `RESOURCE_EXHAUSTED`, "Too many streams", and without `tiermem-error-bin`. The suspension of connections is the likely cause.
+4. Under overload, 8 of 1,483 large grpcio calls failed with `RESOURCE_EXHAUSTED`, "Too many streams", and without `tiermem-error-bin`. The suspension of connections was the cause, and has been removed (SERVER-17).
 5. With a debug build at a load average of about 150, 13 of 24 commits found no stable leader for 30 s while two of five nodes were down. Those commits never failed with a release build. A lack of CPU time is the likely cause.
 
 ## Not covered

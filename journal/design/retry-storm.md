@@ -1,4 +1,6 @@
-# A retry storm waits in its clients
+# Retry storms, and why connections are not suspended
+
+The design below is in c8bf7d13. It was [removed](#the-removal), because it made grpcio fail calls.
 
 ## Problem
 
@@ -10,7 +12,7 @@ Beside 5,000 plain gRPC clients with a deadline of 200 ms, the p99 of the victim
 
 ## Design
 
-A node suspends a connection with `SETTINGS_MAX_CONCURRENT_STREAMS = 0`, and the connections of a tenant take turns. `docs/reference/overload.md` has the rules.
+A node suspends a connection with `SETTINGS_MAX_CONCURRENT_STREAMS = 0`, and the connections of a tenant take turns. It does so once a queued call of that tenant has spent a quarter of its timeout, for at most 4 s.
 hyper cannot change that setting, so the listener inserts the frame and hides its acknowledgement. These alternatives were rejected by calculation, and not built:
 
 | Alternative | Reason |
@@ -57,3 +59,24 @@ In a separate check of 98,000 calls, grpcio failed 8 by itself with `RESOURCE_EX
 
 A model tester suspended a new connection before it had acknowledged the initial settings. The filter hid that acknowledgement, so h2 kept the default window, and refused a valid commit of 200 KB with `FLOW_CONTROL_ERROR`.
 The first one now always passes, which `only_expected_acknowledgements_change_at_any_read_size` requires.
+
+## The removal
+
+Any decrease of the limit can [fail a call inside grpcio](../bugs/server-17-suspension-fails-grpc-calls.md). The options were:
+
+| Option | Verdict |
+|---|---|
+| Spare the connections that have sent a large request | The first large request still fails, and so does any request of a channel without retries. |
+| Spare clients by their `user-agent` | It guesses the behavior of other programs. The gain would remain only for clients of which just one was tested: that of the benchmark. |
+| Lower `SETTINGS_INITIAL_WINDOW_SIZE` instead | Not built. Each call would still cost a stream and a task, and running uploads would stall. |
+| Remove the suspension and its frame filter | Chosen. No simpler design with the same protection was found. |
+
+The removal has a real cost. These are medians and ranges of alternating runs, with the command of `docs/reference/interference.md`, on 14 vCPUs of a machine with a load average of 60 to 210:
+
+| Build | Runs | Recall p50, ms | Recall p99, ms | Commit p99, ms | Commits/s of the storm |
+|---|---|---|---|---|---|
+| c8bf7d13 | 6 | 11 (4.8 to 30) | 240 (33 to 520) | 156 (49 to 510) | 2,215 (1,341 to 3,228) |
+| That, without suspension | 6 | 50 (20 to 72) | 386 (281 to 477) | 477 (311 to 625) | 1,516 (1,118 to 2,271) |
+| f5579644 | 3 | 74 (40 to 81) | 580 (344 to 625) | 711 (339 to 762) | 1,009 (793 to 2,153) |
+
+No run met the target for recalls. The bulk threads, which were removed because the suspension had replaced them, were not tried again.

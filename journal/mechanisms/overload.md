@@ -42,11 +42,6 @@ queue, the newest call of a tenant goes first. The clients of this project send 
 gRPC deadline, `timeout_ms` in a `PipelineRequest`, or the metadata entry `tiermem-admission-timeout`, which has the format
 of `grpc-timeout` and does not end a stream that has begun.
 
-**Retry storms.** Once a queued small call has spent a quarter of its timeout, each further call of that tenant that has to wait suspends its connection, if it has a gRPC deadline.
-The node sets the HTTP/2 limit of concurrent streams to 0, so new calls wait or expire in the client; running ones continue. The connections of a tenant resume in order, one whenever its queue is empty
-and at least one in 100 ms. None stays suspended for more than 4 s. The queue `resumptions` counts them. A connection that has served several tenants, such as that of a proxy, is never suspended.
-During an overload, grpcio occasionally fails a call by itself with `RESOURCE_EXHAUSTED` ("Too many streams"). Retry it with the same request ID.
-
 **The archive.** An admitted fetch continues after its reader has left, and its data is promoted, so a retry finds it.
 Concurrent readers share one fetch. A read with `no_touch` ends with its reader.
 

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::FlowId;
 
 /// A tenant is backlogged from this cost of running and waiting calls on.
-pub(crate) const BACKLOG_COST: u64 = 64;
+const BACKLOG_COST: u64 = 64;
 /// It stays backlogged until its demand has been below that cost, without waiters, for this long.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(250);
 /// A tenant without a call for this long is forgotten.

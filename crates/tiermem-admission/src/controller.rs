@@ -7,7 +7,7 @@
 
 use tokio::time::Instant;
 
-use crate::backlog::{BACKLOG_COST, Backlogs};
+use crate::backlog::Backlogs;
 use crate::queue::{Grant, Queue, Request};
 use crate::throttle::{Throttle, ThrottleLimits};
 use crate::{BULK_STEP_BYTES, CallKind, Resource, SEARCH_STEP_COST};
@@ -76,12 +76,7 @@ impl<W> Controller<W> {
         if !resource.has_call_slots() {
             return;
         }
-        let get_costs =
-            |resource: Resource| self.queues[resource as usize].get_flow_costs(request.flow);
-        let (used_cost, queued_cost) = get_costs(resource);
-        // The backlog of suspended connections waits in their clients.
-        let suspended_cost = BACKLOG_COST * get_costs(Resource::Resumptions).0;
-        let costs = (used_cost, queued_cost + suspended_cost);
+        let costs = self.queues[resource as usize].get_flow_costs(request.flow);
         if self.backlogs.record_arrival(request.flow, request.cost, costs, now) {
             let rates = self.backlogs.list_guaranteed_rates();
             for resource in [Resource::Forwards, Resource::Calls] {

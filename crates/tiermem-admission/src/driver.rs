@@ -13,10 +13,10 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::controller::Controller;
 use crate::queue::{Grant, Request};
-use crate::task_group::{BulkGuard, TaskGroup, record_usage, report_overload};
+use crate::task_group::{BulkGuard, TaskGroup, record_usage};
 use crate::{
-    CallKind, FlowId, Overload, QueueStatus, Rejection, RejectionReason, Resource, Stage,
-    UsageKind, begin_stage, get_deadline,
+    CallKind, FlowId, QueueStatus, Rejection, RejectionReason, Resource, Stage, UsageKind,
+    begin_stage, get_deadline,
 };
 
 /// Work that takes longer waits for a leader, a peer, free space or the archive, not for its resource.
@@ -172,12 +172,6 @@ impl Admission {
         self.0.lock().get_queue(resource, now).get_status(now)
     }
 
-    pub(crate) fn has_queued_calls(&self, flow: FlowId) -> bool {
-        let (mut controller, now) = (self.0.lock(), Instant::now());
-        let has_waiters = |resource| controller.get_queue(resource, now).get_flow_costs(flow).1 > 0;
-        [Resource::Forwards, Resource::Calls].into_iter().any(has_waiters)
-    }
-
     /// The error is `None` if `is_bounded` and the queue is full.
     fn admit_or_enqueue(
         &self,
@@ -191,9 +185,6 @@ impl Admission {
         let queue = controller.get_queue(resource, now);
         if let Some(grant) = queue.try_admit(request, now) {
             return Ok(self.create_permit(resource, grant));
-        }
-        if resource.has_call_slots() && queue.is_overloaded(request.flow, now) {
-            report_overload(Overload { admission: self.clone(), flow: request.flow });
         }
         if is_bounded && queue.is_full(request.flow) {
             return Err(None);

@@ -9,7 +9,6 @@
 //! | `backlog` | Finds the tenants that send more small calls than the node serves, without I/O or a clock |
 //! | `controller` | Connects the queues with the throttles, without I/O or a clock |
 //! | `driver` | Futures and permits, on Tokio time |
-//! | `overload` | When the suspended connections of an overloaded tenant resume |
 //! | `deadline` | The deadline of the current call |
 //! | `task_group` | The tasks of a connection, which are charged to one tenant |
 //! | `usage` | The counters of a tenant, to which its connections are charged |
@@ -22,7 +21,6 @@ mod backlog;
 mod controller;
 mod deadline;
 mod driver;
-mod overload;
 mod queue;
 mod rejection;
 mod resource;
@@ -33,7 +31,6 @@ mod usage;
 
 pub use deadline::{get_deadline, run_with_deadline};
 pub use driver::{Admission, Permit};
-pub use overload::Overload;
 pub use queue::{FlowId, QueueStatus};
 pub use rejection::{Rejection, RejectionReason};
 pub use resource::{

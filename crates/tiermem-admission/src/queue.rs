@@ -254,11 +254,6 @@ impl<W> Queue<W> {
             && self.get_flow_costs(flow).0 * self.backlogged_flows.len() as u64 >= capacity
     }
 
-    /// Whether the oldest waiter of `flow` has spent a quarter of its timeout.
-    pub fn is_overloaded(&self, flow: FlowId, now: Instant) -> bool {
-        self.flows.get(&flow).is_some_and(|flow| flow.is_overloaded(now))
-    }
-
     /// The cost of the running and of the waiting work of `flow`.
     pub fn get_flow_costs(&self, flow: FlowId) -> (u64, u64) {
         self.flows.get(&flow).map_or((0, 0), |flow| (flow.used_cost, flow.queued_cost))

@@ -74,13 +74,11 @@ pub enum Resource {
     /// The bytes of the other resources that streams may keep on a saturated node while they wait for
     /// their clients.
     StalledMemory,
-    /// The suspended connection of each tenant that resumes next.
-    Resumptions,
 }
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 20] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -101,7 +99,6 @@ impl Resource {
         Self::BackgroundArchiveRequests,
         Self::ResponseMemory,
         Self::StalledMemory,
-        Self::Resumptions,
     ];
 
     /// The value of the label `resource` in the metrics.
@@ -127,7 +124,6 @@ impl Resource {
             Self::BackgroundArchiveRequests => "background_archive_requests",
             Self::ResponseMemory => "response_memory",
             Self::StalledMemory => "stalled_memory",
-            Self::Resumptions => "resumptions",
         }
     }
 
@@ -222,7 +218,6 @@ impl Resource {
             Self::SearchSteps => {
                 Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * SEARCH_STEP_COST) }
             }
-            Self::Resumptions => Limits { min_share: 1, hard_limit: u64::MAX, ..Limits::new(1) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

@@ -6,9 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
-use crate::{FlowId, Overload, UsageAccount, UsageKind};
+use crate::{UsageAccount, UsageKind};
 
 tokio::task_local! {
     /// The group of the running task.
@@ -23,7 +22,6 @@ pub struct TaskGroup(Arc<State>);
 struct State {
     bulk_guard_count: AtomicUsize,
     billing: Mutex<Billing>,
-    overload_sender: Mutex<Option<oneshot::Sender<Overload>>>,
 }
 
 #[derive(Debug, Default)]
@@ -31,8 +29,7 @@ struct Billing {
     /// That of the tenant of the latest call.
     account: UsageAccount,
     /// Before the first call, `account` only collects the usage for the tenant of that call.
-    flow: Option<FlowId>,
-    has_several_tenants: bool,
+    has_tenant: bool,
 }
 
 /// Marks a group as one with bulk work.
@@ -54,14 +51,6 @@ impl TaskGroup {
         BulkGuard(self.clone())
     }
 
-    /// Waits until a call of the group is queued for an overloaded tenant. It never returns for a group
-    /// that has served several tenants, such as the connection of a proxy. Only one task may call it.
-    pub async fn wait_for_overload(&self) -> Overload {
-        let (sender, receiver) = oneshot::channel();
-        *self.0.overload_sender.lock() = Some(sender);
-        receiver.await.expect("no other task replaces overload_sender")
-    }
-
     /// Runs one `poll` of a task, and charges its duration.
     pub fn run_poll<T>(&self, poll: impl FnOnce() -> T) -> T {
         let start_time = Instant::now();
@@ -81,59 +70,18 @@ impl Drop for BulkGuard {
     }
 }
 
-/// Charges the group of the running task to the `account` of `tenant` from now on.
-pub fn select_usage_account(tenant: &str, account: UsageAccount) {
-    let flow = FlowId::of_tenant(tenant);
+/// Charges the group of the running task to `account` from now on.
+pub fn select_usage_account(account: UsageAccount) {
     let _ = CURRENT.try_with(|group| {
         let mut billing = group.0.billing.lock();
-        if billing.flow.is_none() {
+        if !billing.has_tenant {
             account.add_account(&billing.account);
         }
-        billing.has_several_tenants |=
-            billing.flow.replace(flow).is_some_and(|previous| previous != flow);
-        billing.account = account;
+        *billing = Billing { account, has_tenant: true };
     });
 }
 
 /// Charges `amount` of `kind` to the tenant of the running task, if it has one.
 pub fn record_usage(kind: UsageKind, amount: u64) {
     let _ = CURRENT.try_with(|group| group.add_usage(kind, amount));
-}
-
-/// Ends [`TaskGroup::wait_for_overload`] of the group of the running task.
-pub(crate) fn report_overload(overload: Overload) {
-    let _ = CURRENT.try_with(|group| {
-        if !group.0.billing.lock().has_several_tenants
-            && let Some(sender) = group.0.overload_sender.lock().take()
-        {
-            let _ = sender.send(overload);
-        }
-    });
-}
-
-#[cfg(test)]
-mod tests {
-    use std::task::Context;
-
-    use super::*;
-
-    #[test]
-    fn overload_is_reported_only_to_a_group_of_one_tenant() {
-        for (tenants, expected) in [(["a", "a", "a"], true), (["b", "a", "a"], false)] {
-            let (group, mut context) =
-                (TaskGroup::default(), Context::from_waker(std::task::Waker::noop()));
-            let mut overload = std::pin::pin!(group.wait_for_overload());
-            assert!(overload.as_mut().poll(&mut context).is_pending());
-            group.run_poll(|| {
-                tenants
-                    .iter()
-                    .for_each(|tenant| select_usage_account(tenant, UsageAccount::default()));
-                report_overload(Overload {
-                    admission: Default::default(),
-                    flow: FlowId::of_tenant("a"),
-                });
-            });
-            assert_eq!(overload.poll(&mut context).is_ready(), expected, "{tenants:?}");
-        }
-    }
 }

@@ -1,12 +1,10 @@
 //! Serves the gRPC port. It uses hyper directly, because tonic's server cannot run its tasks on
 //! [`Workers`].
 
-mod stream_limit;
 mod write_coalescing;
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hyper::body::Incoming;
@@ -34,7 +32,6 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
-use self::stream_limit::{AcknowledgementFilter, StreamLimit};
 use super::convert_receive_error;
 use super::deadline::parse_timeout;
 use crate::authentication::Authentication;
@@ -90,35 +87,20 @@ pub(crate) async fn serve_clients(
             node.member.warnings.set(create_limit_warning(limit));
         }
         let (service, connection) = (service.clone(), permit.get_handle());
-        let stream_limit = Arc::new(StreamLimit::default());
-        let call_limit = stream_limit.clone();
-        let service = service_fn(move |request: http::Request<Incoming>| {
-            call_limit
-                .has_grpc_deadline
-                .store(request.headers().contains_key("grpc-timeout"), Relaxed);
-            serve_call(service.clone(), connection.clone(), request)
-        });
+        let service =
+            service_fn(move |request| serve_call(service.clone(), connection.clone(), request));
         let (acceptor, group, watcher) =
             (acceptor.clone(), TaskGroup::default(), shutdown.watcher());
         let builder = configure_http2(Executor(workers.clone(), group.clone()));
         let (gateway, connection) = (gateway.clone(), permit.get_handle());
-        let connection_group = group.clone();
         let serve_connection = async move {
             let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket));
             let Ok(Ok(stream)) = handshake.await else { return };
             let stream =
                 ClientSocket::new(stream, connection, move || gateway.lacks_response_memory());
-            let stream = AcknowledgementFilter::new(stream, stream_limit.clone());
             let socket = write_coalescing::CoalescingSocket::new(stream);
             let connection = builder.serve_connection(TokioIo::new(socket.clone()), service);
-            let connection = async {
-                tokio::select! {
-                    biased;
-                    never = stream_limit.suspend_during_overloads(&connection_group, &socket) => match never {},
-                    result = watcher.watch(connection) => result,
-                }
-            };
-            if let Err(error) = socket.run_connection(connection).await {
+            if let Err(error) = socket.run_connection(watcher.watch(connection)).await {
                 tracing::debug!(%error, "a client connection ended");
             }
         };

@@ -137,7 +137,7 @@ impl UsageTracker {
         };
         drop(tenants);
         account.add_usage(UsageKind::Requests, 1);
-        select_usage_account(tenant, account);
+        select_usage_account(account);
     }
 
     /// Counts a request that this node has served as the leader of `target`.

@@ -21,10 +21,6 @@ struct BufferedSocket<Socket> {
     socket: Socket,
     /// It has no capacity after a flush, because a node may have 65,536 idle connections.
     buffer: Vec<u8>,
-    /// Whether h2 has flushed since its latest write. It flushes only after a complete frame.
-    is_at_frame_boundary: bool,
-    /// The frames of [`CoalescingSocket::insert_frame`] that wait for that flush.
-    inserted_frames: Vec<u8>,
 }
 
 impl<Socket: AsyncWrite + Unpin> BufferedSocket<Socket> {
@@ -54,17 +50,6 @@ impl<Socket: AsyncWrite + Unpin> BufferedSocket<Socket> {
     }
 }
 
-impl<Socket> CoalescingSocket<Socket> {
-    /// Sends `frame` between two frames of the connection. It must be called within a poll of that.
-    pub fn insert_frame(&self, frame: &[u8]) {
-        let mut inner = self.0.lock();
-        match inner.is_at_frame_boundary {
-            true => inner.buffer.extend_from_slice(frame),
-            false => inner.inserted_frames.extend_from_slice(frame),
-        }
-    }
-}
-
 impl<Socket> Clone for CoalescingSocket<Socket> {
     fn clone(&self) -> Self {
         Self(self.0.clone())
@@ -73,12 +58,7 @@ impl<Socket> Clone for CoalescingSocket<Socket> {
 
 impl<Socket: AsyncWrite + Unpin> CoalescingSocket<Socket> {
     pub fn new(socket: Socket) -> Self {
-        Self(Arc::new(Mutex::new(BufferedSocket {
-            socket,
-            buffer: Vec::new(),
-            is_at_frame_boundary: false,
-            inserted_frames: Vec::new(),
-        })))
+        Self(Arc::new(Mutex::new(BufferedSocket { socket, buffer: Vec::new() })))
     }
 
     /// Runs `connection`, which uses a clone of this socket, and flushes after each of its polls.
@@ -123,7 +103,6 @@ impl<Socket: AsyncWrite + Unpin> AsyncWrite for CoalescingSocket<Socket> {
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let mut inner = self.0.lock();
-        inner.is_at_frame_boundary = false;
         let total_bytes = parts.iter().map(|part| part.len()).sum();
         while inner.buffer.len() + total_bytes > BUFFER_BYTES {
             if let written_bytes @ 1.. = ready!(inner.poll_write_through(context, parts))? {
@@ -142,9 +121,6 @@ impl<Socket: AsyncWrite + Unpin> AsyncWrite for CoalescingSocket<Socket> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let inner = &mut *self.0.lock();
-        inner.is_at_frame_boundary = true;
-        inner.buffer.append(&mut inner.inserted_frames);
         Poll::Ready(Ok(()))
     }
 
@@ -178,24 +154,6 @@ mod tests {
         assert!(socket.run_connection(connection).now_or_never().is_none());
         let length = client.read(&mut received).await.unwrap();
         assert_eq!(&received[..length], b"abcd");
-    }
-
-    #[tokio::test]
-    async fn inserted_frames_wait_for_a_frame_boundary() {
-        let (socket, mut client) = tokio::io::duplex(100);
-        let (socket, mut received) = (CoalescingSocket::new(socket), String::new());
-        let connection = socket.run_connection(async {
-            let mut socket = socket.clone();
-            socket.write_all(b"a").await?;
-            socket.insert_frame(b"1");
-            socket.write_all(b"b").await?;
-            socket.flush().await?;
-            socket.insert_frame(b"2");
-            socket.write_all(b"c").await?;
-            socket.shutdown().await
-        });
-        tokio::try_join!(connection, client.read_to_string(&mut received)).unwrap();
-        assert_eq!(received, "ab12c");
     }
 
     #[tokio::test]
