@@ -20,4 +20,3 @@ Model testers and the authors of the fixes reported these from reading the code,
 | TIME | New nodes set `is_time_verifiable` whenever they have bounds. A client of format 5 on the one wrong machine of three then accepts the time of that machine for its request IDs. |
 | CLIENT | In one run against nodes of format 5, a Python worker whose clocks jumped and paused did not exit within 40 s. No stack was taken, and a rerun of the seed did not repeat it. See tester-ttl.md. |
 | TIME | Under random faults, two store items were absent 0.13 s and 0.17 s after a put or a refresh, one with nodes of format 5. The second cause of TIME-30 would explain both, but the runs did not record which call it was. |
-| PLACEMENT | In one history check, four idle groups were not uploaded for 100 s, after `archive.durable` had been false for 8 s under faults. An attempt may store due times by a policy whose fingerprint the shard never records, so that its reversal recomputes none. That cause is unconfirmed. |

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -12,7 +12,7 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::reconciler::upload_batching::{MIN_UPLOAD_BYTES, UploadBatcher};
-use tiermem_placement::{Decision, Job, PACK_BYTES, Purpose, evaluate_group};
+use tiermem_placement::{Decision, Job, PACK_BYTES, Policy, Purpose, evaluate_group};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::parts::{DUE_IMMEDIATELY, list_due_payloads};
 use tiermem_shard::{Command, Touch, query};
@@ -44,6 +44,8 @@ pub(crate) struct Demoter {
     upload_batcher: tokio::sync::Mutex<UploadBatcher>,
     /// The applied index at which a status last found no due group, and the time until which none is due.
     undue_position: Mutex<(u64, AgingTime)>,
+    /// How often [`Self::adopt_policy`] has changed the thresholds.
+    policy_change_count: AtomicU64,
     /// The placement loop is uploading more than one pack.
     pub has_upload_backlog: AtomicBool,
 }
@@ -53,6 +55,7 @@ impl Demoter {
         Self {
             upload_batcher: Default::default(),
             undue_position: Default::default(),
+            policy_change_count: Default::default(),
             has_upload_backlog: Default::default(),
             engine,
             attempt_runner,
@@ -236,8 +239,40 @@ impl Demoter {
         Ok(has_no_promotion)
     }
 
+    /// Applies the current configuration to the policy of the engine. Running attempts store due times by
+    /// the new thresholds at once, so the shard first drops its fingerprint. Otherwise, a return to the old
+    /// thresholds before the next [`Self::recompute_due_times`] would keep those due times.
+    pub(crate) async fn adopt_policy(&self) {
+        if let Err(error) = self.invalidate_due_times().await {
+            // The next task repeats the entry. The policy must not wait, because it may forbid uploads.
+            tracing::debug!(shard = %self.engine.shard.id, %error, "cannot invalidate the due times");
+        }
+        let config = self.engine.member.policy.get_config();
+        let mut policy = self.engine.policy.lock();
+        let old_fingerprint = policy.compute_fingerprint();
+        policy.set_config(&config);
+        if policy.compute_fingerprint() != old_fingerprint {
+            self.policy_change_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Drops the fingerprint of the shard, unless both the engine and the configuration match it.
+    async fn invalidate_due_times(&self) -> Result<()> {
+        let mut policy = self.engine.policy.lock().clone();
+        let old_fingerprint = policy.compute_fingerprint();
+        policy.set_config(&self.engine.member.policy.get_config());
+        let stored_fingerprint = self.engine.get_shard_record()?.policy_fingerprint;
+        let is_current = [old_fingerprint, policy.compute_fingerprint()] == [stored_fingerprint; 2];
+        if !is_current && !Policy::is_outdated_fingerprint(stored_fingerprint) {
+            let command = Command::SetPolicyFingerprint(policy.compute_outdated_fingerprint());
+            self.engine.shard.propose(&command).await?;
+        }
+        Ok(())
+    }
+
     /// After a change of the policy, lowers each due time that is now too late.
     async fn recompute_due_times(&self) -> Result<()> {
+        let change_count = self.policy_change_count.load(Ordering::Relaxed);
         let fingerprint = self.engine.policy.lock().compute_fingerprint();
         let shard = self.engine.get_shard_record()?;
         if shard.policy_fingerprint == fingerprint {
@@ -262,15 +297,15 @@ impl Demoter {
                 self.engine.shard.propose(&Command::Touch(touches)).await?;
             }
             if cursor.is_none() {
-                return self
-                    .engine
-                    .shard
-                    .propose(&Command::SetPolicyFingerprint(fingerprint))
-                    .await
-                    .map(drop);
+                break;
             }
             tokio::task::yield_now().await;
         }
+        // A change of the policy during the scan starts this task again.
+        if self.policy_change_count.load(Ordering::Relaxed) == change_count {
+            self.engine.shard.propose(&Command::SetPolicyFingerprint(fingerprint)).await?;
+        }
+        Ok(())
     }
 
     /// An unchanged shard reads its index only once in each `STATUS_LOOKAHEAD`.

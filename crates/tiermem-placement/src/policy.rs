@@ -152,6 +152,17 @@ impl Policy {
         }
     }
 
+    /// The fingerprint of a shard whose due times may stem from several policies. It has only the
+    /// archive p99, for [`Self::recover_archive_p99`].
+    pub fn compute_outdated_fingerprint(&self) -> u64 {
+        self.archive_p99.as_micros() as u64
+    }
+
+    /// Whether `fingerprint` identifies no thresholds, as that of a new or a restored shard.
+    pub fn is_outdated_fingerprint(fingerprint: u64) -> bool {
+        fingerprint & !LATENCY_MASK == 0
+    }
+
     /// Identifies the thresholds for data without a latency target of its own.
     pub(crate) fn compute_default_fingerprint(&self) -> u64 {
         let windows = (self.hot_window, self.recall_window, self.upload_delay);
@@ -399,6 +410,18 @@ mod tests {
         assert_eq!(Policy::new(&config).compute_fingerprint(), original);
         config.policy.recall_window = DAY;
         assert_ne!(Policy::new(&config).compute_fingerprint(), original);
+    }
+
+    #[test]
+    fn outdated_fingerprint_keeps_the_archive_p99() {
+        for expected in list_latency_steps() {
+            let [mut policy, mut successor] = [(); 2].map(|()| Policy::new(&Config::default()));
+            policy.set_archive_p99(expected);
+            assert!(!Policy::is_outdated_fingerprint(policy.compute_fingerprint()));
+            assert!(Policy::is_outdated_fingerprint(policy.compute_outdated_fingerprint()));
+            successor.recover_archive_p99(policy.compute_outdated_fingerprint());
+            assert_eq!(successor.archive_p99, expected);
+        }
     }
 
     #[test]

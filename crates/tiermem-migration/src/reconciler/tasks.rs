@@ -49,7 +49,7 @@ impl Components {
         // These tasks move or discard data by policy, so they wait until the cluster has one.
         if matches!(task, Task::Housekeeping | Task::DueGroups | Task::Eviction) {
             self.engine.member.policy.wait_until_decided().await;
-            self.engine.policy.lock().set_config(&self.engine.member.policy.get_config());
+            self.demoter.adopt_policy().await;
         }
         // Each future is boxed, so that a short run does not allocate the size of the largest.
         let run = match task {

@@ -48,3 +48,36 @@ fn uploaded_groups_leave_an_archive_that_is_not_durable() -> Result<()> {
         wait_until("both are uploaded again", 30, async || count_holders() == [1, 1]).await
     })
 }
+
+/// One pass over the due groups outlasts a change of the policy and its reversal.
+fn check_upload_after_policy_reversal(kills_leader: bool) -> Result<()> {
+    run_script_with_options(create_options(3600), async |scenario| {
+        scenario.write_turn(0).await?;
+        let hit = scenario.breakpoints.set("Demotion.after_begin").wait_for_hit().await?;
+        set_durability(scenario, false).await?;
+        sleep_seconds(3).await;
+        let breakpoint = scenario.breakpoints.set("Demotion.after_cutover");
+        drop(hit);
+        let hit = breakpoint.wait_for_hit().await?;
+        ensure!(scenario.list_referenced_packs().is_empty(), "a payload was uploaded");
+
+        set_durability(scenario, true).await?;
+        sleep_seconds(3).await;
+        if kills_leader {
+            scenario.cluster.power_off(hit.machine);
+        }
+        drop(hit);
+        let is_uploaded = async || !scenario.list_referenced_packs().is_empty();
+        wait_until("the group is uploaded", 60, is_uploaded).await
+    })
+}
+
+#[test]
+fn idle_group_is_uploaded_after_a_policy_reversal() -> Result<()> {
+    check_upload_after_policy_reversal(false)
+}
+
+#[test]
+fn next_leader_uploads_an_idle_group_after_a_policy_reversal() -> Result<()> {
+    check_upload_after_policy_reversal(true)
+}
