@@ -9,6 +9,7 @@ use std::time::Duration;
 use http_body_util::BodyExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use s3s::{HttpResponse, StdError};
 use tiermem_config::EmulatorConfig;
 use tiermem_security::{
@@ -100,20 +101,25 @@ impl ArchiveServer {
         let tasks = gateway.tasks.clone();
         let _stop_tasks_on_drop = tasks.stop_token.clone().drop_guard();
         let mut shutdown = pin!(shutdown);
+        let waiting_connections = Arc::new(Mutex::new(Vec::new()));
         loop {
-            let (socket, permit) = tokio::select! {
+            let accepted = tokio::select! {
                 biased;
                 () = &mut shutdown => break,
                 accepted = listener.accept() => accepted,
             };
-            let connection = serve_connection(
-                gateway.clone(),
-                access.clone(),
-                acceptor.clone(),
-                socket,
-                permit.get_handle(),
-            );
-            tasks.spawn(permit.run_until_evicted(connection));
+            waiting_connections.lock().push(accepted);
+            let (gateway, access, acceptor) = (gateway.clone(), access.clone(), acceptor.clone());
+            let waiting_connections = waiting_connections.clone();
+            // Each task serves the newest connection. In arrival order, an overloaded service would
+            // reach each one only after its client has timed out and has opened another.
+            tasks.spawn(async move {
+                let newest = waiting_connections.lock().pop();
+                let (socket, permit) = newest.expect("each task has its own entry");
+                let handle = permit.get_handle();
+                let connection = serve_connection(gateway, access, acceptor, socket, handle);
+                permit.run_until_evicted(connection).await;
+            });
         }
         drop(listener);
         tasks.stop_token.cancel();
