@@ -84,6 +84,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
 - [A wave on a disk that stalls in episodes](design/wave-write-cache.md)
+- [The cost of a wave after the loss of a node](design/wave-cost-after-node-loss.md)
 - [The marker rule does not slow a wave](design/wave-after-marker-rule.md)
 - [Demotion waves with the earlier data path](design/wave-with-earlier-data-path.md)
 
@@ -144,7 +145,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Bounding queues in bytes](design/queue-bounds.md)
 - [Connection limits](design/connection-limits.md)
 - [Tenant isolation](design/tenant-isolation.md)
-- [A retry storm waits in its clients](design/retry-storm.md)
+- [Retry storms, and why connections are not suspended](design/retry-storm.md)
 
 ## Interfaces and adapters
 

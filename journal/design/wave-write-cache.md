@@ -49,7 +49,7 @@ It ran on another VM, whose stalls were worse. The first quiet periods fell into
   The different host may be the cause too.
 - Without the scheduler, the whole wave was slow, with a commit p50 of 52 ms. The quiet period after it had a commit p99 of 700 ms.
 - After the kill, requests resumed within 616 ms. Recall p99 from 2 s on was 58 ms. Five of 76 month-old reads took over 50 ms, the last after 19 s, and their p99 from 60 s on was 8.2 ms.
-  **The cost ratio was 1.196** when the run ended, 52 s after the last upload, so that gate failed. I did not find out why.
+  **The cost ratio was 1.196** when the run ended, 52 s after the last upload, so that gate failed. [A later entry](wave-cost-after-node-loss.md) has the cause.
 
 ## Decision
 
