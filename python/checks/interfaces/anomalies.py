@@ -30,6 +30,11 @@ def increment_result(*path: str | int) -> Callable[[Json], None]:
     return increment_field
 
 
+def replace_first_records(event: Json) -> None:
+    for group in event["result"]["groups"].values():
+        group["records"] = [0, *group["records"][1:]]
+
+
 ANOMALIES: dict[str, tuple[str, Callable[[Json], object]]] = {
     "stale read": ("read", delay_call),
     "wrong byte": ("read", increment_result("objects", 0, 2)),
@@ -43,6 +48,13 @@ ANOMALIES: dict[str, tuple[str, Callable[[Json], object]]] = {
     "hit of another version": ("search", increment_result("hits", 0, "object", 1)),
     "wrong score": ("search", increment_result("hits", 0, "score")),
     "internal error": ("search", fail_call("TiermemError")),
+    "import changes a record": ("export", replace_first_records),
+    "import loses groups": ("export", lambda event: event["result"]["groups"].clear()),
+    "stale list": ("list_items", delay_call),
+    "duplicate item": (
+        "list_items",
+        lambda event: (items := event["result"]["items"]).append(items[0]),
+    ),
 }
 
 
@@ -52,19 +64,19 @@ def has_content(event: Json) -> bool:
 
 
 def list_undetected_anomalies(events: list[Json]) -> list[str]:
-    """Uses the namespace with the most raw reads, which are the rarest calls."""
-    raw_reads = [event for event in events if event["operation"] == "get" and has_content(event)]
-    ((namespace, _),) = Counter(event["namespace"] for event in raw_reads).most_common(1)
-    events = [event for event in events if event["namespace"] == namespace]
-    events.sort(key=lambda event: event["start"])
+    """Uses, for each operation that the history has, the namespace with the most such calls."""
+    events = sorted(events, key=lambda event: event["start"])
     undetected = []
     for name, (operation, mutate_event) in ANOMALIES.items():
-        index, event = next(
-            (index, copy.deepcopy(event))
-            for index, event in enumerate(events)
-            if event["operation"] == operation and has_content(event)
-        )
-        mutate_event(event)
-        if not Checker([*events[:index], event, *events[index + 1 :]]).violations:
+        calls = [
+            event for event in events if event["operation"] == operation and has_content(event)
+        ]
+        if not calls and operation in ("export", "list_items"):
+            continue
+        ((namespace, _),) = Counter(event["namespace"] for event in calls).most_common(1)
+        original = next(event for event in calls if event["namespace"] == namespace)
+        mutate_event(mutated := copy.deepcopy(original))
+        others = [e for e in events if e["namespace"] == namespace and e is not original]
+        if not Checker([*others, mutated]).violations:
             undetected.append(name)
     return undetected

@@ -63,8 +63,11 @@ def summarize_response(operation: str, response: Json) -> Json:
 
 
 class RecordingClient:
-    def __init__(self, transport: Transport, history: BinaryIO, seed: str) -> None:
+    def __init__(
+        self, transport: Transport, history: BinaryIO, seed: str, has_search: bool
+    ) -> None:
         self.transport, self.history, self.random = transport, history, random.Random(seed)
+        self.has_search = has_search
         self.versions: dict[Address, int] = {}
         self.applied_writes: list[Callable[[], Json]] = []
 
@@ -84,6 +87,7 @@ class RecordingClient:
         else:
             event |= {"end": time.monotonic(), "result": summarize_response(operation, response)}
             self.versions[address] = response["version"]
+        event |= event.pop("interval", {})
         self.history.write(json.dumps(event).encode() + b"\n")
         return event
 
@@ -127,7 +131,9 @@ class RecordingClient:
             request["deletes"] = [name]
         if draw() < 0.1:
             request["if_version"] = self.versions.get(address, 0)
-        return request | {"puts": {name: self.draw_value(draw() < 0.95) for name in names}}
+        return request | {
+            "puts": {name: self.draw_value(draw() < 0.95 and self.has_search) for name in names}
+        }
 
     def draw_search(self, is_touch: bool) -> Json:
         choose, draw = self.random.choice, self.random.random
@@ -153,12 +159,11 @@ class RecordingClient:
         request = {"ranges": ranges, "traces": traces, "touch": is_touch}
         return self.record_call("read", address, request, **fields)
 
-    def update_raw_value(self, address: Address) -> None:
-        name = self.draw_name()
+    def update_raw_value(self, address: Address, name: str, value: list[object]) -> None:
         event = self.record_call("get", address, {"name": name, "offset": self.random.randrange(3)})
         version = event["result"]["object"][0] if "result" in event else 0
         condition = {"name": name, "version": self.random.choice([version] * 3 + [0, 1])}
-        request = {"puts": {name: self.draw_value(is_searchable=False)}, "appends": []}
+        request = {"puts": {name: value}, "appends": []}
         self.run_write("put", address, request | {"conditions": [condition]})
 
     def run_step(self, elapsed_time: float) -> None:
@@ -173,15 +178,16 @@ class RecordingClient:
         elif draw() < 0.03 and self.applied_writes:
             self.random.choice(self.applied_writes)()
         elif self.transport.name == "http" and is_recent and draw() < DELETION_SHARES[group]:
-            self.update_raw_value(address)
-        elif draw() < 0.5:
+            self.update_raw_value(address, self.draw_name(), self.draw_value(is_searchable=False))
+        elif draw() < 0.5 or not self.has_search:
             prefix = self.draw_name()[: 7 if address[0] == namespace else 5]
             self.read_group(address, prefix, 10, is_touch)
         else:
             scope = (namespace, None) if draw() < 0.25 else address
             self.record_call("search", scope, self.draw_search(is_touch))
 
-    def read_final_state(self, address: Address) -> None:
-        fields = {"timeout": 60, "is_required": True}
+    def read_final_state(self, address: Address, **fields: object) -> None:
+        fields |= {"timeout": 60, "is_required": True}
         self.read_group(address, "item/", 100_000, is_touch=False, **fields)
-        self.record_call("search", address, self.draw_search(is_touch=False), **fields)
+        if self.has_search:
+            self.record_call("search", address, self.draw_search(is_touch=False), **fields)

@@ -1,6 +1,7 @@
 """Derives each value and its search fields from a seed, so that a history holds no payloads."""
 
 import functools
+import json
 import random
 import zlib
 from typing import Any
@@ -35,3 +36,7 @@ def create_search_fields(seed: int) -> Json:
         "text": " ".join(generator.choices(WORDS, k=generator.randint(1, 12))),
         "attributes": {"rank": generator.randrange(100), "topic": generator.choice(TOPICS)},
     }
+
+
+def hash_search_fields(embedding: list[float], text: str, attributes: Json) -> int:
+    return zlib.crc32(json.dumps([embedding, text, attributes], sort_keys=True).encode())

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from history._volatile_disk import DISCARDING, VolatileDisk
 
-from harness import Cluster, Node, run_checked
+from harness import BINARY, Cluster, Node, run_checked, select_binary
 from harness.network import partition_hosts, restore_network
 from harness.servers import stop_servers
 
@@ -28,6 +28,7 @@ class OutageInjector:
     ) -> None:
         self.cluster, self.disks, self.zones = cluster, disks, zones
         self.probe_service, self.random = probe_service, random.Random(seed)
+        self.binaries = dict.fromkeys(cluster.nodes, BINARY)
 
     def draw_faults(self) -> list[functools.partial[None]]:
         nodes = self.cluster.nodes
@@ -43,10 +44,15 @@ class OutageInjector:
         faults += [functools.partial(self.wipe_node_during_outage, self.zones[0])]
         return self.random.sample(faults, len(faults))
 
+    def start_node(self, node: Node) -> None:
+        select_binary(self.binaries[node])
+        node.start()
+        select_binary(BINARY)
+
     def clear_faults(self) -> None:
         restore_network()
         for node in self.cluster.nodes:
-            node.start() if node.is_stopped else node.send_signal(signal.SIGCONT)
+            self.start_node(node) if node.is_stopped else node.send_signal(signal.SIGCONT)
 
     def _wait_during_outage(self) -> None:
         self.probe_service()
@@ -89,7 +95,7 @@ class OutageInjector:
         images = {node: self.cluster.directory / f"{node.name}-image" for node in nodes}
         for node, image_directory in images.items():
             shutil.copytree(node.data_directory, image_directory)
-            node.start()
+            self.start_node(node)
         time.sleep(8)
         self.wipe_nodes(nodes)
         for node, image_directory in images.items():
@@ -106,7 +112,7 @@ class OutageInjector:
         time.sleep(12)  # The guarantee requires eight seconds.
         node = self.random.choice([node for node in self.cluster.nodes if node not in nodes])
         self.wipe_nodes([node])
-        node.start()
+        self.start_node(node)
         self.probe_service()
 
     def discard_flushes(self, nodes: list[Node]) -> None:

@@ -1,6 +1,7 @@
 // Runs the calls of transports.py through the TypeScript package. Usage: PACKAGE_DIRECTORY ENDPOINTS
 
 import { createInterface } from "node:readline";
+import { buffer } from "node:stream/consumers";
 import { pathToFileURL } from "node:url";
 
 const [packageDirectory, endpoints] = process.argv.slice(2);
@@ -11,10 +12,32 @@ const decodeData = (text) => Buffer.from(text, "base64");
 const encodeData = (data) => data.toString("base64");
 const convertObject = (object) => ({ ...object, data: encodeData(object.data) });
 
+async function* streamChunks(data) {
+  for (let offset = 0; offset < data.length; offset += 100_003) {
+    yield data.subarray(offset, offset + 100_003);
+  }
+}
+
 async function runCall({ operation, namespace, group: name, body, timeout, request_id }) {
   const client = sharedClient.withTimeout(timeout * 1000);
   if (operation === "request_id") return { request_id: await client.createRequestId() };
   const group = name && client.group(namespace, name);
+  if (operation === "get") {
+    const download = await group.open(body.name, { offset: body.offset });
+    return { version: download.object.version, data: encodeData(await buffer(download)) };
+  }
+  if (operation === "put") {
+    const { version } = await group.commit({
+      puts: new Map(body.puts.map(({ name, data }) => [name, streamChunks(decodeData(data))])),
+      ifObjectVersions: new Map(body.conditions.map(({ name, version }) => [name, version])),
+      requestId: request_id,
+    });
+    return { version, first_offsets: [] };
+  }
+  if (operation === "append_item" || operation === "list_items") {
+    const { runFrameworkCall } = await import("./frameworks.mjs");
+    return runFrameworkCall(packageDirectory, client, timeout, body);
+  }
   if (operation === "commit") {
     const result = await group.commit({
       puts: new Map(

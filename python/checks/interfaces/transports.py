@@ -5,9 +5,12 @@ Requests and responses have the JSON form of the HTTP API. A failed call raises 
 
 import base64
 import http.client
+import io
 import itertools
 import json
+import os
 import random
+import ssl
 import subprocess
 import threading
 from collections.abc import Mapping
@@ -48,6 +51,18 @@ class PythonTransport:
         if call["operation"] == "request_id":
             return {"request_id": client.create_request_id()}
         group = call["group"] and client.group(call["namespace"], call["group"])
+        if call["operation"] == "get":
+            with group.open(body["name"], offset=body["offset"]) as reader:
+                return {"version": reader.object.version, "data": encode_data(reader.read())}
+        if call["operation"] == "put":
+            result = group.commit(
+                puts={
+                    put["name"]: io.BytesIO(base64.b64decode(put["data"])) for put in body["puts"]
+                },
+                if_object_versions={item["name"]: item["version"] for item in body["conditions"]},
+                request_id=call["request_id"],
+            )
+            return {"version": result.version, "first_offsets": []}
         if call["operation"] == "commit":
             body["puts"] = {
                 put["name"]: tiermem.Put(
@@ -95,6 +110,8 @@ class HttpTransport:
 
     def __init__(self, hosts: list[str]) -> None:
         self.hosts = hosts
+        ca_path = os.environ.get("TIERMEM_CA_CERTIFICATE")
+        self.tls_context = ssl.create_default_context(cafile=ca_path) if ca_path else None
 
     def send_call(self, call: Json) -> Json:
         operation, body = call["operation"], call["body"]
@@ -124,7 +141,13 @@ class HttpTransport:
         self, call: Json, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> tuple[Mapping[str, str], bytes]:
         host = random.choice(self.hosts)
-        connection = http.client.HTTPConnection(host, 7402, timeout=call["timeout"])
+        if self.tls_context:
+            headers = headers | {"Authorization": f"Bearer {os.environ['TIERMEM_TOKEN']}"}
+            connection: http.client.HTTPConnection = http.client.HTTPSConnection(
+                host, 7402, timeout=call["timeout"], context=self.tls_context
+            )
+        else:
+            connection = http.client.HTTPConnection(host, 7402, timeout=call["timeout"])
         try:
             connection.request(method, path, body, headers)
             response = connection.getresponse()

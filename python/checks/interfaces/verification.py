@@ -13,10 +13,12 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from clients import Address
-from items import Json, create_search_fields, hash_data
+from item_lists import check_item_lists
+from items import Json, create_search_fields, hash_data, hash_search_fields
 from ranking import Key, is_ranking_valid
 from transports import UNKNOWN
 
+GROUP_OPERATIONS = {"commit", "read", "search", "put", "get"}
 EXPECTED_ERRORS = {UNKNOWN, "UnavailableError", "ConflictError", "TierFullError"}
 # A namespace search names no version of a group without hits, so the possible ones are tried.
 MAX_COMBINATION_COUNT = 100
@@ -43,6 +45,19 @@ class State:
         value = self.objects.get(name)
         return value and [name, value.version, hash_data(value.seed, value.size, offset)]
 
+    def describe_content(self) -> Json:
+        """Describe what an export keeps, in the form of `exports.describe_group`."""
+        values = self.objects.items()
+        return {
+            "objects": {name: hash_data(value.seed, value.size) for name, value in values},
+            "records": list(self.record_hashes),
+            "search_fields": {
+                name: hash_search_fields(**create_search_fields(value.seed))
+                for name, value in values
+                if value.is_searchable
+            },
+        }
+
     def has_conflict(self, request: Json) -> bool:
         return request.get("if_version", self.version) != self.version or any(
             condition["version"] != getattr(self.objects.get(condition["name"]), "version", 0)
@@ -67,6 +82,10 @@ class Checker:
         self.violations: list[tuple[str, Json]] = []
         self.chains: dict[Address, list[State]] = defaultdict(lambda: [State()])
         events = sorted(events, key=lambda event: event["start"])
+        for rule, is_satisfied, event in check_item_lists(events):
+            self._check_rule(rule, is_satisfied, event)
+        exports = [event for event in events if event["operation"] == "export"]
+        events = [event for event in events if event["operation"] in GROUP_OPERATIONS]
         writes = self._merge_attempts([event for event in events if "request_id" in event])
         reads = [event for event in events if "request_id" not in event]
         self._replay_writes([write for write in writes if "result" in write])
@@ -84,6 +103,8 @@ class Checker:
         for event in reads:
             if event["operation"] == "get" and event.get("error") in (None, "NotFoundError"):
                 self._check_raw_value(event)
+        for event in exports:
+            self._check_export(event)
         for write in writes:
             if write.get("error") == "ConflictError":
                 states = self._list_states(write, write["group"])
@@ -176,6 +197,17 @@ class Checker:
         states = self._list_states(event, event["group"])
         is_current = any(state.describe_object(name, offset) == actual for state in states)
         self._check_rule("a raw value is current", is_current, event)
+
+    def _check_export(self, event: Json) -> None:
+        copies = event["result"]["groups"]
+        groups = {group for namespace, group in self.chains if namespace == event["namespace"]}
+        for group in groups | copies.keys():
+            copy = copies.get(group, State().describe_content())
+            states = self._list_states(event, group)
+            is_equal = any(state.describe_content() == copy for state in states)
+            self._check_rule(
+                "an imported group equals one version", is_equal, event | {"group": group}
+            )
 
     def _check_search(self, event: Json, states: dict[str, State]) -> None:
         hits = event["result"]["hits"]
