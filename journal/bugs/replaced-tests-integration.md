@@ -23,3 +23,6 @@ Two are plain tests again, with their seeds and limits: see [ERASE-36](erase-36-
 With seed 0 of `warm_files_fill_nodes_in_proportion_to_their_capacity`, two nodes of 32 MiB differ by 9 points, and the limit is 8. That is the open
 [PLACEMENT-12](../attempts/placement-12-unequal-nodes.md); five other seeds gave 0 to 7. The test applies that limit to seeds 1 and 2, and its other limits to all three.
 The expected failure `small_nodes_of_one_capacity_fill_equally` now uses nodes of 16 MiB, where five of its six seeds exceed the limit, so it does not depend on the timing of one.
+
+An independent review found that weaker than necessary: seed 0 had also lost the check of its three large nodes, and its small nodes had no limit of their own.
+It again requires 8 points of the large nodes, and now 10 of the small ones.

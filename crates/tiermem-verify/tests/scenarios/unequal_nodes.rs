@@ -13,8 +13,9 @@ use crate::placement::{build_put, create_options};
 /// With some seeds, the leaderships alone balance the nodes.
 #[test]
 fn warm_files_fill_nodes_in_proportion_to_their_capacity() -> Result<()> {
-    check_utilizations(0, 32, 400, 14)?;
-    (1..3).try_for_each(|seed| check_equal_nodes(&check_utilizations(seed, 32, 400, 14)?))
+    // PLACEMENT-12: with seed 0, the two small nodes have differed by 9 points.
+    check_equal_nodes(&check_utilizations(0, 32, 400, 14)?, 0.10)?;
+    (1..3).try_for_each(|seed| check_equal_nodes(&check_utilizations(seed, 32, 400, 14)?, 0.08))
 }
 
 /// Five of six seeds exceed the limit with 16 MiB. With 32 MiB, few do.
@@ -25,7 +26,7 @@ fn small_nodes_of_one_capacity_fill_equally() {
         match check_utilizations(seed, 16, 500, 100) {
             // With some seeds, such small tiers evict files.
             Err(error) if error.to_string().starts_with("cold_bytes=") => {}
-            result => check_equal_nodes(&result.unwrap()).unwrap(),
+            result => check_equal_nodes(&result.unwrap(), 0.08).unwrap(),
         }
     }
 }
@@ -38,9 +39,10 @@ fn utilizations_of_unequal_nodes_differ_by_at_most_ten_points() {
     check_utilizations(0, 16, 500, 10).unwrap();
 }
 
-fn check_equal_nodes(utilizations: &[f64]) -> Result<()> {
-    for equal_nodes in [&utilizations[..2], &utilizations[2..]] {
-        let is_even = equal_nodes.iter().all(|a| equal_nodes.iter().all(|b| a - b <= 0.08));
+fn check_equal_nodes(utilizations: &[f64], small_node_limit: f64) -> Result<()> {
+    let (small_nodes, large_nodes) = utilizations.split_at(2);
+    for (equal_nodes, limit) in [(small_nodes, small_node_limit), (large_nodes, 0.08)] {
+        let is_even = equal_nodes.iter().all(|a| equal_nodes.iter().all(|b| a - b <= limit));
         ensure!(is_even, "nodes of one capacity differ: utilizations={utilizations:.2?}");
     }
     Ok(())
