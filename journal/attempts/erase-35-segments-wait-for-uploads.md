@@ -1,6 +1,6 @@
 # ERASE-35: the erasure of segments waits for uploads
 
-One cause is fixed. The rolling upgrade with seed 1 now passes on idle cores. ERASE-35 stays open, because the history check still shows it on saturated ones.
+One cause is fixed. ERASE-35 stays open on saturated cores, and during [an upgrade from f5579644](#the-upgrade-from-f5579644).
 
 ## Evidence
 
@@ -73,3 +73,49 @@ while the releases were mixed, with waits of 48 s and 54 s. No wait after that e
 
 - A node that restarts repeats its pass, so frequent restarts still make it miss 90 s.
 - A node does not learn that the pass of another node waits for its compactions.
+
+## The upgrade from f5579644
+
+`check_upgrade.py --seed 92004` ran with its deadline of 90 s, on 18 cores that builds kept at a load average of up to 500. The faults differ between the runs, because they depend on timing.
+"New" is c8bf7d13, in two of the runs with more debug logging. Each row is one run.
+
+| Old build | New build | Result | Leaders of the late shards at the failure |
+|---|---|---|---|
+| f5579644 | f5579644 | Failed in the rollback | Old, five shards |
+| f5579644 | New | Failed after the first node was rolled back | One old and one new |
+| f5579644 | New | Failed after the first node was upgraded again | Old, two shards |
+| f5579644 | New | Failed after the rollback, when all five nodes ran f5579644 | Old, one shard |
+| New | New, so version 6 throughout | Passed; 37,067 calls, and no wait for health above 30 s | |
+
+**Cause.** The check appends to one group every 0.3 s, and its time scale of 200,000 uploads each record at once. That group thus nearly always has a running upload, and its shard also has
+groups with a TTL. A leader of f5579644 drops the request to rewrite a pack if the group is busy, and repeats it after 4, 8, 16, 32 and 64 s. In each failed run, the shard at the end of
+the range that had this group was late under an old leader; in the fourth, the logs name the group. Its count of packs stayed at 16 for two minutes.
+
+`tiers/released_leader_misses_erasure_deadline.py` isolates that without faults. With an old leader, the value is in the archive 100 s after its deletion. With five new nodes at version 5, it is gone.
+
+| Who leads | What the new build can influence |
+|---|---|
+| An old node leads the shard | Only the work that it asks of other shards and nodes. The rollback ends with five old nodes, so no change can make the check pass reliably. |
+| A new node leads the shard, and an old one a relative | The relative drops the requests for its busy groups. They are repeated every 4 s. Single packs took 13 to 19 s; this is the likely cause of the late new leader above. |
+| New nodes, version 5 | Each new leader repeats the pass, because its record needs version 6. `new_leader_resumes_the_pass_at_version_5` is the expected failure. |
+| New nodes, version 6 | Everything. The oldest deletion at the end of 157 passes had a median age of 55 s. Four passes were late, at 94 to 102 s, so ERASE-35 remains there too. |
+
+In the passing run, the steps of the shards had these shares of their time, including the faults:
+
+| Step | Share |
+|---|---|
+| The backups with rewritten packs expire | 30% |
+| Packs are rewritten, or a resumed pass checks them | 29% |
+| Packs are deleted | 16% |
+| The backups with deleted data expire | 11% |
+| Running migrations end | 10% |
+| Directories are read, and rows are collected | 4% |
+
+None of these options was built:
+
+| Option | Why not |
+|---|---|
+| A new follower runs the pass of an old leader, or repeats its requests | It is a second path to the confirmation of an erasure, which the simulation cannot test without the old code. It does nothing after a rollback. |
+| Upgraded nodes take or keep the leadership of late shards | The first upgraded node would lead most shards, for the sake of a deadline that is a thousandth of the default. |
+| Repeat a request every 1.4 s in place of every 4 s | A pack that cannot be rewritten would be due in each round, and keep the others waiting. The old relative is late itself in that case. |
+| Do not count a late erasure as unhealthy while the builds are mixed | It hides a missed deadline, and an old leader reports it anyway. |

@@ -57,4 +57,4 @@ The last run still reported a late pass of a node once, after its disk faults. `
 ## What is not bounded
 
 - A node that restarts repeats its pass, and a pass of a shard waits for the backups of each relative that has just split.
-- A promotion or a move preempts the rewrite of its group, however often that has happened.
+- A leader of f5579644 can stall on a busy group; see [the upgrade](../attempts/erase-35-segments-wait-for-uploads.md#the-upgrade-from-f5579644).

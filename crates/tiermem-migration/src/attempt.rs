@@ -20,6 +20,9 @@ use crate::upload::Uploader;
 pub(crate) struct Claims {
     /// The latest batch that claimed each group.
     groups: BTreeMap<GroupKey, (u64, Purpose)>,
+    /// The groups that a pack rewrite has found busy during an urgent erasure. No move and no promotion
+    /// starts on them, because a sequence of those would preempt each retry of the rewrite.
+    pub reserved_groups: BTreeSet<GroupKey>,
     pub epochs: BTreeSet<Epoch>,
     batch_count: u64,
 }
@@ -153,6 +156,8 @@ impl AttemptRunner {
         let is_blocked = |job: &mut Job| {
             let running = claims.groups.get(&job.group);
             running.is_some_and(|(_, purpose)| !job.purpose.preempts(*purpose))
+                || (matches!(job.purpose, Purpose::Move | Purpose::Promotion)
+                    && claims.reserved_groups.contains(&job.group))
                 || (are_uploads_paused && job.needs_upload() && job.purpose != Purpose::Move)
         };
         deferred.extend(jobs.extract_if(.., is_blocked).map(|job| job.group));

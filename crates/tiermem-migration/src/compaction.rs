@@ -52,9 +52,26 @@ impl Compactor {
         }
     }
 
-    pub(crate) async fn compact_queued_files(
+    pub(crate) async fn compact_queued_segments(&self) -> Result<TaskReport> {
+        self.compact_queued_files(&self.engine.compactions, &mut BTreeSet::new()).await
+    }
+
+    /// During an urgent erasure, it reserves the groups that were busy until the end of the next run.
+    pub(crate) async fn rewrite_queued_packs(&self) -> Result<TaskReport> {
+        let mut busy_groups = BTreeSet::new();
+        let result = self.compact_queued_files(&self.engine.pack_rewrites, &mut busy_groups).await;
+        if !self.engine.store.erasure.is_urgent() {
+            busy_groups.clear();
+        }
+        self.engine.claims.lock().reserved_groups = busy_groups;
+        result
+    }
+
+    /// Adds the groups that return to `queue` to `busy_groups`.
+    async fn compact_queued_files(
         &self,
         queue: &GroupQueue<BTreeSet<FileId>>,
+        busy_groups: &mut BTreeSet<GroupKey>,
     ) -> Result<TaskReport> {
         // The requests of one round share attempts.
         tokio::time::sleep(TICK).await;
@@ -70,6 +87,7 @@ impl Compactor {
             let can_upload = !self.engine.upload_backoff.is_active();
             for file in requests[&group].iter().filter(|file| can_upload || file.pack().is_none()) {
                 queue.update(group.clone(), |files| files.extend([file]));
+                busy_groups.insert(group.clone());
             }
         }
         Ok(TaskReport::DONE)

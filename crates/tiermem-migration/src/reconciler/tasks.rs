@@ -66,12 +66,8 @@ impl Components {
             }
             Task::Restoration => self.promoter.restore_groups().boxed(),
             Task::Eviction => self.evictor.reconcile_space().boxed(),
-            Task::SegmentCompaction => {
-                self.compactor.compact_queued_files(&self.engine.compactions).boxed()
-            }
-            Task::PackRewrite => {
-                self.compactor.compact_queued_files(&self.engine.pack_rewrites).boxed()
-            }
+            Task::SegmentCompaction => self.compactor.compact_queued_segments().boxed(),
+            Task::PackRewrite => self.compactor.rewrite_queued_packs().boxed(),
             Task::DramTargets => self.target_manager.reconcile_dram_targets().boxed(),
             Task::OverrideCopies => self.override_copier.refresh_override_copies().boxed(),
             Task::TtlStamps => self.ttl_manager.stamp_ttls().boxed(),

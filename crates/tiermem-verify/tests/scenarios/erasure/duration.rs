@@ -1,6 +1,7 @@
 //! The duration of an erasure depends neither on the history of the cluster nor on later activity.
 
 use futures::future::try_join_all;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::workload::Store;
 
 use super::*;
@@ -62,9 +63,9 @@ fn erasure_finds_a_replayed_pack_among_many_removed_ones() -> Result<()> {
 }
 
 /// The retention of backups, which is an eighth of the deadline, exceeds the term of each leader.
-#[test]
-fn new_leader_resumes_the_pass() -> Result<()> {
-    run_script_once(create_deadline_options(320), async |scenario| {
+fn check_deadline_under_leader_restarts(initial_version: ClusterVersion) -> Result<()> {
+    let options = ClusterOptions { initial_version, ..create_deadline_options(320) };
+    run_script_once(options, async |scenario| {
         write_warm_groups(scenario).await?;
         scenario.delete_group(0).await?;
         let start_time = Instant::now();
@@ -76,6 +77,69 @@ fn new_leader_resumes_the_pass() -> Result<()> {
         }
         let kinds = find_group(scenario, 0).await?;
         ensure!(kinds.is_empty(), "the group remains in {kinds:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn new_leader_resumes_the_pass() -> Result<()> {
+    check_deadline_under_leader_restarts(create_options().initial_version)
+}
+
+#[test]
+#[should_panic(expected = "erasure is behind its deadline")] // ERASE-35
+fn new_leader_resumes_the_pass_at_version_5() {
+    check_deadline_under_leader_restarts(ClusterVersion::V5).unwrap();
+}
+
+/// Deletes one of two objects that share a pack. `request_migration` then keeps their group busy, at
+/// intervals that are shorter than a request to the archive.
+fn check_deadline_of_busy_group(
+    request_migration: impl AsyncFn(&Scenario) -> Result<()>,
+) -> Result<()> {
+    const DELETED_VALUE: &[u8] = b"the value of the deleted object";
+    let mut options = create_deadline_options(180);
+    options.config.backup.retention = Duration::from_secs(5);
+    options.config.policy = Default::default();
+    options.config.policy.time_scale = 200_000.0;
+    run_script_once(options, async |scenario| {
+        let mut request = build_put("busy", "kept", 1000);
+        let data = Bytes::from_static(DELETED_VALUE);
+        request.puts.push(api::Put { name: "deleted".into(), data, ..Default::default() });
+        scenario.client.commit(request).await?;
+        sleep_seconds(10).await;
+        ensure!(find_bytes(scenario, DELETED_VALUE).await?.contains(&"archive"), "no upload");
+        scenario.cluster.archive.set_latency(300..400);
+        let (puts, deletes) = (Vec::new(), vec!["deleted".into()]);
+        let request = api::CommitRequest { puts, deletes, ..build_put("busy", "", 0) };
+        scenario.client.commit(request).await?;
+        let end_time = Instant::now() + Duration::from_secs(180);
+        while Instant::now() < end_time {
+            request_migration(scenario).await?;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let kinds = find_bytes(scenario, DELETED_VALUE).await?;
+        ensure!(kinds.is_empty(), "the deleted object remains in {kinds:?}");
+        check_deadline(scenario)
+    })
+}
+
+#[test]
+fn continuous_moves_do_not_starve_a_pack_rewrite() -> Result<()> {
+    check_deadline_of_busy_group(async |scenario| {
+        let api::CommitRequest { namespace, group, .. } = build_put("busy", "", 0);
+        let request = api::MoveRequest { namespace, group, tier: api::Tier::Nvme.into() };
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        service.move_group(DEFAULT_TENANT, &request).await?;
+        Ok(())
+    })
+}
+
+#[test]
+fn continuous_uploads_do_not_starve_a_pack_rewrite() -> Result<()> {
+    check_deadline_of_busy_group(async |scenario| {
+        let name = format!("object-{}", scenario.cluster.get_elapsed_time().as_millis());
+        scenario.client.commit(build_put("busy", &name, 100)).await?;
         Ok(())
     })
 }
