@@ -4,7 +4,7 @@ Model testers and the authors of the fixes reported these from reading the code,
 
 | Section | Lead |
 |---|---|
-| ERASE | A pass waits for the backups of every relative that has just split, and a node that restarts repeats its pass. Promotions and moves preempt the rewrite of a pack without a limit. See [the measurements](design/erasure-duration.md). |
+| ERASE | A pass waits for the backups of every relative that has just split, and a node that restarts repeats its pass. Before half of the deadline, moves can preempt the rewrite of a pack without a limit, also during `tiermem erase`. See [the measurements](design/erasure-duration.md). |
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions and the probe; see [ERASE-31](bugs/erase-31-new-process-hides-versions.md). |
