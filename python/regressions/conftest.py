@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -46,6 +47,15 @@ def pytest_generate_tests(metafunc):
 @pytest.fixture
 def checkout():
     return CHECKOUT
+
+
+@pytest.fixture
+def log_directory(request):
+    """Returns an empty directory that is named after the bug and the script."""
+    directory = CHECKOUT / "target/regression-logs" / request.node.callspec.id.replace("/", "-")
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir(parents=True)
+    return directory
 
 
 @pytest.fixture

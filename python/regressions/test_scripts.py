@@ -4,9 +4,11 @@ A script starts its own cluster from `TIERMEM_BINARY`, and exits with 1 if its b
 not, and with 2 if its set-up failed. With `--control`, it leaves the trigger out. Scripts use fixed
 ports, mount file systems and add firewall rules, so they must run in their own namespaces.
 The scripts of upgrades also need an earlier release; see `[releases]` in bugs.toml.
+Unless a script exits with 0, its output and its server logs stay in `target/regression-logs`.
 """
 
 import os
+import shutil
 import subprocess
 import sys
 
@@ -28,21 +30,32 @@ ENVIRONMENT = {
 }
 
 
-def test_script(script, is_fixed, is_deterministic, checkout, release_environment):
+def test_script(script, is_fixed, is_deterministic, checkout, release_environment, log_directory):
     if subprocess.run([*ISOLATION_COMMAND, "true"]).returncode != 0:
         pytest.skip("network, mount and PID namespaces need root and iproute2")
     timeout_command = ["timeout", "--signal=KILL", str(TIMEOUT_S)]
     # The scripts import `harness` from this directory.
     import_paths = filter(None, [os.environ.get("PYTHONPATH"), os.path.dirname(__file__)])
-    paths = {"PYTHONPATH": os.pathsep.join(import_paths), "TIERMEM_CHECKOUT": str(checkout)}
-    exit_code = subprocess.run(
-        [*timeout_command, *ISOLATION_COMMAND, sys.executable, script],
-        stdin=subprocess.DEVNULL,
-        cwd=checkout,
-        env={**os.environ, **ENVIRONMENT, **release_environment, **paths},
-    ).returncode
+    paths = {
+        "KEPT_LOG_DIRECTORY": str(log_directory),
+        "PYTHONPATH": os.pathsep.join(import_paths),
+        "TIERMEM_CHECKOUT": str(checkout),
+    }
+    output_path = log_directory / "output.log"
+    with output_path.open("wb") as output:
+        exit_code = subprocess.run(
+            [*timeout_command, *ISOLATION_COMMAND, sys.executable, script],
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            cwd=checkout,
+            env={**os.environ, **ENVIRONMENT, **release_environment, **paths},
+        ).returncode
+    print(output_path.read_text(errors="replace"))
+    if exit_code == 0:
+        shutil.rmtree(log_directory)
     if is_fixed:
-        assert exit_code == 0
+        assert exit_code == 0, f"the logs are in {log_directory}"
     elif exit_code == 1:
         pytest.xfail("listed in docs/reference/known-issues.md")
     elif is_deterministic:

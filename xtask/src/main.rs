@@ -25,12 +25,8 @@ enum Task {
     /// Run every Rust, Python and TypeScript test.
     Test,
     /// Run the scripts of all fixed bugs in parallel. It needs root; see
-    /// docs/reference/guarantees.md.
-    Regressions {
-        /// Passed to pytest.
-        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
-        pytest_arguments: Vec<String>,
-    },
+    /// docs/internals/testing.md.
+    Regressions(regressions::Options),
     /// Run only the Python tests.
     TestPython {
         /// Passed to pytest.
@@ -74,9 +70,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Check => run_quick_checks(),
         Task::Test => test_suites::run_all_suites(),
-        Task::Regressions { pytest_arguments } => {
-            regressions::run_regression_scripts(&pytest_arguments)
-        }
+        Task::Regressions(options) => regressions::run_regression_scripts(&options),
         Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
         Task::TestS3 { pytest_arguments } => test_s3(&pytest_arguments),
         Task::TestPackages => test_packages(),

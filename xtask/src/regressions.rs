@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -14,6 +15,16 @@ use crate::{
 /// A script runs one cluster, and mostly waits for it.
 const CORES_PER_SCRIPT: usize = 2;
 
+#[derive(clap::Args)]
+pub struct Options {
+    /// Test this `tiermem` binary, such as a release build, instead of the development build.
+    #[arg(long, value_name = "PATH", value_parser = |path: &str| fs::canonicalize(path))]
+    binary: Option<PathBuf>,
+    /// Passed to pytest.
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    pytest_arguments: Vec<String>,
+}
+
 /// The part of python/regressions/bugs.toml that this task reads.
 #[derive(Deserialize)]
 struct BugIndex {
@@ -21,20 +32,22 @@ struct BugIndex {
     releases: BTreeMap<String, Vec<String>>,
 }
 
-pub fn run_regression_scripts(pytest_arguments: &[String]) -> Result<()> {
+pub fn run_regression_scripts(options: &Options) -> Result<()> {
     let path = get_python_directory().join("regressions/bugs.toml");
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
     for commit in toml::from_str::<BugIndex>(&text)?.releases.keys() {
         build_release(commit).with_context(|| format!("cannot build the release {commit}"))?;
     }
     install_package(&DEVELOPMENT_EXTRAS, "dev")?;
+    let development_binary = build_binary()?;
     let job_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SCRIPT);
     run_command(
         create_python_command("pytest")
             .args(["regressions", "--fixed", "-rfs", "--maxschedchunk=1"])
             .arg(format!("--numprocesses={job_count}"))
-            .args(pytest_arguments)
-            .env("TIERMEM_BINARY", build_binary()?),
+            .args(&options.pytest_arguments)
+            .env("TIERMEM_BINARY", options.binary.as_ref().unwrap_or(&development_binary))
+            .env("TIERMEM_DEVELOPMENT_BINARY", &development_binary),
     )
 }
 

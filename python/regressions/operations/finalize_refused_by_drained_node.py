@@ -2,7 +2,8 @@
 
 Promise: U2. docs/operations: "refused while a node supports less or does not answer, unless that node is lost or drained".
 Trigger (plain use): node-6 is drained and left running, and the other five are upgraded.
-Expected: `finalize` activates the next version. TIERMEM_BINARY needs debug assertions, so that it can act as that version.
+Expected: `finalize` activates the next version.
+Only a build with debug assertions can act as that version: TIERMEM_DEVELOPMENT_BINARY, or else TIERMEM_BINARY.
 Control: the drained node is stopped.
 """
 
@@ -10,7 +11,7 @@ import json
 import os
 import signal
 
-from harness import Cluster, run_main, start_cluster
+from harness import BINARY, Cluster, run_main, select_binary, start_cluster
 
 
 def get_active_version(cluster: Cluster) -> int:
@@ -21,6 +22,7 @@ def get_active_version(cluster: Cluster) -> int:
 
 
 def reproduce_bug(is_control: bool) -> bool:
+    select_binary(os.environ.get("TIERMEM_DEVELOPMENT_BINARY", BINARY))
     with start_cluster(6) as cluster:
         cluster.run_checked_command("node", "drain", "node-6")
         expected_version = get_active_version(cluster) + 1

@@ -34,7 +34,9 @@ def main(is_control):
         for _ in range(3):
             node = cluster.join_node()
             node.destroy()
-            cluster.run_checked_command("node", "declare-lost", node.name)
+            # The serving node deletes the join marker after its reply, so it must not be `non_voter`.
+            endpoint = lost_nodes[0].endpoint
+            cluster.run_checked_command("node", "declare-lost", node.name, endpoints=endpoint)
         non_voter.stop()
         time.sleep(6)  # Covers the replacement of the claim.
         for node in lost_nodes:
