@@ -22,6 +22,7 @@ mod devices;
 mod dram_holds;
 mod elasticity;
 mod erasure;
+mod exports;
 mod fixture;
 mod full_tiers;
 mod inline_commits;

@@ -34,10 +34,15 @@ use crate::node::Node;
 const PAGE_BYTES: u64 = 8 << 20;
 const PAGE_ENTRY_COUNT: usize = 1000;
 /// With the most metadata keys for each object, a listing still fits into one step of a read.
-const LISTING_ENTRY_COUNT: u32 = 100;
+const MAX_LISTING_ENTRY_COUNT: usize = 100;
+/// The size of the metadata is unknown before the first listing.
+const FIRST_LISTING_ENTRY_COUNT: u32 = 16;
 const PAGE_RECORD_COUNT: u64 = 8000;
-/// A page is planned and encoded without yielding, and each metadata key takes allocations.
+/// A page is encoded without yielding, and each metadata key takes allocations.
 const PAGE_METADATA_KEY_COUNT: usize = 100_000;
+/// The metadata keys that are listed or planned without yielding. If all workers plan whole pages,
+/// the node answers no probe, and the client takes it for dead.
+const YIELD_METADATA_KEY_COUNT: usize = 4000;
 const WINDOW_BYTES: u64 = 4 << 20;
 const STEPS_IN_FLIGHT: usize = 4;
 /// Planning one entry takes about as long as sending this many bytes.
@@ -62,7 +67,7 @@ impl PageSource {
             Self::Snapshot(pager) => {
                 let entry_count = pager.record.object_count.min(PAGE_ENTRY_COUNT as u64);
                 let _permit = pager.reader.admit_step(entry_count * ENTRY_COST).await;
-                pager.plan_page().map(Some)
+                pager.plan_page().await.map(Some)
             }
             Self::Spool(spool) => spool.read_page().await,
         }
@@ -96,6 +101,8 @@ struct Pager {
     exported_record_count: u64,
     /// The cursor of the next listing; `None` after the last.
     cursor: Option<String>,
+    /// The limit of the next listing.
+    listing_entry_count: u32,
     is_finished: bool,
 }
 
@@ -137,6 +144,7 @@ pub(crate) async fn export_group(
         pending: VecDeque::new(),
         exported_record_count: 0,
         cursor: Some(String::new()),
+        listing_entry_count: FIRST_LISTING_ENTRY_COUNT,
         is_finished: false,
     };
     let is_large = pager.record.logical_bytes > WINDOW_BYTES
@@ -229,22 +237,25 @@ impl Pager {
         let Some(cursor) = self.cursor.take_if(|_| self.pending.is_empty()) else { return Ok(()) };
         let ranges = vec![api::RangeRead {
             cursor,
-            limit: LISTING_ENTRY_COUNT,
+            limit: self.listing_entry_count,
             metadata_only: true,
             ..Default::default()
         }];
         let mut plan = self.plan_read(api::ReadRequest { ranges, ..Default::default() })?;
         let api::RangeResult { objects, next_cursor } = plan.response.ranges.remove(0);
+        let max_key_count = objects.iter().map(|object| object.metadata.len()).fold(1, usize::max);
+        self.listing_entry_count =
+            (YIELD_METADATA_KEY_COUNT / max_key_count).clamp(1, MAX_LISTING_ENTRY_COUNT) as u32;
         self.pending = objects.into();
         self.cursor = Some(next_cursor).filter(|cursor| !cursor.is_empty());
         Ok(())
     }
 
     /// Returns the steps of the next page.
-    fn plan_page(&mut self) -> Result<Vec<Step>> {
+    async fn plan_page(&mut self) -> Result<Vec<Step>> {
         let (mut entries, mut slices) = (Vec::new(), Vec::new());
         let (mut free_bytes, mut free_record_count) = (PAGE_BYTES, PAGE_RECORD_COUNT);
-        let mut free_key_count = PAGE_METADATA_KEY_COUNT;
+        let (mut free_key_count, mut unyielded_key_count) = (PAGE_METADATA_KEY_COUNT, 0);
         self.list_objects()?;
         while let Some(object) = self.pending.front()
             && entries.len() < PAGE_ENTRY_COUNT
@@ -258,6 +269,7 @@ impl Pager {
             let is_oversized = entry.size > free_bytes;
             free_bytes = free_bytes.saturating_sub(entry.size);
             free_key_count -= entry.metadata.len();
+            unyielded_key_count += entry.metadata.len();
             free_record_count -= entry.record_sizes.len() as u64;
             self.exported_record_count += entry.record_sizes.len() as u64;
             entries.push(entry);
@@ -268,6 +280,10 @@ impl Pager {
             }
             self.exported_record_count = 0;
             self.pending.pop_front();
+            if unyielded_key_count >= YIELD_METADATA_KEY_COUNT {
+                unyielded_key_count = 0;
+                tokio::task::yield_now().await;
+            }
             self.list_objects()?;
             if is_oversized {
                 break;

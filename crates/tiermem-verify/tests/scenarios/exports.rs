@@ -1,0 +1,45 @@
+//! Exports of groups beside other work of their leader.
+
+use anyhow::{Result, ensure};
+use futures::{FutureExt, TryStreamExt};
+use tiermem_proto::api::export_part::Part;
+use tiermem_proto::{DEFAULT_TENANT, api};
+use tiermem_verify::simulation::ClusterOptions;
+
+use crate::fixture::run_script_once;
+use crate::placement::{NAMESPACE, build_put};
+
+const OBJECT_COUNT: usize = 100;
+const METADATA_KEY_COUNT: usize = 1000;
+const MIN_YIELD_COUNT: usize = 20;
+const MAX_YIELD_COUNT: usize = 10_000;
+
+/// EXPORT-20. The test counts how often it runs itself until the only page arrives.
+#[test]
+fn export_yields_while_it_plans_a_page_with_many_metadata_keys() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        for index in 0..OBJECT_COUNT {
+            let mut request = build_put("group", &index.to_string(), 0);
+            request.puts[0].metadata =
+                (0..METADATA_KEY_COUNT).map(|key| (key.to_string(), String::new())).collect();
+            service.commit(DEFAULT_TENANT, &request).await?;
+        }
+        let request =
+            api::ExportGroupRequest { namespace: NAMESPACE.into(), group: "group".into() };
+        let mut parts = service.export_group(DEFAULT_TENANT, &request).await?;
+        let mut yield_count = 0;
+        let page = loop {
+            if let Some(Some(Part::Page(page))) = parts.try_next().now_or_never().transpose()? {
+                break page;
+            }
+            yield_count += 1;
+            ensure!(yield_count < MAX_YIELD_COUNT, "no page arrives: yield_count={yield_count}");
+            tokio::task::yield_now().await;
+        };
+        let entry_count = page.entries.len();
+        ensure!(page.is_last && entry_count == OBJECT_COUNT, "entry_count={entry_count}");
+        ensure!(yield_count >= MIN_YIELD_COUNT, "yield_count={yield_count}");
+        Ok(())
+    })
+}
