@@ -40,7 +40,7 @@ Why the expired reads were still running was not traced.
 
 `storage/compaction_fills_disk_with_metadata` failed in 4 of 4 runs on f6f89e33 and f7b8069a, and in 1 of 4 on f5579644.
 
-The script was known to fail in [one of three runs](../attempts/space-18-compaction-beside-full-disk.md), probably through SPACE-18. The release was an optimized
+The script was known to fail in [one of three runs](space-18-compaction-beside-full-disk.md), probably through SPACE-18. The release was an optimized
 build and the others were not, so these runs neither show nor exclude a regression. A comparison needs the same profile for both.
 
 ## BACKUP-37

@@ -6,6 +6,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 |---|---|
 | Commits | The [tagged entry](../../docs/internals/formats.md#commit-entries); the peer call `WriteWithToken`, which forwards an entry and its token ID to another shard |
 | Attachments | [Attached payloads](../../docs/internals/formats.md#commit-entries), their rows without bytes in the table 70, and the records of their entries in segments; locations of lost copies, whose boot ID is all ones; the node row `'a'`; the peer calls `FindAttachedCopies` and `CollectLocations` |
+| Compaction | The peer call `GetDeviceSpace` |
 | Claims | The control command `RotateClaim`, and the `retired_claims` that it keeps in the cluster map; the peer call `CreateHold` |
 | TTL stamps | The shard command `StampTtls`, the table `UnstampedGroups`, `ttl_mark` of a group, `ttl_change_counter` of a namespace and `stamp_cursor` of the shard row. Commits and changes of a TTL set the marks. |
 | Search | The field 3 of a put in a tagged entry, and the shard command `StoreSearchPages`; the table `SearchPages`, `document` of a value, `search_field_size` of a payload and `search` of a group. The first payload of such a value begins with a `SearchFields` message. An index page starts with its own version; one of another version is ignored. |

@@ -37,4 +37,6 @@ The copies of segments that reads or uploads still hold take at most 1/32 of the
 If the reserve stays used up for 10 s, as after a decrease of `nvme.capacity`, they get a new one beyond the capacity until the regular one is free again.
 On the file system, commits leave a headroom of at least 32 MiB for the index and the log, and the space of the largest segment. If other files take that space,
 a compaction may use the headroom down to 16 MiB plus 2 KiB for each payload that it moves, provided that it can then finish.
+A compaction of small payloads also waits while the device of another member is inside its headroom, and has less free space than its own.
+A holder with at most 5% left for commits does not wait if its own device has its headroom, or the other has under 16 MiB ([SPACE-18](../bugs/space-18-compaction-beside-full-disk.md)).
 [Placement](../../docs/reference/placement.md) describes migrations and the life of packs.

@@ -8,13 +8,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_placement::compaction::{Candidate, HolderSpace, select_segments};
-use tiermem_proto::{FileId, GroupKey, SegmentId, ShardId};
+use tiermem_proto::{FileId, GroupKey, NodeId, SegmentId, ShardId};
 use tiermem_storage::DirectoryEntry;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::segment::{CompactionSize, SegmentSummary};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
+use crate::device_reports::DeviceReports;
 use crate::pins::HOLD_PERIOD;
 use crate::reclaim::{References, is_quiescent};
 use crate::store::PayloadStore;
@@ -66,6 +67,7 @@ pub(crate) struct Compactor {
     /// The compactions that began under a hold, until they have been abandoned or have freed their
     /// segment.
     held_copies: BTreeMap<SegmentId, HeldCopies>,
+    device_reports: DeviceReports,
 }
 
 /// The copies of a held segment, which a long read keeps from returning their space.
@@ -107,12 +109,26 @@ fn estimate_charge_bytes(candidate: &Candidate) -> u64 {
     2 * rewritten_bytes + candidate.live_payload_count * PAYLOAD_CHARGE_BYTES
 }
 
-/// Whether a responsive member of `shard` has reported that it has no space for commits.
-fn has_full_member(store: &PayloadStore, shard: ShardId) -> bool {
-    store.replicas.get_shard(shard).is_some_and(|shard| {
-        let members = Vec::from_iter(shard.get_membership().members.keys().copied());
-        store.measure_spaces(&members).values().any(|space| space.available_bytes == 0)
-    })
+/// Lists the other nodes whose index and log the compaction of `candidate` grows by a notable amount.
+fn list_affected_members(
+    store: &PayloadStore,
+    candidate: &Candidate,
+    references: &References,
+) -> BTreeSet<NodeId> {
+    if candidate.has_low_metadata_cost() {
+        return BTreeSet::new();
+    }
+    let shards = references[&candidate.id].keys().filter_map(|id| store.replicas.get_shard(*id));
+    let mut members = BTreeSet::new();
+    shards.for_each(|shard| members.extend(shard.get_membership().members.keys()));
+    members.remove(&store.member.id);
+    members
+}
+
+/// Whether a responsive one of `members` has reported that it has no space for commits.
+fn has_full_member(store: &PayloadStore, members: &BTreeSet<NodeId>) -> bool {
+    let spaces = store.measure_spaces(&Vec::from_iter(members.iter().copied()));
+    spaces.values().any(|space| space.available_bytes == 0)
 }
 
 impl Compactor {
@@ -164,11 +180,18 @@ impl Compactor {
         let free_count = MAX_RUNNING_COUNT.saturating_sub(self.request_times.len());
         let mut requests = Vec::new();
         // Each relocation grows the index and the log of all members, and may use up the headroom of a
-        // full one. A holder that is short of space must compact to accept commits.
-        let is_deferred = |candidate: &Candidate| {
-            !space.is_short()
-                && !candidate.has_low_metadata_cost()
-                && references[&candidate.id].keys().any(|shard| has_full_member(store, *shard))
+        // full one. A holder that is short of space must compact to accept commits, so it waits only for
+        // a full device.
+        let is_deferred = |compactor: &Self, candidate: &Candidate| {
+            let members = list_affected_members(store, candidate, references);
+            let own_device = store.segments.get_device_space();
+            let is_tier_full = space.compute_urgency() >= 1.0;
+            !space.is_short() && has_full_member(store, &members)
+                || compactor.device_reports.has_member_to_wait_for(
+                    &members,
+                    own_device,
+                    is_tier_full,
+                )
         };
         // An admitted compaction keeps others from starting, so its request is repeated first.
         let (mut selected, mut candidates): (Vec<_>, Vec<_>) =
@@ -180,8 +203,15 @@ impl Compactor {
             candidate.physical_bytes - candidate.garbage_bytes
                 <= store.segments.get_max_compaction_bytes(candidate.live_payload_count)
         };
-        let can_start = |candidate: &Candidate| can_finish(candidate) && !is_deferred(candidate);
-        candidates.retain(can_start);
+        let can_start = |compactor: &Self, candidate: &Candidate| {
+            can_finish(candidate) && !is_deferred(compactor, candidate)
+        };
+        let members = (candidates.iter())
+            .filter(|candidate| candidate.is_worth_compacting(space))
+            .flat_map(|candidate| list_affected_members(store, candidate, references))
+            .collect();
+        self.device_reports.refresh_reports(store, &members).await;
+        candidates.retain(|candidate| can_start(self, candidate));
         let has_copy_budget = |compactor: &Self, candidate: &Candidate| {
             is_quiescent(sealed[&candidate.id])
                 || compactor.can_copy_held_segment(candidate, references, space)
@@ -203,7 +233,9 @@ impl Compactor {
                 continue;
             };
             // The payload count is unknown until the directory has been read.
-            let is_eligible = can_start(&candidate) && has_copy_budget(self, &candidate);
+            let members = list_affected_members(store, &candidate, references);
+            self.device_reports.refresh_reports(store, &members).await;
+            let is_eligible = can_start(self, &candidate) && has_copy_budget(self, &candidate);
             if !is_eligible && !store.segments.is_compacting(id) {
                 continue;
             }

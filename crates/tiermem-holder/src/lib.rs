@@ -5,6 +5,7 @@ mod check;
 mod compaction;
 mod compression;
 mod copy_batch;
+mod device_reports;
 mod devices;
 mod dropped;
 mod erasure;
@@ -39,6 +40,7 @@ pub use unlocated::{AttachmentReservation, request_locations, run_locator};
 
 /// Serves the calls of other nodes to `store`, and starts the maintenance of its files.
 pub fn start_holder(store: &Arc<PayloadStore>) {
+    device_reports::register_calls(store);
     erasure::register_calls(store);
     fetch::register_calls(store);
     unlocated::register_calls(store);

@@ -41,7 +41,7 @@ use crate::disk::{Disk, FileName};
 use crate::scheduler::{CHUNK_BYTES, Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Payload, Result, StorageError, Tasks};
 use catalog::Catalog;
-pub use catalog::compactions::CompactionSize;
+pub use catalog::compactions::{CompactionSize, DeviceSpace};
 use files::{Reservation, SegmentFiles};
 use part::{Part, WRITER_COUNT};
 pub use pins::{PinCheckpoint, SegmentPin};

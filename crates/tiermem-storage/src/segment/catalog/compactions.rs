@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tiermem_proto::SegmentId;
 use tokio::time::Instant;
 
@@ -30,6 +31,27 @@ pub struct CompactionSize {
     pub rewritten_bytes: u64,
     /// The number of its payloads.
     pub payload_count: u64,
+}
+
+/// The device of a node. Its encoding is part of a peer call.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeviceSpace {
+    /// The free space at the latest measurement.
+    pub free_bytes: u64,
+    /// The free space that segments leave to the index and the Raft log.
+    pub headroom_bytes: u64,
+}
+
+impl DeviceSpace {
+    /// Whether less than the headroom is free.
+    pub fn is_inside_headroom(&self) -> bool {
+        self.free_bytes < self.headroom_bytes
+    }
+
+    /// Whether too little is free for any compaction.
+    pub fn is_exhausted(&self) -> bool {
+        self.free_bytes < MIN_HEADROOM_BYTES
+    }
 }
 
 pub(super) struct Compaction {
@@ -130,6 +152,13 @@ impl SegmentStore {
     /// free space of the device.
     pub fn get_max_compaction_bytes(&self, payload_count: u64) -> u64 {
         self.files.catalog.lock().get_max_compaction_bytes(payload_count)
+    }
+
+    /// The free space and the headroom of the device.
+    pub fn get_device_space(&self) -> DeviceSpace {
+        let catalog = self.files.catalog.lock();
+        let headroom_bytes = catalog.get_headroom_bytes();
+        DeviceSpace { free_bytes: catalog.device_free_bytes, headroom_bytes }
     }
 
     /// Lowers the space of each running compaction to what `get_remaining_bytes` knows of it.
