@@ -18,4 +18,9 @@ runs of the script, all 40 commits succeed. `log_continues_with_its_reserve_when
 another process keeps the released blocks. `inline_commit_is_refused_when_all_logs_lose_their_space_at_once` shows that. A refusal would need a quorum to record
 that it will never accept the entry, which is itself a write.
 
+**Scripts.** The script above covers the partial fix, so it had stopped showing the open case. It now runs with the fixed bugs, as SPACE-21.
+It also passed once without the reserve, because the log keeps two prepared files, and values of 100 kB go to segments.
+`suddenly_full_disks_without_reserve_give_unknown_outcome.py` starts the nodes on disks of 150 MiB, where the log allocates neither, and commits values of 20 kB.
+On c8bf7d13, 12, 7 and 0 of 40 commits had an unknown outcome in three runs, and none with `--control`. In the third run, all 40 were refused.
+
 **Rejected.** Allocating beyond the end of the active log file. The engine does not truncate a file that it has filled exactly, which would keep those blocks.

@@ -39,3 +39,12 @@ Accepted. The review read parts of the diffs of bd608422 and a1a54cc6, and the h
 - Random values and the search of decompressed frames are stricter.
 - Without AIO, the six scripts have their original fault and unchanged assertions. They no longer run the default write path on the frozen nodes.
 - The three scripts that upgrade from f5579644 are weaker, because their bugs cannot recur with that release.
+
+## Changes for `cargo xtask regressions`
+
+| Script | Reason | Change |
+|---|---|---|
+| QUORUM-54 | The node that serves `declare-lost` deletes the join marker after its reply. If that was the node which the script kills next, the marker stayed, and the set-up was refused. | A voter serves those calls. The assertions are unchanged. |
+| QUORUM-21 | Only a build with debug assertions can act as the next version. | It uses `TIERMEM_DEVELOPMENT_BINARY` if that is set. |
+| SPACE-7 | It showed only the part that is fixed. | It stays as SPACE-21, and a [new script](../attempts/space-7-sudden-full-disk.md) shows the open part. |
+| `full_tiers/full_peers.rs` | With more than 16 MiB, the full follower may compact its own segments. | The first check sums the segments of the other four nodes. The expected failure with one shard must now pass. |

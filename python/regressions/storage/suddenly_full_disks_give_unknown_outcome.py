@@ -3,7 +3,7 @@
 Promise: B5. A full tier refuses new writes with an explicit error.
 
 Trigger: the file systems of all nodes lose their free space at the same moment. Forty commits of 100 kB follow before
-the nodes have measured it, and exceed the preallocated end of the Raft log.
+the nodes have measured it. The Raft log has its reserve.
 
 Expected: each commit succeeds or fails with TIER_FULL.
 
