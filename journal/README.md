@@ -48,6 +48,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Long polls and the p99 of recalls](design/long-polls.md)
 - [The CPU cost of apply](design/apply-cost.md)
 - [The CPU time of a turn at the load of a wave](design/turn-cpu-time.md)
+- [The cost of a turn at saturation](design/saturation.md)
 - [Turn throughput](design/turn-throughput.md)
 - [The memory of a read](design/read-budget.md)
 - [Request IDs that are reused for other content](design/request-digests.md)

@@ -58,6 +58,7 @@ In these cases, a commit takes two rounds, and writes its *payloads first*:
 | The tier is nearly full, or the leader is draining or much fuller than its peers. | An appended entry can no longer be refused, and the leader always stores an attachment. |
 | The shard has 2 MiB of uncommitted attachments or 64 MiB unlocated, cannot commit locations, or is about to split. | The unlocated payloads must not grow further. |
 | A write of the leader has taken 0.5 s within the last 5 s. | Only this path can avoid the disk of the leader. |
+| The node leads over 1,600 commits/s, and its tasks run on the [pool](runtime.md). | The entry with the locations costs [a tenth of the peak rate](../design/saturation.md). |
 | The shard is below [cluster version](../../docs/internals/formats.md#cluster-version) 6. | Older builds know no attachments. |
 
 The leader and two other members then fsync the payloads, and a member that fails or is late is replaced by the next one.

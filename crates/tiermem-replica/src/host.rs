@@ -12,7 +12,9 @@ use tiermem_shard::Outcome;
 use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::SegmentStore;
 use tiermem_transport::{RaftBatch, Route};
+use tokio::time::Instant;
 
+use crate::commit_rate::CommitRate;
 use crate::inbox_budget::InboxBudget;
 use crate::input::{Inbox, Input, InputReceiver};
 use crate::shard::Shard;
@@ -61,6 +63,7 @@ pub struct ReplicaHost {
     /// shares its unchanged shards with the map of the node.
     pub(crate) control_map: Mutex<Option<(bytes::Bytes, tiermem_control::ClusterMap)>>,
     inbox_budget: InboxBudget,
+    commit_rate: Mutex<CommitRate>,
     /// Set once the index files have a pin checkpoint of this boot.
     pub(crate) first_pin_checkpoint: tokio::sync::OnceCell<()>,
 }
@@ -82,6 +85,7 @@ impl ReplicaHost {
             is_discarding: AtomicBool::new(false),
             control_map: Mutex::default(),
             inbox_budget: InboxBudget::default(),
+            commit_rate: Mutex::default(),
             first_pin_checkpoint: Default::default(),
         })
     }
@@ -117,6 +121,17 @@ impl ReplicaHost {
                 }
             }
         }
+    }
+
+    /// Counts a commit of a led shard for [`Self::is_cpu_bound`].
+    pub fn record_commit(&self) {
+        self.commit_rate.lock().record_commit(Instant::now());
+    }
+
+    /// Whether the node leads commits at a high rate, and needs several threads for its requests.
+    /// It then omits the optimizations of latency that cost CPU time.
+    pub fn is_cpu_bound(&self) -> bool {
+        self.member.tasks.is_pool_active() && self.commit_rate.lock().is_high(Instant::now())
     }
 
     /// The replica of `id`, if this node has one.

@@ -5,6 +5,7 @@
 //! together with the applied position, and the log is truncated only through a flushed position.
 
 mod attachments;
+mod commit_rate;
 mod control;
 mod discard_permit;
 mod event_loop;

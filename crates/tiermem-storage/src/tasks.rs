@@ -116,6 +116,11 @@ impl Tasks {
         self.runtimes.as_ref().map(|runtimes| &runtimes.apply)
     }
 
+    /// Whether the foreground tasks need more than one thread. It is false in the simulation.
+    pub fn is_pool_active(&self) -> bool {
+        self.runtimes.as_ref().is_some_and(|runtimes| runtimes.foreground.is_pool_active())
+    }
+
     /// Wraps `future` so that it is not polled again after the node stops.
     pub fn bind<F: Future>(&self, future: F) -> impl Future<Output = Option<F::Output>> + use<F> {
         let token = self.token.clone();

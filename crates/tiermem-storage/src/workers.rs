@@ -177,6 +177,11 @@ impl Workers {
         count.and_then(NonZero::new).unwrap_or(NonZero::<usize>::MIN)
     }
 
+    /// Whether the load exceeds one thread, so that the tasks run on the pool.
+    pub fn is_pool_active(&self) -> bool {
+        self.pool.as_ref().is_some_and(|pool| pool.load.needs_pool(pool.get_time_ns()))
+    }
+
     /// Runs `future` to completion.
     pub fn spawn(&self, future: impl Future<Output: Send> + Send + 'static) {
         match &self.pool {
@@ -248,11 +253,14 @@ mod tests {
         let workers = Workers::start(NonZero::new(2).unwrap()).unwrap();
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let is_on_pool = || std::thread::current().name() == Some("worker");
+        assert!(!workers.is_pool_active());
+        let task_workers = workers.clone();
         workers.spawn(async move {
             while !is_on_pool() {
                 std::thread::sleep(Duration::from_millis(20));
                 tokio::task::yield_now().await;
             }
+            assert!(task_workers.is_pool_active());
             while is_on_pool() {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }

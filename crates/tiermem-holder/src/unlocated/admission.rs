@@ -70,10 +70,13 @@ impl PayloadStore {
         header_bytes: u64,
     ) -> Result<Option<AttachmentReservation>> {
         let member = &self.member;
+        self.replicas.record_commit();
         if !(1..=member.config.nvme.max_inline_commit_size.as_u64()).contains(&payload_bytes)
             || header_bytes > MAX_HEADER_BYTES
             || shard.attachments.is_locating_stalled.load(Ordering::Relaxed)
             || shard.attachments.has_write_backlog.load(Ordering::Relaxed)
+            // The later entry with the locations makes each replica rewrite the rows of the payloads.
+            || self.replicas.is_cpu_bound()
             // A split waits until all payloads have their locations.
             || member.get_map().split_requests.contains_key(&shard.id)
         {

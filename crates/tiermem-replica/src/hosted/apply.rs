@@ -81,7 +81,7 @@ impl HostedReplica {
                 if !is_due && command_count < MAX_DEFERRED_COMMANDS {
                     return true;
                 }
-                if !self.should_offload_commands() {
+                if !self.should_offload_commands(host) {
                     return false;
                 }
                 self.offload_commands(host);
@@ -104,13 +104,15 @@ impl HostedReplica {
         true
     }
 
-    fn should_offload_commands(&self) -> bool {
+    fn should_offload_commands(&self, host: &ReplicaHost) -> bool {
         let size_bytes: usize = self.deferred_commands.iter().map(|c| c.data.len()).sum();
         // Each step of the merge of inherited rows changes the layers, which would discard the batch.
         self.has_data()
             && !self.row.layers.has_base()
             && size_bytes >= MIN_OFFLOADED_BYTES
             && self.deferred_commands.len() < MAX_OFFLOAD_BACKLOG
+            // The write of an offloaded batch misses the CPU cache for the rows that its job has read.
+            && !host.is_cpu_bound()
     }
 
     fn offload_commands(&mut self, host: &ReplicaHost) {
