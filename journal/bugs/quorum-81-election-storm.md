@@ -35,4 +35,4 @@ With that, at commit 15c30631, no turn failed either, within a timeout of 60 s, 
 The run was ended during the following restart of all nodes, so its longest turn is unknown.
 
 Between 2 and 11% of the nodes counted as slow, also before the loss, and caused 7,281 transfers. Most of those verdicts compared fsyncs on a tmpfs, which
-only measure the wait for a core. That stays open.
+only measure the wait for a core. [QUORUM-82](quorum-82-failover-without-cpu-time.md) reduces such verdicts.

@@ -79,7 +79,7 @@ On 2f3ca3e8, the last two tests pass, and so do 1,600 approximate searches that 
 2. **A false `LimitExceeded`, fixed.** That fix first counted the data of the candidates of all shards toward the limit of 64 MiB, so a search for three hits of 700 kB failed.
 3. **SEARCH-4, fixed after 15c30631.** Since ad4b44c3, a search with `exact=False` of sparse vectors returned too few hits, or none: 45 of 800, against none in ec69b736.
 4. Under overload, 8 of 1,483 large grpcio calls failed with `RESOURCE_EXHAUSTED`, "Too many streams", and without `tiermem-error-bin`. The suspension of connections was the cause, and has been removed (SERVER-17).
-5. With a debug build at a load average of about 150, 13 of 24 commits found no stable leader for 30 s while two of five nodes were down. Those commits never failed with a release build. A lack of CPU time is the likely cause.
+5. With a debug build at a load average of about 150, 13 of 24 commits found no stable leader for 30 s while two of five nodes were down. Those commits never failed with a release build. See [QUORUM-82](../bugs/quorum-82-failover-without-cpu-time.md), which also explains the shards without a leader.
 
 ## Not covered
 

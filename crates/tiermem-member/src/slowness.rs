@@ -113,6 +113,7 @@ impl Member {
             margin: self.config.cluster.slow_node_margin,
             load: leader_load,
             is_substitute,
+            lacks_cpu_time: self.activity.get_timeout_factor() > 1,
             is_peer_slow: &|peer| self.get_peer_health(peer).is_slow,
         });
         drop(detector);

@@ -243,13 +243,15 @@ async fn collect_cluster_status(
     let (local, map) = (&local, &map);
     let permits = &Semaphore::new(MAX_CONCURRENT_STATUS_CALLS);
     let node_count = map.nodes.len();
+    let timeout_factor =
+        service.get_node().map_or(1, |node| node.member.activity.get_timeout_factor());
     let nodes = map.nodes.iter().map(|(id, record)| async move {
         let _permit = permits.acquire().await;
         let reported = match record.state {
             _ if id.0 == local.node_id => Some(local.clone()),
             NodeState::Lost { .. } => None,
             state => {
-                let timeout = compute_status_timeout(state, node_count);
+                let timeout = compute_status_timeout(state, node_count, timeout_factor);
                 fetch_node_status(&record.info.endpoint, credentials, timeout).await
             }
         };
@@ -258,9 +260,13 @@ async fn collect_cluster_status(
     Ok(describe_cluster(map, join_all(nodes).await, &config))
 }
 
-fn compute_status_timeout(state: NodeState, node_count: usize) -> Duration {
-    let extra_count = if state == NodeState::Down { 0 } else { node_count as u32 };
-    (NODE_STATUS_TIMEOUT + EXTRA_STATUS_TIMEOUT_PER_NODE * extra_count).min(MAX_NODE_STATUS_TIMEOUT)
+/// `timeout_factor` is that of this node, whose own waits for a CPU count toward the timeout.
+fn compute_status_timeout(state: NodeState, node_count: usize, timeout_factor: u32) -> Duration {
+    if state == NodeState::Down {
+        return NODE_STATUS_TIMEOUT;
+    }
+    let timeout = NODE_STATUS_TIMEOUT + EXTRA_STATUS_TIMEOUT_PER_NODE * node_count as u32;
+    (timeout * timeout_factor).min(MAX_NODE_STATUS_TIMEOUT)
 }
 
 /// Makes one attempt on a new connection, so a stopped node costs no timeout.
@@ -271,4 +277,24 @@ async fn fetch_node_status(
 ) -> Option<NodeStatus> {
     let fetch = tiermem_client::probe_node_status(endpoint, credentials);
     tokio::time::timeout(timeout, fetch).await.ok().flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// QUORUM-82.
+    #[test]
+    fn status_timeout_follows_the_timeout_factor_unless_the_node_is_down() {
+        let cases = [
+            (NodeState::Up, 1, 1125),
+            (NodeState::Up, 3, 3375),
+            (NodeState::Up, 20, 5000),
+            (NodeState::Down, 20, 1000),
+        ];
+        for (state, timeout_factor, expected_ms) in cases {
+            let timeout = compute_status_timeout(state, 5, timeout_factor);
+            assert_eq!(timeout.as_millis(), expected_ms, "timeout_factor={timeout_factor}");
+        }
+    }
 }

@@ -12,6 +12,7 @@ const QUORUM_TIMEOUT_TICKS: u64 = 20;
 const WRITE_TICKS_PER_FACTOR: u64 = 2;
 /// Limits that growth, because one stalled write says little about the next one.
 const MAX_WRITE_FACTOR: u64 = 4;
+/// Limits the product of all factors of an election timeout.
 const MAX_TIMEOUT_FACTOR: u64 = 32;
 
 #[derive(Default)]
@@ -24,24 +25,30 @@ pub(super) struct Timeouts {
     pub quorum_tick: u64,
     /// See [`Replica::set_timeout_factor`].
     factor: u32,
+    /// The tick intervals that have passed since the last performed tick.
+    interval_count: u32,
     /// The ticks that `factor` has skipped since the last performed one.
     pub skipped_tick_count: u32,
 }
 
 impl Replica {
-    /// Makes an awake replica perform only one tick in `factor`, which extends its timeouts and the
-    /// intervals of its retries. A leader still sends heartbeats in the other ticks, because the
-    /// factors of its followers may be lower.
-    pub fn set_timeout_factor(&mut self, factor: u32) {
+    /// Makes an awake replica perform only one tick in `factor` tick intervals, which extends its
+    /// timeouts and the intervals of its retries. A leader still sends heartbeats in the other ticks,
+    /// because the factors of its followers may be lower.
+    ///
+    /// The driver calls it before each tick. `interval_count` intervals have passed since its previous
+    /// tick, which are several if it lags.
+    pub fn set_timeout_factor(&mut self, factor: u32, interval_count: u32) {
         self.timeouts.factor = factor;
+        self.timeouts.interval_count = self.timeouts.interval_count.saturating_add(interval_count);
     }
 
     /// Skips this tick if the timeout factor requires that, and returns whether it has.
     pub(super) fn skip_lagging_tick(&mut self) -> bool {
         self.timeouts.skipped_tick_count += 1;
-        let Timeouts { factor, skipped_tick_count, .. } = self.timeouts;
-        if skipped_tick_count >= factor || self.is_idle() || self.tick_count == 0 {
-            self.timeouts.skipped_tick_count = 0;
+        let Timeouts { factor, interval_count, skipped_tick_count, .. } = self.timeouts;
+        if interval_count >= factor || self.is_idle() || self.tick_count == 0 {
+            (self.timeouts.interval_count, self.timeouts.skipped_tick_count) = (0, 0);
             return false;
         }
         // These delays wait for no peer, and the group stays awake until they end.
@@ -66,18 +73,19 @@ impl Replica {
         if election_count == 0 || self.raw.raft.state == StateRole::PreCandidate {
             return true;
         }
-        if self.recovery_state() == RecoveryState::Recovering {
+        if self.recovery_state() == RecoveryState::Recovering || self.timeouts.factor > 1 {
             self.select_distinct_timeout();
         }
         let factor = (write_ticks / WRITE_TICKS_PER_FACTOR)
             .clamp(1, MAX_WRITE_FACTOR)
             .saturating_mul(2u64.saturating_pow(election_count - 1));
-        self.pending_updates.is_empty()
-            && self.tick_count.is_multiple_of(factor.min(MAX_TIMEOUT_FACTOR))
+        let max_factor = (MAX_TIMEOUT_FACTOR / u64::from(self.timeouts.factor.max(1))).max(1);
+        self.pending_updates.is_empty() && self.tick_count.is_multiple_of(factor.min(max_factor))
     }
 
     /// Gives each voter another election timeout. An election among recovering voters needs all votes, so
-    /// any second candidate makes it fail, and random timeouts collide in a third of the terms.
+    /// any second candidate makes it fail, and random timeouts collide in a third of the terms. With
+    /// a timeout factor, each such collision would cost seconds.
     fn select_distinct_timeout(&mut self) {
         let rank = self.applied.membership.voters.range(..self.options.node).count();
         let offset = (rank + self.term() as usize) % ELECTION_TICKS.len();

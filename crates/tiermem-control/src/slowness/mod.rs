@@ -119,6 +119,8 @@ pub struct WindowContext<'a> {
     pub load: f32,
     /// The node leads a shard in place of a slow or failed node.
     pub is_substitute: bool,
+    /// The ticks of the node run late, so each of its latencies includes waits for a CPU.
+    pub lacks_cpu_time: bool,
     /// Latencies to and from a slow peer say nothing about this node.
     pub is_peer_slow: &'a dyn Fn(NodeId) -> bool,
 }
@@ -210,7 +212,7 @@ impl SlownessDetector {
 
     fn compare_scores(&mut self, context: &WindowContext<'_>) {
         if self.slowness.is_some() {
-            if let Some(slowness) = self.find_excess(RECOVERY_RATIO, context.margin) {
+            if let Some(slowness) = self.find_excess(RECOVERY_RATIO, context) {
                 (self.slowness, self.exceeded_time) = (Some(slowness), context.now);
             } else if context.now >= self.exceeded_time + self.recovery_delay {
                 self.slowness = None;
@@ -218,10 +220,11 @@ impl SlownessDetector {
             return;
         }
         let may_lack_capacity = context.is_substitute
+            || context.lacks_cpu_time
             || context.load >= MIN_SATURATING_LOAD
             || self.peer_reports.values().any(|(_, report)| report.is_slow);
         let ratio = if may_lack_capacity { STRICT_SLOW_RATIO } else { SLOW_RATIO };
-        let excess = self.find_excess(ratio, context.margin);
+        let excess = self.find_excess(ratio, context);
         let is_exceeded = excess.is_some() && !self.is_overloaded(context);
         self.exceeded_window_count = if is_exceeded { self.exceeded_window_count + 1 } else { 0 };
         // While this node probes all peers in each tick, they get its round trips as samples too, so a
@@ -251,12 +254,18 @@ impl SlownessDetector {
             && (context.is_substitute || context.load >= MIN_SATURATING_LOAD)
     }
 
-    /// Finds the signal whose score exceeds `ratio` times its reference plus `margin` by the most.
+    /// Finds the signal whose score exceeds `ratio` times its reference plus the margin by the most.
     /// An indirect signal comes last, because it is usually the effect of a direct one.
-    fn find_excess(&self, ratio: u32, margin: Duration) -> Option<Slowness> {
+    fn find_excess(&self, ratio: u32, context: &WindowContext<'_>) -> Option<Slowness> {
+        // If the peers wait for CPUs too, their round trips show how long. Their scores of rarer
+        // operations may have no such wait.
+        let min_reference_latency = (self.compute_reference_latency(LatencySignal::RoundTrip))
+            .filter(|_| context.lacks_cpu_time)
+            .unwrap_or_default();
         let compare_score = |(&signal, &latency): (&LatencySignal, &Duration)| {
-            let reference_latency = self.compute_reference_latency(signal)?;
-            let limit = reference_latency.saturating_mul(ratio).saturating_add(margin);
+            let reference_latency =
+                self.compute_reference_latency(signal)?.max(min_reference_latency);
+            let limit = reference_latency.saturating_mul(ratio).saturating_add(context.margin);
             (latency > limit).then_some(Slowness { signal, latency, reference_latency })
         };
         let excesses = self.report.scores.iter().filter_map(compare_score);

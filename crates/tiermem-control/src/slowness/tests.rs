@@ -19,6 +19,7 @@ struct Condition {
     loss_period: Option<u64>,
     load: f32,
     is_substitute: bool,
+    lacks_cpu_time: bool,
 }
 
 const DELAY: Condition = Condition {
@@ -28,6 +29,7 @@ const DELAY: Condition = Condition {
     loss_period: None,
     load: 0.0,
     is_substitute: false,
+    lacks_cpu_time: false,
 };
 const SLOW_DISK: Condition = Condition { delay_ms: 0, sync_ms: 80, ..DELAY };
 const LOSS: Condition = Condition { delay_ms: 0, loss_period: Some(19), ..DELAY };
@@ -98,7 +100,8 @@ impl Model {
         self.now += SLOWNESS_WINDOW;
         let mut slow_nodes = BTreeSet::new();
         for (node, detector) in &mut self.detectors {
-            let Condition { sync_ms, load, is_substitute, .. } = get_condition(*node);
+            let Condition { sync_ms, load, is_substitute, lacks_cpu_time, .. } =
+                get_condition(*node);
             let latency = Duration::from_millis(1 + sync_ms);
             match get_condition(*node).is_sync_running {
                 true => detector.record_running_sync(latency),
@@ -109,7 +112,14 @@ impl Model {
                 detector.record_latency(LatencySignal::Append, Some(peer), latency);
             }
             let (now, is_peer_slow) = (self.now, &|_| false);
-            let context = WindowContext { now, margin: MARGIN, load, is_substitute, is_peer_slow };
+            let context = WindowContext {
+                now,
+                margin: MARGIN,
+                load,
+                is_substitute,
+                lacks_cpu_time,
+                is_peer_slow,
+            };
             slow_nodes.extend(detector.close_window(&context).map(|_| node.0));
         }
         if slow_nodes != self.slow_nodes {
@@ -152,6 +162,29 @@ fn only_relatively_slow_nodes_are_detected_within_four_seconds() {
         assert_eq!(model.change_times, [], "case: {case_name}");
         model.run_windows(28, &[]);
         assert_eq!(model.slow_nodes, [].into(), "case: {case_name}");
+    }
+}
+
+/// QUORUM-82. The fsyncs of node 2 wait for a CPU or for its disk, and those of its peers do not.
+#[test]
+fn waits_for_a_cpu_make_a_node_slow_only_if_its_peers_have_none() {
+    let starved = Condition { delay_ms: 15, lacks_cpu_time: true, ..DELAY };
+    let cases: [(_, _, _, &[u32]); 3] = [
+        ("all nodes lack CPU time", starved, Condition { sync_ms: 150, ..starved }, &[]),
+        ("a slow disk besides", starved, Condition { sync_ms: 400, ..starved }, &[2]),
+        (
+            "one node lacks CPU time",
+            Condition::default(),
+            Condition { delay_ms: 30, ..starved },
+            &[2],
+        ),
+    ];
+    for (case_name, peer_condition, condition, expected) in cases {
+        let mut model = Model::new(5);
+        let conditions =
+            [1, 2, 3, 4, 5].map(|node| (node, if node == 2 { condition } else { peer_condition }));
+        model.run_windows(20, &conditions);
+        assert_eq!(Vec::from_iter(model.slow_nodes), expected, "case: {case_name}");
     }
 }
 

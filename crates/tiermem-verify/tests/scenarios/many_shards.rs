@@ -165,14 +165,15 @@ fn sum_terms(scenario: &Scenario) -> u64 {
     services.flat_map(|service| observe_node(&service).replicas).map(|replica| replica.term).sum()
 }
 
-/// Lets each node run for 10 ms of each 130 ms, except for `stalled_index`, which does not run.
+/// Lets each node run for 10 ms after each `pause_ms`, except for `stalled_index`, which does not run.
 async fn run_with_cpu_shortage(
     scenario: &Scenario,
+    pause_ms: u64,
     period_count: u32,
     stalled_index: Option<usize>,
 ) {
     for _ in 0..period_count {
-        for (is_paused, duration_ms) in [(true, 120), (false, 10)] {
+        for (is_paused, duration_ms) in [(true, pause_ms), (false, 10)] {
             for (index, machine) in scenario.cluster.list_machines().iter().enumerate() {
                 machine.set_paused(is_paused || stalled_index == Some(index));
             }
@@ -188,16 +189,39 @@ fn nodes_that_lack_cpu_time_replace_only_failed_leaders() -> Result<()> {
     run_on_idle_shards(SHARD_COUNT, async |scenario| {
         let initial_sum = sum_terms(scenario);
         for index in 0..3 {
-            run_with_cpu_shortage(scenario, 10, None).await;
-            run_with_cpu_shortage(scenario, 10, Some(index)).await;
+            run_with_cpu_shortage(scenario, 120, 10, None).await;
+            run_with_cpu_shortage(scenario, 120, 10, Some(index)).await;
         }
         let sum = sum_terms(scenario);
         ensure!(sum == initial_sum, "the sum of the terms rose from {initial_sum} to {sum}");
         FIRST_ZONE.into_iter().for_each(|index| scenario.cluster.power_off(index));
-        run_with_cpu_shortage(scenario, 100, None).await;
+        run_with_cpu_shortage(scenario, 120, 100, None).await;
         let count = count_stopped_groups(scenario);
         ensure!(count <= SHARD_COUNT as usize / 6, "{count} groups have no leader");
         wait_until("all groups have a leader", 10, async || count_stopped_groups(scenario) == 0)
             .await
+    })
+}
+
+/// QUORUM-82. Each node misses eleven of twelve ticks, and has the highest timeout factor.
+#[test]
+fn failover_time_of_nodes_that_lack_cpu_time_is_bounded() -> Result<()> {
+    const PAUSE_MS: u64 = 590;
+    const TIMEOUT: Duration = Duration::from_secs(40);
+    run_on_idle_shards(SHARD_COUNT, async |scenario| {
+        let initial_sum = sum_terms(scenario);
+        run_with_cpu_shortage(scenario, PAUSE_MS, 20, None).await;
+        let sum = sum_terms(scenario);
+        ensure!(sum == initial_sum, "the sum of the terms rose from {initial_sum} to {sum}");
+        FIRST_ZONE.into_iter().for_each(|index| scenario.cluster.power_off(index));
+        let start_time = tokio::time::Instant::now();
+        while let count @ 1.. = count_stopped_groups(scenario) {
+            ensure!(
+                start_time.elapsed() < TIMEOUT,
+                "{count} groups have no leader after {TIMEOUT:?}"
+            );
+            run_with_cpu_shortage(scenario, PAUSE_MS, 1, None).await;
+        }
+        Ok(())
     })
 }
