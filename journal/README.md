@@ -19,17 +19,23 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The clients](mechanisms/clients.md)
 - [The cluster time](mechanisms/clocks.md)
 - [The content of each cluster version](mechanisms/cluster-versions.md)
+- [Moves and copies](mechanisms/copies.md)
+- [Connection limits](mechanisms/deploy.md)
 - [Erasure](mechanisms/erasure.md)
+- [Export and import](mechanisms/export.md)
 - [The LangGraph checkpointer](mechanisms/langgraph-checkpointer.md)
 - [The LangGraph migration](mechanisms/langgraph-migration.md)
 - [The OpenAI Agents session](mechanisms/openai-agents.md)
 - [Admission](mechanisms/overload.md)
 - [Placement and migration](mechanisms/placement.md)
 - [Commits and reads](mechanisms/replication.md)
+- [Growth and balancing](mechanisms/resize.md)
 - [The restart rule](mechanisms/restart-rule.md)
+- [The recovery commands](mechanisms/runbooks.md)
 - [Threads, background work and membership](mechanisms/runtime.md)
 - [The I/O scheduler](mechanisms/scheduler.md)
 - [Search](mechanisms/search.md)
+- [Tokens and quotas](mechanisms/security.md)
 - [Segments](mechanisms/segments.md)
 - [Slow nodes](mechanisms/slow-nodes.md)
 - [Splits](mechanisms/splits.md)
