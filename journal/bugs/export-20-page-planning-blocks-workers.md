@@ -17,4 +17,5 @@ and another request waited for several pages. A client replaces a connection tha
 
 **Failed experiment.** With 140 busy loops on 14 cores, two exports of the old build took 33 and 37 s, but succeeded. So the CPU shortage alone does not always exhaust the attempts.
 
-**Test.** `export_yields_while_it_plans_a_page_with_many_metadata_keys`. The script of EXPORT-14 passed once with the fix, at a load average of about 100.
+**Test.** `export_yields_while_it_plans_a_page_with_many_metadata_keys` counted 2 yields without the fix, and needs 20. The script of EXPORT-14 passed 2 of 2 runs with the fix, at load averages of 70 to 110.
+It was not run again at 190.

@@ -48,3 +48,5 @@ Accepted. The review read parts of the diffs of bd608422 and a1a54cc6, and the h
 | QUORUM-21 | Only a build with debug assertions can act as the next version. | It uses `TIERMEM_DEVELOPMENT_BINARY` if that is set. |
 | SPACE-7 | It showed only the part that is fixed. | It stays as SPACE-21, and a [new script](../attempts/space-7-sudden-full-disk.md) shows the open part. |
 | `full_tiers/full_peers.rs` | With more than 16 MiB, the full follower may compact its own segments. | The first check sums the segments of the other four nodes. The expected failure with one shard must now pass. |
+
+An independent review accepted the first three. It found that the two old cases of `full_peers.rs` no longer checked the full follower itself, so that check was restored for them.

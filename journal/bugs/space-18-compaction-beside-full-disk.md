@@ -20,9 +20,11 @@ In a traced run, four holders with 126 to 191 MiB compacted, while the fifth, wi
 Before such a compaction, a holder asks the other members for the free space of their devices, with the peer call `GetDeviceSpace`. It waits while one of them is inside its headroom
 and has less than itself. So the fullest node compacts first, and two nodes never wait for each other. The call needs cluster version 6; before that, only the first fix applies.
 
-The unchanged script of SPACE-16 passed 4 of 4 runs, and 2 of 2 with added tracing. The fullest disk ended with 37 to 98 MiB. The script of SPACE-18 passed once.
+The unchanged script of SPACE-16 passed 5 of 5 runs, and 2 of 2 with added tracing. In the six of them whose output was kept, the fullest disk ended with 37 to 98 MiB.
+The script of SPACE-18 passed twice, and those of SPACE-9 and SPACE-12 once.
 
 **Tests.** `compaction_of_small_payloads_waits_for_a_full_member_that_leads_no_shard` was an expected failure before. `compaction_of_small_payloads_waits_for_the_fullest_of_several_full_disks` covers the second case.
+Both were seen to fail at cluster version 5, which disables the call.
 
 **Cost.** If all disks are inside their headroom and the fullest cannot compact, the garbage of tiny values stays on all nodes until that disk gets space. Before, the others recovered at its expense.
 

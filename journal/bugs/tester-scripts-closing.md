@@ -38,3 +38,11 @@ Whether that bug is gone, or the script no longer fills the reserve of the log, 
 - With the nodes of f5579644, the converted scripts of BACKUP-36, COPY-8, TIME-24, TIME-25 and QUORUM-68 showed their bugs.
   That of TIME-26 passed, and the set-up of TIME-27 failed. All seven used the current Python package, which has a part of the fixes of the clock.
 - A marker in a compressible value was in 4 files according to `find_files`, and in none of them as plain bytes. After `erase`, it was in no file.
+
+## Follow-up
+
+SPACE-16 failed through [SPACE-18](space-18-compaction-beside-full-disk.md), and EXPORT-14 through [EXPORT-20](export-20-page-planning-blocks-workers.md). [SPACE-7](../attempts/space-7-sudden-full-disk.md) is still open.
+
+`cargo xtask regressions --binary PATH` passed 7 selected scripts with the release build of c8bf7d13, among them CLIENT-2, CLIENT-12 and QUORUM-21.
+With both fixes, it passed 39 more, ten at a time. Thirty of those were a random sample, and took a mean of 37 s (standard error 6 s) at a load average of about 75.
+The 461 scripts therefore take about 290 minutes in sequence.

@@ -56,6 +56,12 @@ fn check_deferred_compaction(
             other_bytes >= initial_other_bytes,
             "a holder has compacted: initial_other_bytes={initial_other_bytes}, other_bytes={other_bytes}"
         );
+        // Only a follower with more than 16 MiB may compact its own segments.
+        let used_bytes = sum_used_bytes(scenario);
+        ensure!(
+            follower_disk_mib > 16 || used_bytes >= initial_bytes,
+            "the follower has compacted: initial_bytes={initial_bytes}, used_bytes={used_bytes}"
+        );
         storage.set_disk_capacity_bytes(AMPLE_DISK_MIB << 20);
         let is_compacted = async || sum_used_bytes(scenario) < initial_bytes / 2;
         wait_until("the holders have compacted", 120, is_compacted).await?;
