@@ -87,6 +87,9 @@ while the releases were mixed, with waits of 48 s and 54 s. No wait after that e
 | f5579644 | New | Failed after the rollback, when all five nodes ran f5579644 | Old, one shard |
 | New | New, so version 6 throughout | Passed; 37,067 calls, and no wait for health above 30 s | |
 
+With the fix of [ERASE-37](../bugs/erase-37-moves-starve-a-pack-rewrite.md), 0f2a7086 ran once from f5579644 and once as both builds, at a load average of about 50 to 250. Both passed, with waits
+of up to 29 s and 15 s. That fix does not change an old leader, so the lower load or chance is the likely reason, and the failures above stand.
+
 **Cause.** The check appends to one group every 0.3 s, and its time scale of 200,000 uploads each record at once. That group thus nearly always has a running upload, and its shard also has
 groups with a TTL. A leader of f5579644 drops the request to rewrite a pack if the group is busy, and repeats it after 4, 8, 16, 32 and 64 s. In each failed run, the shard at the end of
 the range that had this group was late under an old leader; in the fourth, the logs name the group. Its count of packs stayed at 16 for two minutes.
