@@ -113,11 +113,12 @@ I had expected 9,000 queries/s. The servers leave 30% of their cores idle with 3
 
 **With all other changes, 15c30631 is slower than ec69b736**: 2,474, 3,904 and 4,394 approximate queries/s against 5,803, 4,638 and 5,037, in three pairs in which it always ran first.
 Filters are slower too. The removal of the bulk threads is the suspect, but no run has isolated it.
+[On an idle machine](saturation.md#search-no-lower-rates), the difference did not recur.
 
 A first search reads about 36 MB of pages, and a profile shows it waiting for the disk for most of its time. It is unchanged. Its p99 was 38 to 71 ms over all builds.
 
 ## Remaining work
 
-- Find the cause of the lower rates of 15c30631 on an idle machine, and then of the idle cores.
+- Find the cause of the idle cores.
 - Scan the pages of a first search while the others load, which would save about 3 ms.
 - The schedule of page writes is only in memory. After a change of the leader, the next commit or search of a group schedules it again.
