@@ -9,6 +9,7 @@ It needs root, FUSE, iptables, `cc`, Node.js, and the built packages:
 Scenarios:
   outages            Commits, reads and searches under 16 faults
   applications       The same with streams, exports, imports, the framework adapters and MCP
+  bursts             The same as outages, beside bursts of thousands of commits a second
   restores           Three restores, during each of which two nodes lose power
   upgrade            An upgrade from --old-binary, a rollback and a finalization, with power losses
   discarded-flushes  The disks lose synced writes, so the check must fail.

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import bursts
 import clients
 import load
 from exports import run_exports
@@ -191,6 +192,13 @@ def run_applications(recorder: Recorder) -> None:
         recorder.run_faults(recorder.injector.draw_faults())
 
 
+def run_bursts(recorder: Recorder) -> None:
+    indexes = range(bursts.PROCESS_COUNT)
+    workloads = [functools.partial(bursts.run_bursts, index=index) for index in indexes]
+    with recorder.run_clients(*workloads):
+        recorder.run_faults(recorder.injector.draw_faults())
+
+
 def run_restores(recorder: Recorder) -> None:
     """Restore two backups of an idle cluster, which lose nothing, and then one from under load."""
     faults, options = recorder.injector.draw_faults(), recorder.options
@@ -242,6 +250,7 @@ def run_upgrade(recorder: Recorder) -> None:
 SCENARIOS: dict[str, Callable[[Recorder], None]] = {
     "outages": run_outages,
     "applications": run_applications,
+    "bursts": run_bursts,
     "restores": run_restores,
     "upgrade": run_upgrade,
     "discarded-flushes": run_discarded_flushes,

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from bursts import count_bursts
 from clients import Address
 from item_lists import check_item_lists
 from items import Json, create_search_fields, hash_data, hash_search_fields
@@ -84,6 +85,8 @@ class Checker:
         events = sorted(events, key=lambda event: event["start"])
         for rule, is_satisfied, event in check_item_lists(events):
             self._check_rule(rule, is_satisfied, event)
+        if bursts := [event for event in events if event["operation"] == "burst"]:
+            self._check_bursts(bursts)
         exports = [event for event in events if event["operation"] == "export"]
         events = [event for event in events if event["operation"] in GROUP_OPERATIONS]
         writes = self._merge_attempts([event for event in events if "request_id" in event])
@@ -197,6 +200,16 @@ class Checker:
         states = self._list_states(event, event["group"])
         is_current = any(state.describe_object(name, offset) == actual for state in states)
         self._check_rule("a raw value is current", is_current, event)
+
+    def _check_bursts(self, events: list[Json]) -> None:
+        for event in events:
+            violations = event["result"]["violations"]
+            self._check_rule("each call of a burst is right", not violations, {"calls": violations})
+        commit_count, burst_count = count_bursts(events)
+        self.counts.update(
+            {"commits in bursts": commit_count, "changes to a high rate": burst_count}
+        )
+        self._check_rule("ten bursts reach a high rate", burst_count >= 10, {"count": burst_count})
 
     def _check_export(self, event: Json) -> None:
         copies = event["result"]["groups"]
