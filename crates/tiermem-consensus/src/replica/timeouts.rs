@@ -12,7 +12,6 @@ const QUORUM_TIMEOUT_TICKS: u64 = 20;
 const WRITE_TICKS_PER_FACTOR: u64 = 2;
 /// Limits that growth, because one stalled write says little about the next one.
 const MAX_WRITE_FACTOR: u64 = 4;
-/// Limits the product of all factors of an election timeout.
 const MAX_TIMEOUT_FACTOR: u64 = 32;
 
 #[derive(Default)]
@@ -79,8 +78,8 @@ impl Replica {
         let factor = (write_ticks / WRITE_TICKS_PER_FACTOR)
             .clamp(1, MAX_WRITE_FACTOR)
             .saturating_mul(2u64.saturating_pow(election_count - 1));
-        let max_factor = (MAX_TIMEOUT_FACTOR / u64::from(self.timeouts.factor.max(1))).max(1);
-        self.pending_updates.is_empty() && self.tick_count.is_multiple_of(factor.min(max_factor))
+        self.pending_updates.is_empty()
+            && self.tick_count.is_multiple_of(factor.min(MAX_TIMEOUT_FACTOR))
     }
 
     /// Gives each voter another election timeout. An election among recovering voters needs all votes, so
