@@ -12,10 +12,9 @@ Reads use no lease: a heartbeat round that starts after a read confirms it, so n
 ## The timeouts
 
 The fix of [QUORUM-81](quorum-81-election-storm.md) performed one of `factor` ticks. But a lagging loop also misses ticks, so both effects multiplied.
-The backoff of repeated elections, up to 32, multiplied the result again.
 
 **Rule.** The factor counts elapsed tick intervals, whether the loop ran them or not. A Raft tick therefore takes at most 1 s, rounded up to a round of the loop.
-The product of the factor and the backoff is at most 32. The test is `failover_time_of_nodes_that_lack_cpu_time_is_bounded`.
+The test is `failover_time_of_nodes_that_lack_cpu_time_is_bounded`.
 
 | Time until all shards serve | Before | After | After, with a highest factor of 10 |
 |---|---|---|---|
@@ -27,11 +26,15 @@ The product of the factor and the backoff is at most 32. The test is `failover_t
 | `control-plane --nodes 60 --shards 2000 --server-cpus 3`, until healthy: return of the zone | 24 s | 24 s | Not reported |
 | The same: restart of all nodes | 89 s | 82 s | Unfinished when the run was ended after 240 s |
 
-The last row rules out the lower factor, so it stays 20. The limit of the backoff was not measured separately.
+The highest factor stays 20. Both "After" columns also limited the product of the factor and the election backoff to 32; see below.
 
 With these rules, one of eight further seeds still missed the 40 s of the test: one group took 46 s, in steps of one election timeout, as repeated split votes do.
 After a failed election, voters with a factor above 1 therefore take distinct timeouts, as recovering ones already did. All of 16 seeds then passed. The table precedes that change.
-A failover remains randomized, so it has no strict limit.
+Three runs of the processes then took 8, 13 and 14 s, at a lower load: a commit took 0.6 s. A failover remains randomized, so it has no strict limit.
+
+**The limit of the backoff was withdrawn.** With it, two of four runs of `control-plane` did not finish their restart of all nodes before they were ended, after 240 and 270 s in total.
+All four runs without this fix finished it, in 65 to 112 s. The suspected cause is that an election of recovering voters needs all votes, and then takes longer than the limited timeout.
+That is not traced, and no figure here was measured with the restored backoff. The shorter timeouts are the other possible cause.
 
 ## False slow nodes
 
