@@ -10,6 +10,7 @@ requirements, and a *model tester* is a language model that tested code which it
 | [mechanisms/](mechanisms) | The current internal rules and thresholds that the manual leaves out, listed below |
 | [bugs/](bugs) | One file for each fixed bug, named after its ID. `tester-*`, `leads-*` and `replaced-tests-*` are the reports of model testers. |
 | [attempts/](attempts) | Fixes that failed or were rejected, named after the ID of their bug |
+| [release-notes.md](release-notes.md) | The detailed changes of each release, which the changelog summarizes |
 | [open-leads.md](open-leads.md) | Suspected bugs that nobody has reproduced |
 
 ## Mechanisms
