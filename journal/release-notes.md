@@ -82,7 +82,7 @@ That activates cluster version 6. Until then, you can roll back. Then upgrade th
 - The repair after the loss of a zone filled the other nodes, refused commits, and left a majority of each shard in one zone while `status` was healthy (ZONE-1, ZONE-2).
   Repairs now have [limits](../docs/operations/repairs.md#limits-of-a-repair), a [failed zone is awaited](../docs/operations/repairs.md#zone-outages), and `status` says which failures the cluster survives.
 - Saturated CPUs, as after the loss of a zone with many shards, no longer cause constant elections (QUORUM-81). A node that lacks CPU time extends its Raft timeouts.
-- A failover on saturated CPUs no longer grows with the square of their delay. Waits for a CPU that all nodes have mark fewer nodes as slow or unreachable (QUORUM-82).
+- Waits for a CPU that all nodes have mark fewer nodes as slow or unreachable (QUORUM-82).
 - A shard could stay without a leader after `shard repair` (QUORUM-78).
 - Probes of clients, `status` and the outage of a node no longer wake all idle shards, and a change of the cluster map costs nodes and clients only its delta.
   An idle shard fails over after four seconds without any request, and shards resume sooner after a start of all nodes. `tiermem-bench control-plane` measures these.

@@ -9,7 +9,12 @@ Reads use no lease: a heartbeat round that starts after a read confirms it, so n
 | `history2`: one shard without a leader | A node falsely counted as slow 3 s earlier, and transferred that shard. | One election |
 | `restore`: five shards without a leader | Their leader, node-4, missed the status timeout of 1.125 s. It led them in the previous status, and served requests meanwhile. | No |
 
-## The timeouts
+## The timeouts: withdrawn, and open as QUORUM-83
+
+**The change of this section is not in the product.** It is 647b8c78 and 901a6887 in the history. With the restored backoff, one of three further runs of `control-plane` still had not
+finished its restart of all nodes after 330 s in total; the others took 71 and 104 s for it. That makes three of seven runs with shorter timeouts, against none of four without.
+The difference is not significant, and the stall was not traced. But a restart that may never end is worse than a failover of 30 s instead of 20 s, so the previous timeouts stay.
+Their test is an expected failure.
 
 The fix of [QUORUM-81](quorum-81-election-storm.md) performed one of `factor` ticks. But a lagging loop also misses ticks, so both effects multiplied.
 

@@ -51,7 +51,7 @@ So a failover takes as long as in a busy shard, counted from the first probe, an
 are idle, those of the control group included, its timers fire together once a second.
 
 A node that lacks CPU time runs its ticks late. From a repeated lag of 30 ms on, it multiplies its Raft timeouts by the lag over 15 ms, at most by 20,
-and keeps the rate of its heartbeats. Ticks that it misses count toward that factor. An overload therefore delays the first election to 7 to 13 s at most, unless a round of the event loop exceeds 1 s, and does not depose running leaders.
+and keeps the rate of its heartbeats. An overload therefore delays a failover (QUORUM-83), but does not depose running leaders.
 
 Each shard leader moves its own members toward the map. It adds a learner, waits until the learner
 is active and caught up, and swaps it for a voter by joint consensus. A removed replica leaves a

@@ -24,30 +24,24 @@ pub(super) struct Timeouts {
     pub quorum_tick: u64,
     /// See [`Replica::set_timeout_factor`].
     factor: u32,
-    /// The tick intervals that have passed since the last performed tick.
-    interval_count: u32,
     /// The ticks that `factor` has skipped since the last performed one.
     pub skipped_tick_count: u32,
 }
 
 impl Replica {
-    /// Makes an awake replica perform only one tick in `factor` tick intervals, which extends its
-    /// timeouts and the intervals of its retries. A leader still sends heartbeats in the other ticks,
-    /// because the factors of its followers may be lower.
-    ///
-    /// The driver calls it before each tick. `interval_count` intervals have passed since its previous
-    /// tick, which are several if it lags.
-    pub fn set_timeout_factor(&mut self, factor: u32, interval_count: u32) {
+    /// Makes an awake replica perform only one tick in `factor`, which extends its timeouts and the
+    /// intervals of its retries. A leader still sends heartbeats in the other ticks, because the
+    /// factors of its followers may be lower.
+    pub fn set_timeout_factor(&mut self, factor: u32) {
         self.timeouts.factor = factor;
-        self.timeouts.interval_count = self.timeouts.interval_count.saturating_add(interval_count);
     }
 
     /// Skips this tick if the timeout factor requires that, and returns whether it has.
     pub(super) fn skip_lagging_tick(&mut self) -> bool {
         self.timeouts.skipped_tick_count += 1;
-        let Timeouts { factor, interval_count, skipped_tick_count, .. } = self.timeouts;
-        if interval_count >= factor || self.is_idle() || self.tick_count == 0 {
-            (self.timeouts.interval_count, self.timeouts.skipped_tick_count) = (0, 0);
+        let Timeouts { factor, skipped_tick_count, .. } = self.timeouts;
+        if skipped_tick_count >= factor || self.is_idle() || self.tick_count == 0 {
+            self.timeouts.skipped_tick_count = 0;
             return false;
         }
         // These delays wait for no peer, and the group stays awake until they end.
@@ -72,7 +66,7 @@ impl Replica {
         if election_count == 0 || self.raw.raft.state == StateRole::PreCandidate {
             return true;
         }
-        if self.recovery_state() == RecoveryState::Recovering || self.timeouts.factor > 1 {
+        if self.recovery_state() == RecoveryState::Recovering {
             self.select_distinct_timeout();
         }
         let factor = (write_ticks / WRITE_TICKS_PER_FACTOR)
@@ -83,8 +77,7 @@ impl Replica {
     }
 
     /// Gives each voter another election timeout. An election among recovering voters needs all votes, so
-    /// any second candidate makes it fail, and random timeouts collide in a third of the terms. With
-    /// a timeout factor, each such collision would cost seconds.
+    /// any second candidate makes it fail, and random timeouts collide in a third of the terms.
     fn select_distinct_timeout(&mut self) {
         let rank = self.applied.membership.voters.range(..self.options.node).count();
         let offset = (rank + self.term() as usize) % ELECTION_TICKS.len();

@@ -7,11 +7,10 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use tiermem_consensus::{Replica, TICK_INTERVAL};
+use tiermem_consensus::Replica;
 use tiermem_control::ClusterMap;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::log::StoredLog;
-use tokio::time::Instant;
 
 use super::ReplicaSet;
 use crate::input::LifecycleRequest;
@@ -27,16 +26,6 @@ pub(super) struct TickClock {
     map_version: u64,
     /// The last tick in which `map_version` changed, or a led group other than a sentinel was awake.
     change_tick: u64,
-    tick_time: Option<Instant>,
-}
-
-impl TickClock {
-    /// The tick intervals since the previous call, and at least one. A lagging loop misses ticks.
-    fn count_elapsed_intervals(&mut self) -> u32 {
-        let now = Instant::now();
-        let elapsed = now - self.tick_time.replace(now).unwrap_or(now);
-        (elapsed.div_duration_f64(TICK_INTERVAL).round() as u32).max(1)
-    }
 }
 
 /// The peers for which one tick has found a sentinel so far.
@@ -101,7 +90,6 @@ impl ReplicaSet {
         let ticks_leaders = is_new_map || member.is_stopping.load(Ordering::Relaxed);
         let may_be_dropped =
             (is_slow_tick || is_new_map || has_demand) && map.extension.resume_term > 0;
-        let interval_count = self.clock.count_elapsed_intervals();
         let mut monitored_peers = MonitoredPeers::default();
         for (id, hosted) in &mut self.replicas {
             if may_be_dropped && hosted.is_dropped(&map) {
@@ -129,7 +117,7 @@ impl ReplicaSet {
             if is_slow {
                 hosted.replica.delay_campaign();
             }
-            hosted.replica.set_timeout_factor(member.activity.get_timeout_factor(), interval_count);
+            hosted.replica.set_timeout_factor(member.activity.get_timeout_factor());
             hosted.tick(&self.host, &map);
             let is_awake = !hosted.replica.is_idle();
             // The start hold drops the messages of the data shards, but not those of the control group.
