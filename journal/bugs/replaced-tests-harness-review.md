@@ -19,3 +19,13 @@ They still check their promises in the only mixed cluster that exists. The scena
 
 They check the protocols of `declare-lost` and of splits while one node answers but cannot write. With AIO, `fsfreeze` pauses that node instead (DISK-15), which is another fault.
 With AIO enabled again, four passed and two missed their set-up. A fix of DISK-15 should remove their calls of `disable_aio`.
+
+## Later changes
+
+The review read these diffs, and did not run the tests.
+
+| Test | Verdict |
+|---|---|
+| `failover_time_of_nodes_that_lack_cpu_time_is_bounded` | Accepted as the expected failure of QUORUM-83, whose fix was reverted. Its faults and its limit are unchanged, and only the message of that limit satisfies it. |
+| The script of QUORUM-13 | As strict. It now asserts that the log has left the damaged block. |
+| The script of TIME-20 | Its assertions are unchanged, but it no longer runs with the default detection of slow nodes. Nobody has seen this version fail without its fix. The fix of QUORUM-84 should remove its `slow_node_margin`. |
