@@ -190,6 +190,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Variations of the repaired faults](design/fault-variations.md)
 - [Fuzzing the decoders](design/fuzzing.md)
 - [An independent check of the guarantees](design/independent-check.md)
+- [A full run of the regression scripts](design/regression-run.md)
 - [The closing check](design/closing-check.md)
 - [Review of fault tests that were changed after a failure](design/test-changes.md)
 - [A trial as a new user](design/new-user-trial.md)

@@ -50,3 +50,13 @@ Accepted. The review read parts of the diffs of bd608422 and a1a54cc6, and the h
 | `full_tiers/full_peers.rs` | With more than 16 MiB, the full follower may compact its own segments. | The first check sums the segments of the other four nodes. The expected failure with one shard must now pass. |
 
 An independent review accepted the first three. It found that the two old cases of `full_peers.rs` no longer checked the full follower itself, so that check was restored for them.
+
+## Changes after the [full run](../design/regression-run.md)
+
+| Script | Reason | Change | Without the fix |
+|---|---|---|---|
+| QUORUM-13 | The flipped byte was in the last partial block of the Raft log, which the next write restores from memory. | 100 commits first move the end of the log beyond that block, and the script asserts that. Its timing and other assertions are unchanged. | 86a5a7f shows the bug in 2 of 2 runs. |
+| TIME-20 | [QUORUM-84](../attempts/quorum-84-shared-link-marks-nodes-slow.md) can interrupt the upload before the TTL starts. | It sets `cluster.slow_node_margin` to 1 h. QUORUM-84 has its own script. Its timing and assertions are unchanged. | Not checked: on 86a5a7f, the upload itself fails, and f5579644 has the fix. |
+
+On 89b6aecd, the first passed 6 of 6 runs and its control, and the second 5 of 5.
+The scripts of TIME-20, API-7 and API-11 now share their class `PausingFile`, in `harness/uploads.py`.

@@ -11,30 +11,14 @@ Expected: the commit succeeds.
 With --control, no follower restarts.
 """
 
-import io
-import os
 import signal
 import time
 
 import tiermem
 from harness import Cluster, run_checked, run_main
+from harness.uploads import PausingFile
 
 FILE_BYTES, LINK_RATE = 128 << 20, "150mbit"
-
-
-class PausingFile(io.RawIOBase):
-    """Yields `FILE_BYTES` bytes, and calls `before_end` before it reports the end."""
-
-    def __init__(self, before_end):
-        self.remaining_bytes, self.before_end = FILE_BYTES, before_end
-
-    def read(self, size=-1):
-        if self.remaining_bytes == 0 and self.before_end:
-            self.before_end()
-            self.before_end = None
-        size = min(size, self.remaining_bytes)
-        self.remaining_bytes -= size
-        return os.urandom(size)
 
 
 def main(is_control):
@@ -63,7 +47,9 @@ def main(is_control):
 
         group = tiermem.Client(cluster.endpoints).group("user", "files")
         try:
-            group.commit(puts={"video": tiermem.Put(PausingFile(restart_followers), kind="blob")})
+            group.commit(
+                puts={"video": tiermem.Put(PausingFile(FILE_BYTES, restart_followers), kind="blob")}
+            )
             outcome = None
         except tiermem.TiermemError as error:
             outcome = f"{type(error).__name__}: {error}"

@@ -10,35 +10,21 @@ Expected: the group exists for the TTL, counted from the last read that found it
 With --control, no follower restarts.
 """
 
-import io
-import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import tiermem
 from harness import Cluster, run_checked, run_main
+from harness.uploads import PausingFile
 
 FILE_BYTES, LINK_RATE, TTL_S, TOLERANCE_S = 96 << 20, "100mbit", 15, 1.5
-
-
-class PausingFile(io.RawIOBase):
-    """Yields `FILE_BYTES` bytes, and calls `before_end` before it reports the end."""
-
-    def __init__(self, before_end):
-        self.remaining_bytes, self.before_end = FILE_BYTES, before_end
-
-    def read(self, size=-1):
-        if self.remaining_bytes == 0 and self.before_end:
-            self.before_end()
-            self.before_end = None
-        size = min(size, self.remaining_bytes)
-        self.remaining_bytes -= size
-        return os.urandom(size)
+# A transfer of the leadership would interrupt the upload, which is too large for a retry (QUORUM-84).
+CONFIG = '[cluster]\nslow_node_margin = "1h"\n'
 
 
 def main(is_control):
-    with Cluster() as cluster, ThreadPoolExecutor(1) as executor:
+    with Cluster(config=CONFIG) as cluster, ThreadPoolExecutor(1) as executor:
         cluster.start(shard_count=1)
         nodes = cluster.list_node_statuses()
         leader_id = next(
@@ -62,7 +48,7 @@ def main(is_control):
         client = tiermem.Client(cluster.endpoints, timeout=120)
         client.set_ttl("user", TTL_S)
         group, absent_time = client.group("user", "files"), time.monotonic()
-        put = tiermem.Put(PausingFile(restart_followers), kind="blob")
+        put = tiermem.Put(PausingFile(FILE_BYTES, restart_followers), kind="blob")
         commit = executor.submit(group.commit, {"video": put})
         while not commit.done():
             read_time = time.monotonic()

@@ -16,13 +16,17 @@ import time
 
 from harness import Cluster, run_main
 from harness.membership import get_voters
-from harness.values import read_value, write_value
+from harness.values import read_value, write_value, write_values
+
+# A write of the log rewrites its last partial block from memory, which would undo damage in it.
+BLOCK_BYTES, DAMAGE_OFFSET = 4096, 100
 
 
 def main(is_control):
     with Cluster(5, '[scrub]\nmetadata_interval = "1s"\n', omits_stopped_nodes=True) as cluster:
         cluster.start(shard_count=1)
         assert write_value(cluster.endpoints, "bela", "trip", b"value")
+        write_values(cluster, 100)
         time.sleep(3)
         leaders = [members[0] for members in get_voters(cluster).values()]
         damaged_node, *killed_nodes = [node for node in cluster.nodes if node not in leaders][:3]
@@ -30,10 +34,13 @@ def main(is_control):
         for node in killed_nodes:
             node.stop()
         time.sleep(15 if is_control else 1)
-        with open(min((damaged_node.data_directory / "log").glob("*.raftlog")), "r+b") as log_file:
-            log_file.seek(100)
+        log_paths = sorted((damaged_node.data_directory / "log").glob("*.raftlog"))
+        log_content = b"".join(path.read_bytes() for path in log_paths)
+        assert any(log_content[BLOCK_BYTES:]), "the Raft log ends in its first block"
+        with open(log_paths[0], "r+b") as log_file:
+            log_file.seek(DAMAGE_OFFSET)
             flipped_byte = log_file.read(1)[0] ^ 0xFF
-            log_file.seek(100)
+            log_file.seek(DAMAGE_OFFSET)
             log_file.write(bytes([flipped_byte]))
         time.sleep(10)
         log = damaged_node.read_log()
