@@ -58,5 +58,5 @@ An independent review accepted the first three. It found that the two old cases 
 | QUORUM-13 | The flipped byte was in the last partial block of the Raft log, which the next write restores from memory. | 100 commits first move the end of the log beyond that block, and the script asserts that. Its timing and other assertions are unchanged. | 86a5a7f shows the bug in 2 of 2 runs. |
 | TIME-20 | [QUORUM-84](../attempts/quorum-84-shared-link-marks-nodes-slow.md) can interrupt the upload before the TTL starts. | It sets `cluster.slow_node_margin` to 1 h. QUORUM-84 has its own script. Its timing and assertions are unchanged. | Not checked: on 86a5a7f, the upload itself fails, and f5579644 has the fix. |
 
-On 89b6aecd, the first passed 6 of 6 runs and its control, and the second 5 of 5.
+On 89b6aecd, the first passed 6 of 6 runs and its control, and the second 5 of 5. An [independent review](replaced-tests-harness-review.md#later-changes) accepted both.
 The scripts of TIME-20, API-7 and API-11 now share their class `PausingFile`, in `harness/uploads.py`.
