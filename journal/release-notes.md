@@ -114,7 +114,7 @@ That activates cluster version 6. Until then, you can roll back. Then upgrade th
 - Continuous moves of a group no longer keep its deleted objects in the archive beyond `erasure.deadline` (ERASE-37).
 - A drain no longer copies the payloads of a running compaction twice (PLACEMENT-15).
 - A change of the policy that is reverted within seconds no longer keeps idle groups from being uploaded (PLACEMENT-16).
-- A bundled archive service with TLS and little CPU time no longer spends all of it on connections that have timed out (ARCHIVE-38).
+- A bundled archive service with TLS and little CPU time serves its newest connection first (ARCHIVE-38). It can still stall a cluster (ARCHIVE-39).
 - An `erase` that had returned up to 10 s before an accepted loss no longer ends the hold that keeps the dropped writes (ERASE-33).
 - An export neither delays nor fails at the erasure of groups that share no file with its own (ERASE-29). A resumed export names the incomplete groups that it keeps (EXPORT-19).
 - Without the permissions for versions, a restarted node could leave a version of an erased pack in a bucket (ERASE-31).

@@ -17,6 +17,7 @@ These are the clients that got a response between 10 s and 40 s, in one run each
 
 Skipping added nothing, and was dropped. With 2% and 600 clients, even the fix served only 36 in 80 s; `accept` alone probably takes most of that CPU time.
 
-**Test.** `tiers/starved_archive_serves_only_abandoned_connections` was seen to fail without the fix. The run of the tester was not repeated.
+**Test.** `tiers/starved_archive_serves_only_abandoned_connections` was seen to fail without the fix.
+With 3% of a CPU, the cluster of [the closing check](../design/closing-check.md#findings) still stayed unhealthy for over 150 s. That remainder is open as ARCHIVE-39.
 
 **Cost.** Under overload, the oldest connections wait longest. The listeners of the nodes keep the arrival order.

@@ -4,7 +4,7 @@ A model tester who wrote none of the product checked the release build of 89b6ae
 
 - No recorded history had a lost write or a wrong answer.
 - Twelve of the 13 parts passed. **`upgrade` failed** its limit of 150 s for a healthy status, because erasure missed a deadline of 90 s (ERASE-35).
-- Two [findings](#findings) cost availability and stay open: SEARCH-5, and the rest of ARCHIVE-38.
+- Two [findings](#findings) cost availability and stay open: SEARCH-5, and the rest of ARCHIVE-38, which is listed as ARCHIVE-39.
 
 ## Promises
 

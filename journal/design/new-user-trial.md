@@ -19,3 +19,10 @@ A model followed the README, the installation page and the tutorial on a clean c
 | Nothing mentioned a virtual environment, the build time, or that the program has 430 MB. | The installation page does. |
 
 Not tried: `cargo install` from a git URL or a registry, the Rust page, the image and the Helm chart. `cargo package` ran with `--no-verify`.
+
+## The final build
+
+The trial was repeated on a clean clone of 89b6aecd, after the rewrite of the manual. `cargo install --path`, `pip install ./python` and `npm pack` succeeded, and so did `tiermem demo`.
+With those packages outside the checkout, the Python code of the README, the tutorial and the search page passed, as did the Node.js client example.
+
+`cargo xtask test-packages`, which CI does not run, failed: ten crates that are new in this release were packaged without the license file. 0044807e adds it.
