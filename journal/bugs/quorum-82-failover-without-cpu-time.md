@@ -16,6 +16,9 @@ finished its restart of all nodes after 330 s in total; the others took 71 and 1
 The difference is not significant, and the stall was not traced. But a restart that may never end is worse than a failover of 30 s instead of 20 s, so the previous timeouts stay.
 Their test is an expected failure.
 
+With the previous timeouts (89b6aecd), five of six runs finished that restart, in 71 to 87 s. In the sixth, a turn exceeded its timeout of 60 s during the restart, which ended the run.
+It is unknown whether that was the same stall.
+
 The fix of [QUORUM-81](quorum-81-election-storm.md) performed one of `factor` ticks. But a lagging loop also misses ticks, so both effects multiplied.
 
 **Rule.** The factor counts elapsed tick intervals, whether the loop ran them or not. A Raft tick therefore takes at most 1 s, rounded up to a round of the loop.

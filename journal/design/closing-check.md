@@ -74,6 +74,9 @@ The six runs of `interfaces` checked 83,164 acknowledged writes, 86,124 reads, o
 The other was that of a node of 89b6aecd, which waited for a shard to empty one segment. That is probably the same shard, but the logs do not name it.
 With 89b6aecd as both builds, the same seed passed, with 57,193 calls and waits of at most 17 s. That does not replace the failure.
 
+Besides, the author of ARCHIVE-37's fix ran the simulation seeds 9500000 to 9502999 on the same code, and 24 cases from users of similar systems. All passed.
+[The run of all regression scripts](regression-run.md) has its own entry.
+
 ## Tests of the latest changes
 
 | Change | Test | Result |

@@ -25,4 +25,5 @@ Not tried: `cargo install` from a git URL or a registry, the Rust page, the imag
 The trial was repeated on a clean clone of 89b6aecd, after the rewrite of the manual. `cargo install --path`, `pip install ./python` and `npm pack` succeeded, and so did `tiermem demo`.
 With those packages outside the checkout, the Python code of the README, the tutorial and the search page passed, as did the Node.js client example.
 
-`cargo xtask test-packages`, which CI does not run, failed: ten crates that are new in this release were packaged without the license file. 0044807e adds it.
+`cargo xtask test-packages`, which CI does not run, failed: ten crates that are new in this release were packaged without the license file. 0044807e adds it, and passes
+all five checks: the program from packages and from a git URL, and the Python client from a wheel, a source distribution and a git URL.
