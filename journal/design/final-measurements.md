@@ -3,6 +3,42 @@
 [The manual](../../docs/reference/benchmarks.md) has the commands and the medians. Each benchmark had its own idle 32-vCPU AMD EPYC VM, on which
 the previous release, f5579644, alternated with the new commit and ran first. Both were built without LTO. No run was discarded, and none had an error or a wrong answer.
 
+## `wave`: 901a6887
+
+Run N of both builds had the seed 215900N. **Run 1 of f5579644 failed the gates** with 56 MB/s, so its ratios do not count. The other five runs passed them.
+
+| Figure | 901a6887, run 1 | 901a6887, run 2 | 901a6887, run 3 | f5579644, run 1 | f5579644, run 2 | f5579644, run 3 |
+|---|---|---|---|---|---|---|
+| Recall p99 before the wave, ms | 5.5 | 6.3 | 5.9 | 7.7 | 6.6 | 7.3 |
+| Recall p99 after the wave, ms | 5.7 | 4.6 | 5.8 | 8.0 | 7.4 | 7.1 |
+| Recall p99 in the wave, ms | 18.0 | 7.2 | 13.2 | 9.9 | 8.4 | 16.8 |
+| Ratio of recall p99 in the wave | 3.25 | 1.56 | 2.29 | 1.28 | 1.27 | 2.36 |
+| Recall p99 in the worst 10 s, ms | 111 | 29 | 67 | 88 | 34 | 58 |
+| Ratio of recall p99 in the worst 10 s | 20.0 | 6.3 | 11.6 | 11.4 | 5.2 | 8.1 |
+| Month-old read p99 in the wave, ms | 82.9 | 8.3 | 56.8 | 19.3 | 10.8 | 22.0 |
+| Commit p99 in the faster quiet period, ms | 8.5 | 6.8 | 9.1 | 18.2 | 15.6 | 15.9 |
+| Commit p99 in the wave, ms | 104.5 | 29.6 | 116.0 | 74.4 | 127.7 | 182.1 |
+| Ratio of commit p99 in the wave | 12.3 | 4.4 | 12.8 | 4.1 | 8.2 | 11.5 |
+| Demotion rate, MB/s | 176 | 159 | 152 | 56 | 164 | 152 |
+| Demotion rate, objects/s | 1,048 | 963 | 907 | 333 | 992 | 907 |
+| Seconds from the last upload until the cost is within 15% of the ideal | 24 | 20 | 25 | 26 | 25 | 25 |
+| Cost of three NVMe copies of the year of history, divided by its actual cost | 5.7 | 6.2 | 5.7 | 6.3 | 5.8 | 5.9 |
+| Archive requests for each pack, without latency probes | 1.64 | 1.69 | 1.76 |  |  |  |
+| `disk_read` p99 in the wave, ms | 6.2 | 4.8 | 6.2 |  |  |  |
+| `disk_read` maximum in the wave, ms | 147 | 135 | 120 |  |  |  |
+
+**The tails are much worse than those of aa3dd5b4 below, and month-old p99 exceeds 50 ms in two runs.** In those two, it is also worse than in every run of f5579644, as is the worst window.
+The quiet p99s and the commit p50 in the wave, 3.2 to 3.3 ms against 6.3 to 10.2 ms, are better than those of f5579644 in every run.
+
+The disk of this VM stalled for longer than that of the runs below: its slowest direct read took 120 to 147 ms, against 39 to 66 ms. The worst windows of f5579644 were also higher here.
+That may explain the difference, but these runs cannot exclude a regression since aa3dd5b4, which did not run on this VM. The host withheld at most 1.1 s of CPU time in a run.
+
+| Run of 901a6887 | Ratio of recall p99 in each 10 s |
+|---|---|
+| 1 | 0.9, 20.0, 16.3, 0.7, 1.2, 1.2, 1.6, 1.2 |
+| 2 | 1.0, 2.2, 1.2, 1.3, 6.3, 1.3, 1.0, 1.0 |
+| 3 | 0.8, 0.9, 0.8, 1.1, 11.6, 1.1, 1.0, 1.0, 1.0 |
+
 ## `wave`: aa3dd5b4
 
 This commit precedes the split of the migration engine (0c432b40) and the last fixes. All six runs passed the gates.
