@@ -1,6 +1,6 @@
 # Final measurements of `wave` and `turn`
 
-[The manual](../../docs/reference/benchmarks.md) has the commands and the medians. Each benchmark had its own idle 32-vCPU AMD EPYC VM, on which
+[The manual](../../docs/reference/benchmarks.md) has the commands and the medians. The sections on 901a6887 and 89b6aecd are current, and the others are history. Each benchmark had its own 32-vCPU AMD EPYC VM, on which
 the previous release, f5579644, alternated with the new commit and ran first. Both were built without LTO. No run was discarded, and none had an error or a wrong answer.
 
 ## `wave`: 901a6887
@@ -38,6 +38,79 @@ That may explain the difference, but these runs cannot exclude a regression sinc
 | 1 | 0.9, 20.0, 16.3, 0.7, 1.2, 1.2, 1.6, 1.2 |
 | 2 | 1.0, 2.2, 1.2, 1.3, 6.3, 1.3, 1.0, 1.0 |
 | 3 | 0.8, 0.9, 0.8, 1.1, 11.6, 1.1, 1.0, 1.0, 1.0 |
+
+## `turn`: 901a6887
+
+Run N of both builds had the seed 223500N. At saturation, 901a6887 served 1.15 (1.01 to 1.18) times the turns of f5579644, so [the regression](saturation.md) of c8bf7d13 is gone. Its commit p99 there was higher in two pairs.
+
+**The host disturbed three of the six runs.** It withheld 27 s of CPU time in run 1 of 901a6887, 62 s in its run 2, and 82 s in run 3 of f5579644; in the others, under 1 s.
+The figures at fixed rates are therefore noisy, and their medians are worse than those of c8bf7d13 below. The undisturbed run 3 at 2,000 turns/s is slightly better than those. No run was repeated.
+
+| Load | Commit | Run | System | Turns/s | Server CPU time of a turn, us | Recall p50, ms | Recall p99, ms | Commit p50, ms | Commit p99, ms | Disk writes of a turn, KiB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Saturation | 901a6887 | 1 | tiermem | 14019 | 504 | 14.439 | 53.119 | 51.711 | 147.839 | 67.1 |
+| Saturation | 901a6887 | 2 | tiermem | 14708 | 499 | 15.175 | 64.831 | 49.023 | 91.327 | 67.7 |
+| Saturation | 901a6887 | 3 | tiermem | 14759 | 442 | 15.543 | 90.111 | 45.183 | 114.559 | 70.7 |
+| Saturation | f5579644 | 1 | tiermem | 13873 | 506 | 18.623 | 102.079 | 46.143 | 87.871 | 70.4 |
+| Saturation | f5579644 | 2 | tiermem | 12462 | 523 | 17.023 | 140.159 | 44.575 | 96.575 | 73.6 |
+| Saturation | f5579644 | 3 | tiermem | 12810 | 508 | 20.447 | 85.887 | 50.623 | 95.039 | 71.9 |
+| Saturation | 901a6887 | 1 | PostgreSQL | 2643 | 1468 | 0.572 | 2.469 | 4.195 | 33.663 | 109.1 |
+| Saturation | 901a6887 | 2 | PostgreSQL | 4163 | 1121 | 0.403 | 1.293 | 2.557 | 28.847 | 118.9 |
+| Saturation | 901a6887 | 3 | PostgreSQL | 4255 | 1077 | 0.386 | 1.289 | 2.463 | 29.055 | 118.5 |
+| Saturation | f5579644 | 1 | PostgreSQL | 2459 | 1866 | 0.440 | 2.443 | 3.275 | 125.631 | 110.4 |
+| Saturation | f5579644 | 2 | PostgreSQL | 4082 | 1134 | 0.404 | 1.328 | 2.593 | 29.487 | 120.0 |
+| Saturation | f5579644 | 3 | PostgreSQL | 4226 | 1094 | 0.388 | 1.305 | 2.481 | 29.407 | 117.3 |
+| Saturation | 901a6887 | 1 | Valkey | 14921 | 272 | 14.143 | 47.583 | 43.903 | 140.159 | 52.2 |
+| Saturation | 901a6887 | 2 | Valkey | 13008 | 334 | 18.015 | 39.231 | 57.663 | 116.799 | 53.5 |
+| Saturation | 901a6887 | 3 | Valkey | 15726 | 217 | 11.495 | 48.255 | 33.375 | 140.159 | 52.2 |
+| Saturation | f5579644 | 1 | Valkey | 15112 | 457 | 12.655 | 51.487 | 45.951 | 152.063 | 52.3 |
+| Saturation | f5579644 | 2 | Valkey | 15475 | 249 | 11.815 | 44.799 | 34.687 | 132.735 | 52.2 |
+| Saturation | f5579644 | 3 | Valkey | 14180 | 266 | 12.519 | 66.559 | 38.207 | 191.743 | 52.2 |
+| 2,000 | 901a6887 | 1 | tiermem | 1981 | 1738 | 1.232 | 4.343 | 2.659 | 8.799 | 127.7 |
+| 2,000 | 901a6887 | 2 | tiermem | 1978 | 2115 | 2.337 | 10.039 | 5.715 | 22.431 | 123.5 |
+| 2,000 | 901a6887 | 3 | tiermem | 2003 | 1414 | 0.816 | 2.655 | 1.559 | 4.655 | 128.1 |
+| 2,000 | f5579644 | 1 | tiermem | 1981 | 2638 | 1.082 | 2.943 | 4.347 | 9.159 | 144.3 |
+| 2,000 | f5579644 | 2 | tiermem | 1981 | 2525 | 0.988 | 2.547 | 4.255 | 8.463 | 145.0 |
+| 2,000 | f5579644 | 3 | tiermem | 2007 | 2372 | 3.067 | 11.047 | 15.535 | 34.015 | 118.1 |
+| 2,000 | 901a6887 | 1 | PostgreSQL | 1981 | 1449 | 0.527 | 20.911 | 1.864 | 27.967 | 129.3 |
+| 2,000 | 901a6887 | 2 | PostgreSQL | 2054 | 1713 | 118.207 | 200.447 | 122.239 | 206.719 | 122.1 |
+| 2,000 | 901a6887 | 3 | PostgreSQL | 2003 | 1334 | 0.489 | 18.527 | 1.800 | 25.999 | 127.5 |
+| 2,000 | f5579644 | 1 | PostgreSQL | 1982 | 1363 | 0.539 | 20.975 | 2.085 | 27.839 | 128.5 |
+| 2,000 | f5579644 | 2 | PostgreSQL | 1978 | 1344 | 0.532 | 20.255 | 2.107 | 28.015 | 128.7 |
+| 2,000 | f5579644 | 3 | PostgreSQL | 1586 | 1856 | 723.967 | 1182.719 | 830.975 | 1316.863 | 132.2 |
+| 300 | 901a6887 | 1 | tiermem | 295 | 2551 | 0.873 | 2.565 | 1.400 | 3.787 | 146.4 |
+| 300 | 901a6887 | 2 | tiermem | 300 | 3461 | 1.353 | 4.315 | 2.137 | 5.835 | 137.7 |
+| 300 | 901a6887 | 3 | tiermem | 290 | 2791 | 1.015 | 2.941 | 1.559 | 4.323 | 141.9 |
+| 300 | f5579644 | 1 | tiermem | 295 | 3201 | 0.971 | 2.515 | 1.754 | 3.943 | 186.5 |
+| 300 | f5579644 | 2 | tiermem | 300 | 3417 | 1.066 | 2.527 | 1.943 | 4.155 | 188.5 |
+| 300 | f5579644 | 3 | tiermem | 290 | 5000 | 1.658 | 5.455 | 3.987 | 10.527 | 174.8 |
+| 300 | 901a6887 | 1 | PostgreSQL | 295 | 1782 | 0.485 | 1.201 | 1.710 | 7.315 | 146.0 |
+| 300 | 901a6887 | 2 | PostgreSQL | 300 | 1850 | 0.514 | 1.346 | 1.784 | 4.295 | 161.9 |
+| 300 | 901a6887 | 3 | PostgreSQL | 290 | 1772 | 0.506 | 1.181 | 1.703 | 4.647 | 150.0 |
+| 300 | f5579644 | 1 | PostgreSQL | 295 | 1810 | 0.505 | 1.183 | 1.758 | 8.107 | 145.9 |
+| 300 | f5579644 | 2 | PostgreSQL | 300 | 1772 | 0.499 | 1.266 | 1.698 | 4.115 | 145.0 |
+| 300 | f5579644 | 3 | PostgreSQL | 290 | 1870 | 0.504 | 1.301 | 1.802 | 8.911 | 151.4 |
+
+## `turn` against the baseline: 89b6aecd
+
+89b6aecd differs from 901a6887 only in the election timeouts of nodes that lack CPU time. It alternated with [the baseline](baseline.md), and run N of both had the seed 225500N.
+With 128 clients, the options were `--groups 20000 --warmup 3 --duration 15`, and it served 1.77 (1.14 to 2.09) times the turns of the baseline. With 1,024, they were
+`--groups 3000 --warmup 2 --duration 8`, and the ratio was 1.80 (1.68 to 1.90). It writes more bytes to the device for each turn under both loads. The baseline has no `wave`.
+
+| Load | Commit | Run | System | Turns/s | Server CPU time of a turn, us | Recall p50, ms | Recall p99, ms | Commit p50, ms | Commit p99, ms | Disk writes of a turn, KiB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 128 clients | 89b6aecd | 1 | tiermem | 7326 | 971 | 4.033 | 16.239 | 11.631 | 29.615 | 94.4 |
+| 128 clients | 89b6aecd | 2 | tiermem | 6639 | 996 | 3.873 | 13.791 | 13.143 | 38.431 | 94.7 |
+| 128 clients | 89b6aecd | 3 | tiermem | 4932 | 1077 | 3.615 | 12.759 | 20.911 | 49.535 | 94.0 |
+| 128 clients | 960ba952 | 1 | tiermem | 3510 | 1868 | 9.431 | 37.055 | 23.711 | 61.535 | 80.5 |
+| 128 clients | 960ba952 | 2 | tiermem | 3760 | 1617 | 7.695 | 25.599 | 24.063 | 65.119 | 74.1 |
+| 128 clients | 960ba952 | 3 | tiermem | 4342 | 1613 | 8.615 | 28.015 | 18.367 | 40.991 | 84.2 |
+| 1,024 clients | 89b6aecd | 1 | tiermem | 14633 | 501 | 13.287 | 104.575 | 39.423 | 75.519 | 69.9 |
+| 1,024 clients | 89b6aecd | 2 | tiermem | 15579 | 481 | 13.511 | 92.159 | 40.415 | 83.903 | 67.8 |
+| 1,024 clients | 89b6aecd | 3 | tiermem | 14725 | 482 | 13.007 | 88.383 | 43.391 | 144.511 | 68.3 |
+| 1,024 clients | 960ba952 | 1 | tiermem | 7685 | 956 | 44.863 | 151.935 | 74.687 | 173.311 | 62.6 |
+| 1,024 clients | 960ba952 | 2 | tiermem | 8664 | 877 | 41.407 | 112.319 | 68.031 | 162.559 | 61.8 |
+| 1,024 clients | 960ba952 | 3 | tiermem | 8757 | 883 | 39.583 | 129.343 | 66.175 | 165.503 | 62.1 |
 
 ## `wave`: aa3dd5b4
 
