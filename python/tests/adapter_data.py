@@ -24,13 +24,20 @@ from langgraph.store.base import PutOp
 from langgraph.types import interrupt
 from scripted_agent import DeltaState, create_agent, create_config, create_input
 
-from tiermem import Client
+from tiermem import AsyncClient, Client
+from tiermem.claude_agent_sdk import TiermemSessionStore
 from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.openai_agents import TiermemSession
 
 CHAT_KINDS = ("plain", "delta", "snapshots", "transcript")
 LONG_TTL_MINUTES = 10**8
 SESSION_ITEMS: list[Any] = [{"role": "user", "content": f"🧠 {index}"} for index in range(12)]
+TRANSCRIPT_KEY: Any = {"project_key": "project", "session_id": "session"}
+TRANSCRIPT_KEYS: list[Any] = [TRANSCRIPT_KEY, {**TRANSCRIPT_KEY, "subpath": "subagents/agent-1"}]
+TRANSCRIPT_ENTRIES: list[Any] = [
+    *({"type": "user", "uuid": f"u{index}", "text": f"🧠 {index}"} for index in range(6)),
+    {"type": "custom-title", "customTitle": "Lisbon"},
+]
 
 
 class NoteState(TypedDict, total=False):
@@ -105,6 +112,13 @@ def write_chats(saver: Any) -> None:
         chat_graphs.run_turn(graph, "x", thread_id=f"{kind} copy")
 
 
+async def write_transcripts(endpoints: str) -> None:
+    store = TiermemSessionStore(AsyncClient(endpoints, timeout=60))
+    for key in TRANSCRIPT_KEYS:
+        await store.append(key, TRANSCRIPT_ENTRIES[:3])
+        await store.append(key, TRANSCRIPT_ENTRIES[3:])
+
+
 def create_encrypted_session(client: Client) -> EncryptedSession:
     session = TiermemSession("encrypted", client)
     return EncryptedSession("encrypted", session, "key", ttl=LONG_TTL_MINUTES * 60)
@@ -122,6 +136,7 @@ def generate_fixture(name: str) -> None:
         write_items(TiermemStore(client, index=INDEX))
         write_session(TiermemSession("chat", client))
         write_session(create_encrypted_session(client))
+        asyncio.run(write_transcripts(cluster.endpoints))
         run_command("export", Path(directory, name), "--endpoints", cluster.endpoints)
         options = ["--gzip", "--sort=name", "--owner=:0", "--group=:0", "--file", path]
         subprocess.run(["tar", "--create", *options, name], cwd=directory, check=True)

@@ -22,6 +22,7 @@ import tiermem
 # A stored cluster first calls its old addresses. No other test uses these ports.
 GENERATOR_BASE_PORT = 780
 CENTURY_SECONDS = 100 * 365 * 86_400
+DOCUMENT_COUNT = 300
 FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures"
 
 
@@ -76,6 +77,37 @@ def describe_tenant(client):
     }
 
 
+def describe_documents(client):
+    """Return the search fields of `write_documents` and the hits of searches, as JSON values."""
+    queries = [
+        {"vector": [7.0, 1.0, 0.5]},
+        {"text": "note 7"},
+        {"filter": {"index": {"$gte": DOCUMENT_COUNT - 2}}},
+    ]
+    results = [client.search("documents", prefix="", touch=False, **query) for query in queries]
+    fields = [
+        client.group("documents", group_name).get_search_fields("7")
+        for group_name in client.list_groups("documents")
+    ]
+    return {
+        "hits": [[[h.group, h.name, h.data.hex(), h.attributes] for h in r.hits] for r in results],
+        "fields": [[item.embeddings, item.text, item.attributes] for item in fields],
+    }
+
+
+def write_documents(group):
+    puts = {
+        str(index): tiermem.Put(
+            f"{group.name} {index} ".encode() * 20,
+            embedding=[float(index), 1.0, 0.5],
+            text=f"note {index}",
+            attributes={"index": index},
+        )
+        for index in range(DOCUMENT_COUNT)
+    }
+    group.commit(puts)
+
+
 def write_groups(client, namespace):
     for name in ("a", "b", "y", "z"):
         records = [f"{namespace} {name} {offset}".encode() for offset in range(3000)]
@@ -100,12 +132,16 @@ def write_cluster(directory, endpoints):
     partly_cold.set_target("archive", object_name="file")
     partly_cold.commit({"note": b"fresh"})
     wait_until(lambda: partly_cold.stat().cold_bytes)
+    for name in ("cold", "local"):
+        write_documents(client.group("documents", name))
+    client.group("documents", "cold").move("archive")
     for namespace in ("first-backup", "second-backup"):
         write_groups(client, namespace)
         run_command("backup", "--endpoints", endpoints)
     run_command("export", directory / "export", "--endpoints", endpoints)
     expected["backup"] = describe_tenant(client)
-    # The kill follows within the 1.5 s before the write-back of these inline payloads.
+    expected["documents"] = describe_documents(client)
+    # The kill follows within the 1.5 s before these payloads get their locations.
     write_groups(client, "inline")
     expected["cluster"] = describe_tenant(client)
     for node in json.loads((directory / "cluster/cluster.json").read_text())["nodes"]:

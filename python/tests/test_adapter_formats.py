@@ -15,17 +15,20 @@ from langgraph.store.memory import InMemoryStore
 from langgraph.types import Command
 from scripted_agent import create_config, summarize_messages
 
-from tiermem import Client
+from tiermem import AsyncClient, Client
+from tiermem.claude_agent_sdk import TiermemSessionStore
 from tiermem.langgraph import TiermemSaver, TiermemStore
 from tiermem.openai_agents import TiermemSession
 
+NAMESPACES = ("claude-agent-sdk", "encrypted", "langgraph", "langgraph-store", "openai-agents")
 
-@pytest.fixture(scope="module", autouse=True, params=["adapters-1", "adapters-2", "adapters-3"])
+
+@pytest.fixture(scope="module", autouse=True, params=[f"adapters-{n}" for n in range(1, 5)])
 def import_fixture(
     request: Any, cluster: Cluster, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[None]:
     def delete_namespaces() -> None:
-        for name in ("encrypted", "langgraph", "langgraph-store", "openai-agents"):
+        for name in NAMESPACES:
             Client(cluster.endpoints, timeout=60).delete_namespace(name)
 
     directory = tmp_path_factory.mktemp("export")
@@ -129,8 +132,8 @@ def test_session_opens_and_continues(client: Client) -> None:
 
 
 def test_copies_and_encrypted_session_of_format_3(client: Client, request: Any) -> None:
-    if request.node.callspec.params["import_fixture"] != "adapters-3":
-        pytest.skip("only the fixture of format 3 has this data")
+    if request.node.callspec.params["import_fixture"] in ("adapters-1", "adapters-2"):
+        pytest.skip("the fixtures before format 3 lack this data")
     saver = TiermemSaver(client)
     for kind in adapter_data.CHAT_KINDS:
         graph = chat_graphs.create_chat(saver, kind)
@@ -141,3 +144,21 @@ def test_copies_and_encrypted_session_of_format_3(client: Client, request: Any) 
     session, items = adapter_data.create_encrypted_session(client), adapter_data.SESSION_ITEMS
     asyncio.run(session.add_items(items[:1]))
     assert asyncio.run(session.get_items()) == items + items[:1]
+
+
+def test_claude_transcripts_open_and_continue(cluster: Cluster, request: Any) -> None:
+    if request.node.callspec.params["import_fixture"] != "adapters-4":
+        pytest.skip("the fixtures before format 4 lack this data")
+    entries, new_entry = adapter_data.TRANSCRIPT_ENTRIES, {"type": "user", "uuid": "new"}
+
+    async def check_transcripts() -> None:
+        store = TiermemSessionStore(AsyncClient(cluster.endpoints, timeout=60))
+        for key in adapter_data.TRANSCRIPT_KEYS:
+            assert await store.load(key) == entries
+            await store.append(key, [new_entry])
+            assert await store.load(key) == [*entries, new_entry]
+        assert await store.list_subkeys(adapter_data.TRANSCRIPT_KEY) == ["subagents/agent-1"]
+        [summary] = await store.list_session_summaries("project")
+        assert "Lisbon" in summary["data"].values()
+
+    asyncio.run(check_transcripts())

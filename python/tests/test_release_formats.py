@@ -6,12 +6,18 @@ import subprocess
 
 import pytest
 from cluster import find_base_port, run_cluster, run_command, wait_until
-from release_data import FIXTURE_DIRECTORY, describe_tenant, list_ports, start_launcher
+from release_data import (
+    FIXTURE_DIRECTORY,
+    describe_documents,
+    describe_tenant,
+    list_ports,
+    start_launcher,
+)
 
 import tiermem
 
 
-@pytest.fixture(params=["release-4", "release-5"])
+@pytest.fixture(params=["release-4", "release-5", "release-6"])
 def expected(request, tmp_path):
     """Extract the fixture to `tmp_path`, and return what its release has read."""
     path = FIXTURE_DIRECTORY / f"{request.param}.tar.gz"
@@ -26,12 +32,19 @@ def start_on_free_ports(directory):
     return start_launcher(directory, base_port)
 
 
+def check_documents(endpoints, expected):
+    """Releases before format 6 have no search."""
+    if "documents" in expected:
+        assert describe_documents(tiermem.Client(endpoints, timeout=60)) == expected["documents"]
+
+
 def test_directories_open_before_and_after_finalization(expected, tmp_path):
     for command in (["upgrade", "finalize"], ["backup"]):
         (tmp_path / "cluster/cluster.json").unlink(missing_ok=True)
         with start_on_free_ports(tmp_path / "cluster") as endpoints:
             wait_until((tmp_path / "cluster/cluster.json").exists)
             assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["cluster"]
+            check_documents(endpoints, expected)
             run_command("archive", "take-ownership", "--endpoints", endpoints)
             run_command(*command, "--endpoints", endpoints)
 
@@ -50,12 +63,14 @@ def test_backup_is_restored(expected, tmp_path, request):
             command += ["--archive-service-count", "1"]
         run_command(*command)
         assert describe_tenant(tiermem.Client(endpoints, timeout=60)) == expected["backup"]
+        check_documents(endpoints, expected)
 
 
 def test_export_is_imported(expected, tmp_path):
     with run_cluster() as cluster:
         run_command("import", tmp_path / "export", "--endpoints", cluster.endpoints)
         actual = describe_tenant(tiermem.Client(cluster.endpoints, timeout=60))
+        check_documents(cluster.endpoints, expected)
     for namespace in (*actual.values(), *expected["backup"].values()):
         for group in namespace["groups"].values():
             del group[""][0]  # An import assigns new versions.

@@ -15,6 +15,8 @@ use crate::unlocated_payloads::create_inline_payload;
 /// Random entries that the release f5579644 has encoded and applied to a new shard, each with its
 /// encoded outcome and the checksum of all rows after it. Never regenerate the file.
 const RECORDED_LOG: &[u8] = include_bytes!("../fixtures/log-5.bin");
+/// Three such logs of the release 95fe88a6 at cluster version 6, with the membership of each entry.
+const VERSION_6_LOGS: &[u8] = include_bytes!("../fixtures/log-6.bin");
 /// The first entries of [`RECORDED_LOG`] have format 3, and the others the versions 4 and 5.
 const FORMAT_3_ENTRY_COUNT: usize = 50;
 
@@ -74,6 +76,23 @@ fn recorded_entries_keep_their_effect_in_every_encoding() {
             assert_eq!(shard.apply_entry(&entry), codec::decode(outcome).unwrap(), "{case}");
             let rows = codec::encode(&shard.list_rows());
             assert_eq!(codec::compute_checksum(&rows), *row_checksum, "{case}");
+        }
+    }
+}
+
+#[test]
+fn entries_of_version_6_keep_their_bytes_and_their_effect() {
+    let logs: Vec<Vec<(Membership, Bytes, Bytes, u32)>> = codec::decode(VERSION_6_LOGS).unwrap();
+    assert_eq!(logs.len(), 3);
+    for (log_index, log) in logs.into_iter().enumerate() {
+        let mut shard = Shard::new();
+        for (index, (membership, entry, outcome, row_checksum)) in log.into_iter().enumerate() {
+            let case = format!("entry {index} of log {log_index}");
+            assert_eq!(convert_entry(&entry, ClusterVersion::V6), entry, "{case}");
+            shard.membership = membership;
+            assert_eq!(shard.apply_entry(&entry), codec::decode(&outcome).unwrap(), "{case}");
+            let rows = codec::encode(&shard.list_rows());
+            assert_eq!(codec::compute_checksum(&rows), row_checksum, "{case}");
         }
     }
 }

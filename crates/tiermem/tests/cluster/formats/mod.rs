@@ -92,7 +92,8 @@ async fn verify_cluster(cluster: &TestCluster, expected: &Expected, format_versi
         assert!(!is_quarantined, "{} has discarded its index and log", node.name());
         // An earlier release refuses the directory because of this line.
         let identity = std::fs::read_to_string(node.data_directory().join("identity")).unwrap();
-        assert!(identity.starts_with("format_version=4\n"), "{identity:?}");
+        let line = if format_version < 6 { "format_version=4\n" } else { "format_version=6 " };
+        assert!(identity.starts_with(line), "{identity:?}");
     }
 }
 
@@ -165,6 +166,11 @@ async fn cluster_version_5_fixture_is_readable_and_writable() {
     verify_fixture(5, async |_, _| {}).await;
 }
 
+#[tokio::test]
+async fn cluster_version_6_fixture_is_readable_and_writable() {
+    verify_fixture(6, async |_, _| {}).await;
+}
+
 /// At cluster version 4, it would accept the nodes of its source, which name no restore.
 #[tokio::test]
 async fn restore_of_a_version_4_backup_activates_version_5() {
@@ -211,7 +217,7 @@ async fn upgrade_commands_report_versions_and_need_every_node() {
 }
 
 #[tokio::test]
-#[ignore = "writes tests/fixtures/format-5.tar.gz"]
-async fn generate_format_5_fixture() {
-    generator::generate_fixture(5).await;
+#[ignore = "writes tests/fixtures/format-6.tar.gz"]
+async fn generate_format_6_fixture() {
+    generator::generate_fixture(6).await;
 }
