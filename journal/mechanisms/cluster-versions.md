@@ -2,6 +2,9 @@
 
 These are the rows, commands and messages that each [cluster version](../../docs/internals/formats.md#cluster-version) adds.
 
+| New in version 7 | Content |
+|---|---|
+
 | New in version 6 | Content |
 |---|---|
 | Commits | The [tagged entry](../../docs/internals/formats.md#commit-entries); the peer call `WriteWithToken`, which forwards an entry and its token ID to another shard |

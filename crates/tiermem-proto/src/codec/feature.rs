@@ -156,3 +156,6 @@ impl Feature {
     /// Shard: a TTL starts with a log entry that follows its commit.
     pub const TTL_STAMPS: Self = Self(ClusterVersion::V6);
 }
+
+/// The features of cluster version 7.
+impl Feature {}

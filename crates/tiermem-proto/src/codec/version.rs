@@ -14,7 +14,7 @@ pub use super::feature::Feature;
 pub const NEXT_VERSION_VARIABLE: &str = "TIERMEM_DEBUG_NEXT_VERSION";
 
 /// The versions that this build implements.
-const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 6);
+const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 7);
 
 /// A cluster version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ impl ClusterVersion {
     pub const V5: Self = Self(5);
     /// Version 6.
     pub const V6: Self = Self(6);
+    /// Version 7.
+    pub const V7: Self = Self(7);
 
     /// Whether the rows, commands and messages of `feature` may be written at this version.
     pub fn supports(self, feature: Feature) -> bool {
