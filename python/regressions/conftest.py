@@ -21,7 +21,7 @@ def pytest_addoption(parser):
 
 def read_open_bug_ids():
     """Returns the IDs in the table of known issues."""
-    page = (CHECKOUT / "docs/reference/known-issues.md").read_text()
+    page = (CHECKOUT / "README.md").read_text()
     return set(re.findall(r"^\| ([A-Z]+-\d+) \|", page, re.MULTILINE))
 
 
@@ -59,18 +59,29 @@ def log_directory(request):
 
 
 @pytest.fixture
+def node_project(tmp_path):
+    """Returns a Node.js project with the package in `typescript/` and its dependencies."""
+    package_directory, modules_directory = CHECKOUT / "typescript", tmp_path / "node_modules"
+    modules_directory.mkdir()
+    for path in package_directory.glob("node_modules/*"):
+        (modules_directory / path.name).symlink_to(path)
+    (modules_directory / "tiermem").symlink_to(package_directory)
+    return tmp_path
+
+
+@pytest.fixture
 def release_environment(script):
     """Returns the variables that name the release which `script` needs, or skips the test.
 
     A variable that is already set takes precedence over the cached build.
     """
-    source = script.read_text()
-    variables = [name for name in RELEASE_PATHS if name in source and name not in os.environ]
-    if not variables:
-        return {}
     script_name = str(script.relative_to(DIRECTORY).with_suffix(""))
     commit = next((key for key, names in BUGS["releases"].items() if script_name in names), None)
-    assert commit, f"{script_name} uses {variables}, so bugs.toml must list it under [releases]"
+    needs_release = commit or any(name in script.read_text() for name in RELEASE_PATHS)
+    variables = [name for name in RELEASE_PATHS if needs_release and name not in os.environ]
+    if not variables:
+        return {}
+    assert commit, f"{script_name} uses a release, so bugs.toml must list it under [releases]"
     directory = CHECKOUT / "target/releases" / commit
     if not (directory / "tiermem").exists():
         pytest.skip(f"{script_name} needs a build of {commit}; run `cargo xtask regressions`")

@@ -30,7 +30,9 @@ ENVIRONMENT = {
 }
 
 
-def test_script(script, is_fixed, is_deterministic, checkout, release_environment, log_directory):
+def test_script(
+    script, is_fixed, is_deterministic, checkout, release_environment, log_directory, node_project
+):
     if subprocess.run([*ISOLATION_COMMAND, "true"]).returncode != 0:
         pytest.skip("network, mount and PID namespaces need root and iproute2")
     timeout_command = ["timeout", "--signal=KILL", str(TIMEOUT_S)]
@@ -40,6 +42,7 @@ def test_script(script, is_fixed, is_deterministic, checkout, release_environmen
         "KEPT_LOG_DIRECTORY": str(log_directory),
         "PYTHONPATH": os.pathsep.join(import_paths),
         "TIERMEM_CHECKOUT": str(checkout),
+        "TIERMEM_NODE_PROJECT": os.environ.get("TIERMEM_NODE_PROJECT", str(node_project)),
     }
     output_path = log_directory / "output.log"
     with output_path.open("wb") as output:
@@ -57,7 +60,7 @@ def test_script(script, is_fixed, is_deterministic, checkout, release_environmen
     if is_fixed:
         assert exit_code == 0, f"the logs are in {log_directory}"
     elif exit_code == 1:
-        pytest.xfail("listed in docs/reference/known-issues.md")
+        pytest.xfail("listed in the known issues of README.md")
     elif is_deterministic:
         pytest.fail(f"exit code {exit_code}, expected 1; if it is fixed, update the known issues")
     else:

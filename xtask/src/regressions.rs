@@ -39,6 +39,7 @@ pub fn run_regression_scripts(options: &Options) -> Result<()> {
         build_release(commit).with_context(|| format!("cannot build the release {commit}"))?;
     }
     install_package(&DEVELOPMENT_EXTRAS, "dev")?;
+    crate::typescript::build_package()?;
     let development_binary = build_binary()?;
     let job_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_SCRIPT);
     run_command(

@@ -23,15 +23,26 @@ pub fn run_linters() -> Result<()> {
     run_command(&mut create_package_command("npm", &["run", "lint"]))
 }
 
-pub fn create_test_commands(binary: &Path) -> Vec<Command> {
+fn create_addon_command() -> Command {
     // These targets resolve the features as `cargo test` does, so only the addon is compiled.
     let mut build = create_package_command("node", &["scripts/build-addon.js", "build"]);
     build.args(["--workspace", "--lib", "--examples"]);
     // The Python suite writes its library to the same path meanwhile, with other features.
     build.arg("--exclude=tiermem-python");
+    build
+}
+
+/// Builds the package in place, with the development profile.
+pub fn build_package() -> Result<()> {
+    run_command(&mut create_install_command())?;
+    run_command(&mut create_addon_command())?;
+    run_command(&mut create_package_command("npm", &["run", "compile"]))
+}
+
+pub fn create_test_commands(binary: &Path) -> Vec<Command> {
     let mut test = create_package_command("npm", &["test", "--ignore-scripts"]);
     test.env("TIERMEM_BINARY", binary);
-    vec![create_install_command(), build, test]
+    vec![create_install_command(), create_addon_command(), test]
 }
 
 pub fn run_benchmarks(script_arguments: &[String]) -> Result<()> {
