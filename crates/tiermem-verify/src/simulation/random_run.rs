@@ -136,7 +136,9 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
         options.shard_count += 1;
     }
     if shape.has_upgrade {
-        options.initial_version = ClusterVersion(options.initial_version.0 - 1);
+        // An upgrade from version 5 activates the features of two versions at once.
+        options.initial_version =
+            if seed % 5 < 2 { ClusterVersion::V6 } else { ClusterVersion::V5 };
     }
     run_scenario(options, async |cluster| run_workload(cluster, workload, shape).await)
 }

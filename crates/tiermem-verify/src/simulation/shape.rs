@@ -25,7 +25,7 @@ pub struct RunShape {
     pub has_large_values: bool,
     /// Whether clients read byte ranges.
     pub has_range_reads: bool,
-    /// Whether the cluster starts at the previous cluster version, and is finalized during the faults.
+    /// Whether the cluster starts at an earlier cluster version, and is finalized during the faults.
     pub has_upgrade: bool,
     /// Whether copies of the Raft logs are recovered during their writes, beside the power losses.
     pub has_log_audit: bool,
