@@ -230,8 +230,19 @@ impl Client {
             let mut attempt = self.create_attempt(route, state.request_id, deadline);
             attempt.may_replace_request_id = state.may_replace_request_id();
             let start_time = Instant::now();
-            let future = Box::pin(run_attempt(attempt.clone()));
-            let failure = match self.supervise(target, &attempt, deadline, future).await {
+            let check = async {
+                let Some(requirement) = state.requirement else { return Ok(()) };
+                let check = self.check_requirement(&attempt, requirement);
+                Box::pin(self.supervise(target, &attempt, deadline, check)).await
+            };
+            let result = match check.await {
+                Ok(()) => {
+                    let future = Box::pin(run_attempt(attempt.clone()));
+                    self.supervise(target, &attempt, deadline, future).await
+                }
+                Err(failure) => Err(failure),
+            };
+            let failure = match result {
                 Ok(value) => {
                     if let Some(call) = interrupted_call {
                         call.finish(start_time.elapsed());

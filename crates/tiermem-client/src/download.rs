@@ -16,6 +16,7 @@ use tonic::Streaming;
 use crate::api::read_part::Part;
 use crate::api::{ObjectRead, ReadPart, ReadRequest, ReadResponse};
 use crate::call::Attempt;
+use crate::requirement::Requirement;
 use crate::retry::{Failure, RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Kind, Object, Result, limits};
@@ -133,9 +134,12 @@ impl Client {
         limits::validate_read(&request)?;
         let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, target) = (&request, Target::Key(key.as_bytes()));
-        let state = RetryState::new(Semantics::Read, None);
+        let requirement = Requirement::find_for_read(request);
+        let state = RetryState::new(Semantics::Read, None).with_requirement(requirement);
         if !self.options.forwarding {
-            if let Some(route) = self.router.open_first_route() {
+            if requirement.is_none()
+                && let Some(route) = self.router.open_first_route()
+            {
                 return Box::pin(self.read_through_seed(route, target, request)).await;
             }
             return self.call(target, state, |attempt| read_whole(attempt, request)).await;
@@ -170,6 +174,7 @@ impl Client {
         limits::validate_read(&request)?;
         let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+        let state = state.with_requirement(Requirement::find_for_read(request));
         let open_stream = |attempt| async move {
             let (header, mut reader) = PartReader::open(attempt, request).await?;
             Ok((header, reader.read_data().await?, reader))

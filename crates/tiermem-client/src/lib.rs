@@ -41,6 +41,7 @@ mod pipeline;
 mod placement;
 mod read;
 mod request_id;
+mod requirement;
 mod retry;
 mod router;
 mod row_repair;

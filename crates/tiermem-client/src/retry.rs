@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::requirement::Requirement;
 use crate::{Error, ErrorKind, RequestId, format_request_id};
 
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
@@ -86,12 +87,25 @@ pub(crate) struct RetryState {
     last_error: Option<Error>,
     /// Whether `last_error` is the reply of a node.
     has_reply: bool,
+    /// Each attempt checks it before it sends the request.
+    pub requirement: Option<Requirement>,
 }
 
 impl RetryState {
     pub fn new(semantics: Semantics, request_id: Option<RequestId>) -> Self {
         let may_be_applied = semantics == Semantics::RetriedWrite;
-        Self { semantics, request_id, may_be_applied, last_error: None, has_reply: false }
+        Self {
+            semantics,
+            request_id,
+            may_be_applied,
+            last_error: None,
+            has_reply: false,
+            requirement: None,
+        }
+    }
+
+    pub fn with_requirement(self, requirement: Option<Requirement>) -> Self {
+        Self { requirement, ..self }
     }
 
     /// Continues the call with the request ID and the semantics of `other`.

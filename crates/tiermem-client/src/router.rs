@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tiermem_proto::api::{GetRoutingRequest, Routing};
 use tiermem_proto::boundary::is_owner_hidden;
+use tiermem_proto::codec::version::ClusterVersion;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -179,6 +180,11 @@ impl Router {
 
     pub fn get_deduplication_window_us(&self) -> u64 {
         self.state.read().map.deduplication_window_us
+    }
+
+    /// A lower bound of the active cluster version.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.state.read().map.cluster_version
     }
 
     pub fn list_shard_ids(&self) -> Vec<u32> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tiermem_proto::ANY_MAP_VERSION;
 use tiermem_proto::api::{Routing, routing};
 use tiermem_proto::boundary::compare_with_key;
+use tiermem_proto::codec::version::ClusterVersion;
 use tokio::time::Instant;
 
 /// How long the report of a node about a leader counts.
@@ -79,6 +80,8 @@ pub(crate) struct ShardMap {
     is_contradicted: bool,
     /// As in `Routing`.
     pub deduplication_window_us: u64,
+    /// The highest version that a node has reported. The version of a cluster never decreases.
+    pub cluster_version: ClusterVersion,
     /// In key order.
     pub shards: Vec<Shard>,
     /// The index in `shards` of each shard ID.
@@ -139,6 +142,7 @@ impl ShardMap {
 
     /// Merges the reply of the peer at `address`. Returns false if the reply is outdated.
     pub fn merge_routing(&mut self, address: &Arc<str>, routing: &Routing, now: Instant) -> bool {
+        self.cluster_version = self.cluster_version.max(ClusterVersion(routing.cluster_version));
         if routing.is_partial {
             let has_all_changes = routing.base_map_version > 0;
             if has_all_changes

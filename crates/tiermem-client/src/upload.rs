@@ -13,6 +13,7 @@ use crate::api::commit_part::{AppendRecords, End, Part, PutData};
 use crate::api::{CommitPart, CommitRequest, CommitResponse};
 use crate::call::Attempt;
 use crate::request_id::generate_request_id;
+use crate::requirement::Requirement;
 use crate::retry::Failure;
 use crate::router::Router;
 use crate::shard_map::Target;
@@ -73,6 +74,7 @@ impl Client {
         limits::validate_commit(&request)?;
         let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, self.begin_write(request.request_id));
+        let state = state.with_requirement(Requirement::find_for_commit(request));
         self.call(Target::Key(key.as_bytes()), state, |attempt| async move {
             let request = CommitRequest { request_id: attempt.request_id, ..request.clone() };
             if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
@@ -117,6 +119,7 @@ impl Client {
             Upload { retained, source, source_bytes: 0, source_request_id: None, may_retain };
         let upload = Mutex::new(upload);
         let state = self.begin_write(header.request_id);
+        let state = state.with_requirement(Requirement::find_for_commit(&header));
         self.call(Target::Key(key.as_bytes()), state, |attempt| {
             attempt.progress.lock().is_incomplete = true;
             let header = CommitRequest { request_id: attempt.request_id, ..header.clone() };

@@ -6,4 +6,5 @@ mod first_read;
 mod identity;
 mod mock;
 mod proxy;
+mod requirements;
 mod streaming;

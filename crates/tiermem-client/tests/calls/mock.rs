@@ -54,6 +54,8 @@ pub struct State {
     pub disputed_skews: Option<[Duration; 3]>,
     /// The nodes report their bounds as builds of cluster version 5 do.
     pub omits_time_bounds: bool,
+    /// With 0, the nodes report neither this nor the newest version of their build.
+    pub cluster_version: u32,
     /// The identities in the routing of nodes 1, 2 and 3.
     pub identities: [Option<routing::Identity>; 3],
     /// The cluster identity in the latest call that was no probe, and not in a pipeline.
@@ -256,8 +258,11 @@ impl Memory for MockNode {
                 ..Routing::default()
             },
         };
+        let cluster_version = self.cluster.state.lock().cluster_version;
         Ok(Response::new(Routing {
             identity,
+            cluster_version,
+            max_cluster_version: if cluster_version == 0 { 0 } else { cluster_version.max(6) },
             map_version: 1,
             cluster_time_us: time_us,
             unix_time_us: time_us,

@@ -287,7 +287,11 @@ async fn slow_export_delays_an_erasure_only_for_a_part_of_the_deadline() {
     commit.puts[0].name = "title".into();
     stub.commit(commit).await.unwrap();
     service.get_node().unwrap().member.environment.index.flush().await.unwrap();
-    let request = api::ExportGroupRequest { namespace: "agent".into(), group: "group".into() };
+    let request = api::ExportGroupRequest {
+        namespace: "agent".into(),
+        group: "group".into(),
+        format_version: 3,
+    };
     let parts = stub.export_group(request.clone()).await.unwrap().into_inner();
     let set_deadline = async |deadline: &str| {
         let values = [("erasure.deadline".into(), deadline.into())].into();
@@ -328,7 +332,11 @@ async fn slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group() 
     client.group("agent", "other").commit().put("state", "value").await.unwrap();
     let service = leader.gateway.get_service().unwrap();
     service.get_node().unwrap().member.environment.index.flush().await.unwrap();
-    let request = api::ExportGroupRequest { namespace: "agent".into(), group: "group".into() };
+    let request = api::ExportGroupRequest {
+        namespace: "agent".into(),
+        group: "group".into(),
+        format_version: 3,
+    };
     let mut stub = MemoryClient::new(leader.connect_with_small_window().await);
     let parts = stub.export_group(request.clone()).await.unwrap().into_inner();
 

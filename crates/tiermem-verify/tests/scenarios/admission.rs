@@ -188,7 +188,11 @@ fn stalled_streams_hold_no_step_of_bulk_work() -> Result<()> {
         service.commit(DEFAULT_TENANT, &build_commit(0, "value", data.clone())).await?;
         let (read, admission) = (build_read(0), service.get_admission()?);
         let downloads = join_all((0..16).map(|_| service.read_stream(DEFAULT_TENANT, &read))).await;
-        let export = api::ExportGroupRequest { namespace: read.namespace, group: read.group };
+        let export = api::ExportGroupRequest {
+            namespace: read.namespace,
+            group: read.group,
+            format_version: 3,
+        };
         let export = service.export_group(DEFAULT_TENANT, &export).await?;
         let mut upload =
             service.begin_commit(DEFAULT_TENANT, &build_commit(1, "value", Bytes::new()))?;

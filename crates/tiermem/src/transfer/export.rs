@@ -278,7 +278,11 @@ impl Exporter {
         while is_active
             && let Some((namespace, group)) = self.groups.get(self.next_index.fetch_add(1, Relaxed))
         {
-            let request = ExportGroupRequest { namespace: namespace.clone(), group: group.clone() };
+            let request = ExportGroupRequest {
+                namespace: namespace.clone(),
+                group: group.clone(),
+                format_version: super::manifest::FORMAT_VERSION as u32,
+            };
             let result = self.export_group(&request, &mut writer).await;
             result
                 .with_context(|| format!("cannot export '{}'", format_group(namespace, group)))?;

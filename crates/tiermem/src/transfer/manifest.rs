@@ -20,7 +20,7 @@ pub const FILE_NAME: &str = "manifest.json";
 pub const TEMPORARY_FILE_NAME: &str = "manifest.json.tmp";
 const FORMAT_NAME: &str = "tiermem-export";
 /// Version 1 has no trimmed traces, and version 2 no search fields. Their readers would misread those.
-const FORMAT_VERSION: u64 = 3;
+pub const FORMAT_VERSION: u64 = 3;
 
 /// The description of an export.
 #[derive(Serialize, Deserialize)]

@@ -223,7 +223,11 @@ async fn paged_group_has_one_version_while_it_is_overwritten_and_deleted() {
         (0..6000).map(|index| (format!("{index:04}"), generate_data(index, 12 << 10))).collect();
     let commit = values.iter().fold(group.commit(), |commit, (k, v)| commit.put(k, v.clone()));
     commit.await.unwrap();
-    let request = ExportGroupRequest { namespace: "namespace".into(), group: "group".into() };
+    let request = ExportGroupRequest {
+        namespace: "namespace".into(),
+        group: "group".into(),
+        format_version: 3,
+    };
     let mut parts = cluster.client.export_group(request).await.unwrap();
     let (mut names, mut data) = (Vec::new(), Vec::new());
     while let Some(part) = parts.try_next().await.unwrap() {

@@ -31,6 +31,8 @@ use crate::data::relay::spawn_relay;
 use crate::data::subtask::Subtask;
 use crate::node::Node;
 
+/// The version of the export format that added `ExportEntry.search_field_size`.
+const SEARCH_FORMAT_VERSION: u32 = 3;
 const PAGE_BYTES: u64 = 8 << 20;
 const PAGE_ENTRY_COUNT: usize = 1000;
 /// With the most metadata keys for each object, a listing still fits into one step of a read.
@@ -104,6 +106,8 @@ struct Pager {
     /// The limit of the next listing.
     listing_entry_count: u32,
     is_finished: bool,
+    /// As in the request.
+    format_version: u32,
 }
 
 pub(crate) async fn export_group(
@@ -146,6 +150,7 @@ pub(crate) async fn export_group(
         cursor: Some(String::new()),
         listing_entry_count: FIRST_LISTING_ENTRY_COUNT,
         is_finished: false,
+        format_version: request.format_version,
     };
     let is_large = pager.record.logical_bytes > WINDOW_BYTES
         || pager.record.object_count > PAGE_ENTRY_COUNT as u64;
@@ -322,6 +327,14 @@ impl Pager {
             let objects = vec![api::ObjectRead { search_fields: true, ..value.clone() }, value];
             let plan = self.plan_read(api::ReadRequest { objects, ..Default::default() })?;
             entry.search_field_size = plan.response.objects[0].data_length as u32;
+            if entry.search_field_size > 0 && self.format_version < SEARCH_FORMAT_VERSION {
+                return Err(Error::invalid_argument(format!(
+                    "object {:?} has search fields, which the caller would store as a part of its \
+                     value; export with the command line of the release that the nodes run, or \
+                     set format_version of the request to {SEARCH_FORMAT_VERSION} (it is {})",
+                    object.name, self.format_version
+                )));
+            }
             entry.size += u64::from(entry.search_field_size);
             return Ok((entry, plan.slices));
         }

@@ -40,7 +40,8 @@ async fn every_call_sees_only_the_data_of_its_tenant() {
         let (namespace, name) = ("n".to_owned(), Some("g".to_owned()));
         let request = api::GetOverridesRequest { namespace, group: name, object: None };
         expect_error(client.get_overrides(request).await, NotFound);
-        let request = api::ExportGroupRequest { namespace: "n".into(), group: "g".into() };
+        let request =
+            api::ExportGroupRequest { namespace: "n".into(), group: "g".into(), format_version: 3 };
         expect_error(client.export_group(request).await.map(drop), NotFound);
         let request = api::PrefetchRequest { namespace: "n".into(), ..Default::default() };
         assert!(client.prefetch(request).await.unwrap().groups.is_empty());
