@@ -136,16 +136,3 @@ export function convertVector(name: string, value: unknown): Float32Array {
   if (value.length === 0) throw new InvalidArgumentError(`${name} is empty`);
   return types.isFloat32Array(value) ? value : new Float32Array(value);
 }
-
-/** Refuses the values that `JSON.stringify` omits or changes, such as an undefined user ID. */
-export function convertJson(name: string, value: unknown): string {
-  if (!isPlainObject(value)) throw createTypeError(name, "a plain object", value);
-  return JSON.stringify(value, (key, part) => {
-    if (typeof part === "number" && !Number.isFinite(part)) {
-      throw new InvalidArgumentError(`field ${JSON.stringify(key)} of ${name} is ${part}`);
-    }
-    const isScalar = part === null || ["string", "number", "boolean"].includes(typeof part);
-    if (isScalar || Array.isArray(part) || isPlainObject(part)) return part;
-    throw createTypeError(`field ${JSON.stringify(key)} of ${name}`, "a JSON value", part);
-  });
-}

@@ -35,8 +35,12 @@ function createNativeClient(endpoints: unknown, options: unknown): native.Client
   const text = Array.isArray(endpoints)
     ? listOf(checkString)("endpoints", endpoints).join(",")
     : checkString("endpoints", endpoints);
+  // In a worker thread, `process.env` differs from the environment that the addon could read.
+  const variables = Object.entries(process.env).flatMap(([name, value]): [string, string][] =>
+    name.startsWith("TIERMEM_") && value !== undefined ? [[name, String(value)]] : [],
+  );
   try {
-    return new addon.Client(text, timeoutUs, token, caCertificate);
+    return new addon.Client(text, timeoutUs, token, caCertificate, variables);
   } catch (error) {
     throw new InvalidArgumentError((error as Error).message);
   }

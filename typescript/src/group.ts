@@ -1,5 +1,6 @@
 import { checkString, optional } from "./arguments.js";
 import { InvalidArgumentError, NotFoundError } from "./errors.js";
+import { parseAttributes } from "./json.js";
 import type * as native from "./native.js";
 import { awaitCall } from "./native.js";
 import * as requests from "./requests.js";
@@ -32,7 +33,7 @@ export class Group {
     const call = this.#client.commit(this.#address, request);
     const isStreamed = request.puts.some((put) => put.source);
     const result = await (isStreamed ? awaitUpload(call, request.puts) : awaitCall(call));
-    return { ...result, firstOffsets: results.createRecord(result.firstOffsets) };
+    return { ...result, firstOffsets: results.createOffsets(result.firstOffsets) };
   }
 
   /** Reads objects, name ranges and traces from one version of the group. */
@@ -79,7 +80,7 @@ export class Group {
       this.#client.getSearchFields(this.#address, checkString("name", name)),
     );
     if (!fields) return undefined;
-    const attributes = results.parseAttributes(fields.attributesJson);
+    const attributes = parseAttributes(fields.attributesJson);
     return { embeddings: fields.embeddings, text: fields.text, attributes };
   }
 

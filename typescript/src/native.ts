@@ -106,10 +106,12 @@ interface Addon {
   Client: new (
     endpoints: string,
     timeoutUs: number,
-    token?: string,
-    caCertificate?: string,
+    token: string | undefined,
+    caCertificate: string | undefined,
+    variables: [name: string, value: string][],
   ) => Client;
   Upload: new () => Upload;
+  validateObject(address: Address, name: string, searchFields?: object): Failure | null;
 }
 
 export const addon: Addon = createRequire(import.meta.url)("../tiermem.node");
@@ -132,7 +134,10 @@ function isFailure(outcome: unknown): outcome is Failure {
 
 /** Returns the result of `call`, or throws its error. */
 export async function awaitCall<Result>(call: Call<Result>): Promise<Result> {
-  const outcome = await call;
+  return checkOutcome(await call);
+}
+
+export function checkOutcome<Result>(outcome: Result | Failure): Result {
   if (!isFailure(outcome)) return outcome;
   if (outcome.errorKind === "ERROR_KIND_OUTCOME_UNKNOWN") {
     throw new errors.OutcomeUnknownError(outcome.message, outcome.requestId);

@@ -7,7 +7,6 @@ import {
   checkString,
   convertData,
   convertDuration,
-  convertJson,
   convertPositiveDuration,
   convertTime,
   convertVector,
@@ -19,7 +18,8 @@ import {
   optional,
 } from "./arguments.js";
 import { InvalidArgumentError } from "./errors.js";
-import { addon, type Target } from "./native.js";
+import { convertJson } from "./json.js";
+import { type Address, addon, checkOutcome, type Target } from "./native.js";
 import { KINDS, TIERS } from "./results.js";
 
 const checkFlag = optional(checkBoolean, false);
@@ -100,6 +100,12 @@ function convertPut([name, put]: [string, ReturnType<typeof checkPut>]) {
     ifAbsent,
     searchFields,
   };
+}
+
+/** Throws the error that a commit gets for the name of an object, or the search fields of `put`. */
+export function validateObject(address: Address, name: string, put: unknown = { data: "" }): void {
+  const { searchFields } = convertPut([name, checkPut("put", put)]);
+  checkOutcome(addon.validateObject(address, name, searchFields));
 }
 
 export function convertCommit(value: unknown) {

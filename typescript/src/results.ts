@@ -1,6 +1,7 @@
 /** Converts the objects of `native/src/results.rs` to the results of calls. */
 
 import { LimitExceededError } from "./errors.js";
+import { parseAttributes } from "./json.js";
 import type * as native from "./native.js";
 import type * as types from "./types.js";
 
@@ -19,18 +20,37 @@ export function convertTierField<Fields extends { tier: number }>(fields: Fields
   return { ...fields, tier: TIERS[fields.tier - 1] } as Omit<Fields, "tier"> & { tier: types.Tier };
 }
 
+function createOffsetError(traceName: string): LimitExceededError {
+  return new LimitExceededError(`trace ${JSON.stringify(traceName)} has offsets above 2^53 - 1`);
+}
+
+/** A rounded offset throws when it is used, because the rest of the result is valid. */
+function guardOffset(fields: object, key: string, traceName: string): void {
+  if (Number.isSafeInteger(Reflect.get(fields, key))) return;
+  Object.defineProperty(fields, key, {
+    enumerable: false,
+    get() {
+      throw createOffsetError(traceName);
+    },
+  });
+}
+
+export function createOffsets(entries: [string, number][]): Record<string, number> {
+  const offsets = createRecord(entries);
+  for (const [name] of entries) guardOffset(offsets, name, name);
+  return offsets;
+}
+
 export function createObject(object: native.StoredObject): types.StoredObject {
-  return {
-    ...object,
-    kind: KINDS[object.kind] as types.Kind,
-    metadata: createRecord(object.metadata),
-  };
+  const kind = KINDS[object.kind] as types.Kind;
+  const result = { ...object, kind, metadata: createRecord(object.metadata) };
+  guardOffset(result, "traceLength", object.name);
+  guardOffset(result, "traceStartOffset", object.name);
+  return result;
 }
 
 function createTrace({ data, recordSizes, ...trace }: native.Trace): types.Trace {
-  if (!Number.isSafeInteger(trace.length)) {
-    throw new LimitExceededError(`trace ${JSON.stringify(trace.name)} has offsets above 2^53 - 1`);
-  }
+  if (!Number.isSafeInteger(trace.length)) throw createOffsetError(trace.name);
   let end = 0;
   const records = Array.from(recordSizes, (size) => {
     end += size;
@@ -51,19 +71,15 @@ export function createSnapshot(snapshot: native.Snapshot): types.Snapshot {
   };
 }
 
-export function parseAttributes(json: string): Record<string, unknown> {
-  return JSON.parse(json || "{}");
-}
-
 export function createSearchResult({ version, hits }: native.SearchResult): types.SearchResult {
   return {
     version,
-    hits: hits.map(({ object, attributesJson, writeTimeMs, ...hit }) => ({
-      ...createObject(object),
-      ...hit,
-      attributes: parseAttributes(attributesJson),
-      writeTime: new Date(writeTimeMs),
-    })),
+    hits: hits.map(({ object, attributesJson, writeTimeMs, ...hit }) =>
+      Object.assign(createObject(object), hit, {
+        attributes: parseAttributes(attributesJson),
+        writeTime: new Date(writeTimeMs),
+      }),
+    ),
   };
 }
 

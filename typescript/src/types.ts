@@ -34,7 +34,7 @@ export interface Put {
   embedding?: Vector | readonly Vector[];
   /** The text by which a search finds the object. */
   text?: string;
-  /** The JSON values that the filter of a search matches. */
+  /** The JSON values that the filter of a search matches. A `bigint` may have 64 bits. */
   attributes?: Record<string, unknown>;
   /** Accepts `embedding` although others in the group have another length. */
   allowMixedDimensions?: boolean;

@@ -1,9 +1,11 @@
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { createReadStream, readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
-import { Readable } from "node:stream";
+import { PassThrough, Readable } from "node:stream";
 import { inspect } from "node:util";
+import { Worker } from "node:worker_threads";
 import { beforeEach, expect, onTestFinished, test } from "vitest";
 import * as tiermem from "../src/index.js";
 import { createTemporaryDirectory, getBinary, startCluster } from "./cluster.js";
@@ -194,6 +196,56 @@ test.each([
   expect((await group.stat()).version).toBe(0);
 });
 
+test("streams with listeners are stored completely, and the listeners get all chunks", async () => {
+  const chunks = createRange(8).map(() => randomBytes(1 << 18));
+  const puts = { a: Readable.from(chunks), b: Readable.from(chunks), empty: Readable.from([]) };
+  const seenChunks = [];
+  puts.b.on("data", (chunk) => seenChunks.push(chunk));
+  await group.commit({ puts });
+  const { objects } = await group.read(Object.keys(puts));
+  expect([objects.a.size, objects.b.size, objects.empty.size]).toEqual([2 << 20, 2 << 20, 0]);
+  expect(Buffer.concat(seenChunks).equals(objects.b.data)).toBe(true);
+});
+
+test("a stream that other code has consumed, or that is flowing, is refused", async () => {
+  const sources = [Readable.from(["value"]), new Blob(["value"]).stream()];
+  for (const source of sources) await collectValues(source);
+  const flowing = new PassThrough();
+  flowing.write("start");
+  await once(flowing, "data");
+  setImmediate(() => flowing.end("end"));
+  for (const file of [flowing, ...sources])
+    await expect(group.commit({ puts: { file } })).rejects.toThrow("read by other code");
+  expect((await group.stat()).version).toBe(0);
+});
+
+test("a second iteration takes no chunk of a download", async () => {
+  await group.commit({ puts: { a: "value" } });
+  const download = await group.open("a");
+  const [first, second] = await Promise.allSettled([download, download].map(collectValues));
+  expect(first.value.join("")).toBe("value");
+  expect(second.reason).toBeInstanceOf(InvalidArgumentError);
+});
+
+test("64-bit integers in attributes and filters are exact", async () => {
+  const owner = 1234567890123456789n;
+  const attributes = { owner, list: [-(2n ** 63n), 2 ** 53 - 1, 1e300, 0.1], text: `\\"${owner}` };
+  await group.commit({
+    puts: { a: { data: "", attributes }, b: { data: "", attributes: { owner: owner + 11n } } },
+  });
+  expect((await group.getSearchFields("a")).attributes).toEqual(attributes);
+  expect((await group.search({ filter: { owner } })).hits).toMatchObject([{ attributes }]);
+  await expect(group.search({ filter: { owner: 2n ** 64n } })).rejects.toThrow("64-bit");
+});
+
+test("a rounded offset of a trace throws, and its commit succeeds", async () => {
+  await group.commit({ appends: { log: ["a", "b"] }, initialOffsets: { log: 2 ** 53 - 1 } });
+  const { firstOffsets } = await group.commit({ appends: { log: ["c"] } });
+  expect(() => firstOffsets.log).toThrow(LimitExceededError);
+  const { log } = (await group.read(["log"])).objects;
+  expect(() => log.traceLength).toThrow(LimitExceededError);
+});
+
 test.each(["prefix", "start", "end"])("an undefined %s deletes no range", async (field) => {
   await group.commit({ puts: { a: "value" } });
   await expect(group.commit({ deleteRanges: [{ [field]: undefined }] })).rejects.toThrow(TypeError);
@@ -253,7 +305,20 @@ test("close applies to the clients that share the connections", async () => {
   await expect(derived.group("a", "b").stat()).rejects.toThrow("closed");
 });
 
-test("with TLS, a token is limited and an unknown outcome is resolved once", async () => {
+/** Reads the namespace "other" in a worker thread that has only the variables `env`. */
+async function readInWorker(env: Record<string, string>): Promise<string> {
+  const source = `
+    const { parentPort, workerData } = require("node:worker_threads");
+    import(workerData)
+      .then(({ Client }) => new Client(undefined, { timeoutMs: 60000 }).group("other", "a").stat())
+      .then(() => "success", (error) => error.name)
+      .then((outcome) => parentPort.postMessage(outcome));`;
+  const workerData = join(import.meta.dirname, "../dist/index.js");
+  const [outcome] = await once(new Worker(source, { eval: true, env, workerData }), "message");
+  return outcome;
+}
+
+test("with TLS, a token is limited, also in a worker thread, and an unknown outcome is resolved once", async () => {
   const directory = createTemporaryDirectory();
   onTestFinished(() => rmSync(directory, { recursive: true }));
   execFileSync(getBinary(), ["init", "--credentials", directory], { env: {}, stdio: "pipe" });
@@ -271,6 +336,20 @@ test("with TLS, a token is limited and an unknown outcome is resolved once", asy
   const user = connect(token);
   expect(inspect(user, { showHidden: true, depth: null })).not.toContain(token);
   await expect(user.group("other", "group").stat()).rejects.toThrow(tiermem.PermissionDeniedError);
+
+  const variables = { TIERMEM_ENDPOINTS: cluster.endpoints, TIERMEM_CREDENTIALS: directory };
+  const outcomes = [
+    {},
+    { TIERMEM_TOKEN: token },
+    { TIERMEM_TOKEN: "" },
+    { TIERMEM_SERVER_NAME: "?" },
+  ].map((overrides) => readInWorker({ ...variables, ...overrides }));
+  expect(await Promise.all(outcomes)).toEqual([
+    "success",
+    "PermissionDeniedError",
+    "InvalidArgumentError",
+    "InvalidArgumentError",
+  ]);
 
   await user.group("bela", "group").commit({ appends: { log: ["first"] } });
   const appends = { log: ["second"] };

@@ -152,3 +152,30 @@ test("an invalid operation fails its batch before any commit", async () => {
   );
   expect(client.counts.commit).toBe(0);
 });
+
+test.each([
+  ["a long key", { key: "k".repeat(1100) }],
+  ["a long key to delete", { key: "k".repeat(1100), value: null }],
+  ["a long namespace", { namespace: ["n".repeat(1100)] }],
+  ["200 levels", { value: createRange(200).reduce((child) => ({ child }), {}) }],
+  ["large embeddings", { value: { chunks: createRange(200) } }],
+])("an item with %s fails its batch before any commit", async (_, fields) => {
+  const embedDocuments = async (texts) => texts.map(() => Array(1536).fill(0.5));
+  const index = { dims: 1536, embeddings: { embedDocuments }, fields: ["chunks[*]"] };
+  await store.put(["profile"], "address", {});
+  const batch = new TiermemStore(client, { namespace, index }).batch([
+    { namespace: ["profile"], key: "address", value: null },
+    { namespace: ["documents"], key: "key", value: {}, ...fields },
+  ]);
+  await expect(batch).rejects.toThrow(/limit/);
+  expect(await searchKeys({})).toEqual(["address"]);
+});
+
+test("the error of a partly applied batch does not promise that it had no effect", async () => {
+  await client.group(namespace, "b.").commit({ puts: { "i/key": "another format" } });
+  const batch = store.batch(
+    ["a", "b"].map((name) => ({ namespace: [name], key: "key", value: {} })),
+  );
+  await expect(batch).rejects.toThrow(OutcomeUnknownError);
+  expect(await store.get(["a"], "key")).not.toBeNull();
+});

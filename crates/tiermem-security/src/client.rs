@@ -60,7 +60,8 @@ impl ClientCredentials {
         };
         let path = ca_certificate_path.map(Path::to_owned);
         let path = path.or_else(|| find_file(CA_CERTIFICATE_VARIABLE, CA_CERTIFICATE_FILE));
-        Ok(Self { token, ca_certificate: path.as_deref().map(TrustStore::watch).transpose()? })
+        let ca_certificate = path.map(|path| TrustStore::watch_from(&path, &read_variable));
+        Ok(Self { token, ca_certificate: ca_certificate.transpose()? })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Which certificates identify a server of the cluster.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
@@ -83,17 +84,27 @@ pub struct TrustStore {
 impl TrustStore {
     /// Trusts all certificates in the PEM file at `path`, and follows the changes of that file.
     pub fn watch(path: &Path) -> Result<Self, SecurityError> {
+        Self::watch_from(path, |name| std::env::var_os(name))
+    }
+
+    /// As [`Self::watch`], with the environment that `read_variable` returns.
+    pub(crate) fn watch_from(
+        path: &Path,
+        read_variable: impl Fn(&str) -> Option<OsString>,
+    ) -> Result<Self, SecurityError> {
         let origin = path.display().to_string();
-        Self::new(Watched::new(vec![path.into()], move |texts| Roots::parse(&texts[0], &origin))?)
+        let roots = Watched::new(vec![path.into()], move |texts| Roots::parse(&texts[0], &origin))?;
+        Self::new(roots, read_variable(SERVER_NAME_VARIABLE))
     }
 
     /// Trusts all certificates in `pem`.
     pub fn from_pem(pem: String) -> Result<Self, SecurityError> {
-        Self::new(Watched::new(Vec::new(), move |_| Roots::parse(&pem, "the CA certificate"))?)
+        let roots = Watched::new(Vec::new(), move |_| Roots::parse(&pem, "the CA certificate"))?;
+        Self::new(roots, std::env::var_os(SERVER_NAME_VARIABLE))
     }
 
-    fn new(roots: Watched<Roots>) -> Result<Self, SecurityError> {
-        let name = std::env::var(SERVER_NAME_VARIABLE).ok().filter(|name| !name.is_empty());
+    fn new(roots: Watched<Roots>, name: Option<OsString>) -> Result<Self, SecurityError> {
+        let name = name.and_then(|name| name.into_string().ok()).filter(|name| !name.is_empty());
         let name = name.unwrap_or_else(|| SERVER_NAME.into());
         let server_name = ServerName::try_from(name.clone()).map_err(|_| {
             SecurityError::invalid(SERVER_NAME_VARIABLE, format!("is {name:?}, not a DNS name"))

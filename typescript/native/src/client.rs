@@ -1,5 +1,6 @@
 //! One method for each call of the Rust client. Each copies its arguments and returns a promise.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,13 +26,17 @@ use crate::transfer::Download;
 /// A namespace and a group.
 type Address = (String, String);
 
+/// `variables` replaces the environment of the process, because a worker thread has its own.
 fn create_client(
     endpoints: &str,
     token: Option<String>,
     ca_certificate: Option<String>,
+    variables: &HashMap<String, String>,
 ) -> tiermem_client::Result<tiermem_client::Client> {
     let token = token.map(|token| Token::parse(&token, "token")).transpose()?;
-    let credentials = ClientCredentials::resolve(token, ca_certificate.as_ref().map(Path::new))?;
+    let ca_certificate_path = ca_certificate.as_ref().map(Path::new);
+    let read_variable = |name: &str| variables.get(name).map(Into::into);
+    let credentials = ClientCredentials::resolve_from(token, ca_certificate_path, read_variable)?;
     let options = ClientOptions { credentials: Some(credentials), ..ClientOptions::default() };
     tiermem_client::Client::new(endpoints, options)
 }
@@ -71,8 +76,10 @@ impl Client {
         timeout_us: f64,
         token: Option<String>,
         ca_certificate: Option<String>,
+        variables: Vec<(String, String)>,
     ) -> Result<Self> {
-        let client = create_client(&endpoints, token, ca_certificate)
+        let variables = HashMap::from_iter(variables);
+        let client = create_client(&endpoints, token, ca_certificate, &variables)
             .map_err(|error| napi::Error::from_reason(error.message))?;
         let timeout = Duration::from_micros(import_integer(timeout_us));
         Ok(Self { timeout, shared: Arc::new(Mutex::new(Some(client))) })

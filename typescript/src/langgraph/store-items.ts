@@ -8,7 +8,8 @@
 
 import { type Item, validateNamespace } from "@langchain/langgraph-checkpoint";
 import { checkFormat } from "../adapter.js";
-import { checkString, convertJson, createTypeError, isPlainObject, listOf } from "../arguments.js";
+import { checkString, createTypeError, isPlainObject, listOf } from "../arguments.js";
+import { convertJson, parseAttributes } from "../json.js";
 import type { StoredObject } from "../types.js";
 
 export const ITEM_PREFIX = "i/";
@@ -52,15 +53,13 @@ export function decodeItem(groupName: string, object: StoredObject): Item {
 }
 
 /** The cluster compares UTF-8, so each unpaired surrogate, which `json` escapes, becomes U+FFFD. */
-function parseWellFormed(json: string): Json {
-  return JSON.parse(
-    json.replace(/\\(?:\\|ud[89a-f]..)/g, (text) => (text === "\\\\" ? text : "\ufffd")),
-  );
+function replaceSurrogates(json: string): string {
+  return json.replace(/\\(?:\\|ud[89a-f]..)/g, (text) => (text === "\\\\" ? text : "\ufffd"));
 }
 
 /** Omits the largest fields of the value until the others fit into `MAX_ATTRIBUTE_BYTES`. */
 export function createAttributes(json: string): Attributes {
-  const value = parseWellFormed(json);
+  const value: Json = JSON.parse(replaceSurrogates(json));
   let excessBytes = Buffer.byteLength(json) - MAX_ATTRIBUTE_BYTES;
   if (excessBytes <= 0) return { value };
   const fields = Object.keys(value).map((name) => ({
@@ -89,7 +88,7 @@ function listFields(filter: unknown): string[] {
 
 /** Returns the filters for the items that match, and for those that lack a necessary attribute. */
 export function convertFilter(filter: Json) {
-  const value = parseWellFormed(convertJson("filter", filter));
+  const value = parseAttributes(replaceSurrogates(convertJson("filter", filter)));
   const fields = [...new Set(listFields(value))];
   const omissions = fields.map((field) => ({ omitted: { $contains: field } }));
   const undecidable = { $or: fields.length > 0 ? [{ omitted: true }, ...omissions] : [] };

@@ -32,7 +32,8 @@ import {
   optional,
 } from "../arguments.js";
 import type { Client } from "../client.js";
-import { InvalidArgumentError, LimitExceededError } from "../errors.js";
+import { InvalidArgumentError, LimitExceededError, OutcomeUnknownError } from "../errors.js";
+import { validateObject } from "../requests.js";
 import type { Put, SearchHit } from "../types.js";
 import * as items from "./store-items.js";
 
@@ -122,19 +123,29 @@ export class TiermemStore extends BaseStore {
         return "key" in operation ? this.#getItem(operation) : this.#listNamespaces(operation);
       }),
     );
+    let isChanged = false;
     const outcomes = await Promise.allSettled(
       Array.from(changesByGroup, ([groupName, changes]) =>
         runInOrder(this.#client, [this.#namespace, groupName], async () => {
-          for (const commit of splitCommits([...changes.values()]))
+          for (const commit of splitCommits([...changes.values()])) {
             await this.#commitChanges(groupName, commit);
+            isChanged = true;
+          }
         }),
       ),
     );
-    for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
+    const errors = outcomes.flatMap((outcome) => ("reason" in outcome ? [outcome.reason] : []));
+    const error = errors.find((error) => error instanceof OutcomeUnknownError) ?? errors[0];
+    if (error && isChanged && !(error instanceof OutcomeUnknownError)) {
+      // All other errors promise that the call had no effect.
+      const message = `only a part of the batch was applied; repeat it after: ${error}`;
+      throw Object.assign(new OutcomeUnknownError(message), { cause: error });
+    }
+    if (error) throw error;
     return results as OperationResults<Operations>;
   }
 
-  /** Serializes and embeds the values, so that an invalid one fails before any commit. */
+  /** Serializes, embeds and validates the values, so that an invalid one fails before any commit. */
   async #prepareChanges(operations: PutOperation[]): Promise<Map<string, Map<string, Change>>> {
     const puts = operations.map(({ namespace, key, value, index }) => {
       const paths =
@@ -173,6 +184,7 @@ export class TiermemStore extends BaseStore {
           attributeBytes,
         );
       }
+      validateObject([this.#namespace, groupName], name, change.put);
       changesByGroup.set(groupName, (changesByGroup.get(groupName) ?? new Map()).set(name, change));
     }
     return changesByGroup;
