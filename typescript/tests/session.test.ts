@@ -225,3 +225,44 @@ test("automatic compactions continue after the model has compacted its context",
   await runEditedTurn(compacting, (output) => output);
   expect(await session.getItems()).toEqual([...earlierItems, SUMMARY]);
 });
+
+test.each([
+  ["addItems", [{ type: "compaction", encrypted_content: "2 items" }]],
+  ["clearSession", []],
+])("a manual compaction by response ID respects a later %s", async (method, expected) => {
+  const compact = async ({ input }) => ({
+    output: [{ ...SUMMARY, encrypted_content: `${input?.length ?? 1} items` }],
+  });
+  const createCompactor = (underlyingSession) =>
+    new OpenAIResponsesCompactionSession({ underlyingSession, client: { responses: { compact } } });
+  const compacting = new TiermemCompactionSession("chat", client, { namespace, createCompactor });
+  await compacting.addItems(createItems("covered by the response"));
+  await session[method](createItems("later"));
+  await compacting.runCompaction({ force: true, responseId: "response" });
+  expect(await session.getItems()).toEqual(expected);
+});
+
+test.each([false, true])(
+  "the SDK's compaction removes no item through a delegating class (concurrent item: %s)",
+  async (isConcurrent) => {
+    const expected = createItems("a", ...(isConcurrent ? ["b"] : []));
+    const underlyingSession = {
+      getItems: () => session.getItems(),
+      addItems: (items) => session.addItems(items),
+      popItem: () => session.popItem(),
+      async clearSession() {
+        await session.addItems(expected.slice(1));
+        await session.clearSession();
+      },
+    };
+    const compactor = new OpenAIResponsesCompactionSession({
+      underlyingSession,
+      client: { responses: { compact: async () => ({ output: [SUMMARY] }) } },
+    });
+    await session.addItems(createItems("a"));
+    await expect(compactor.runCompaction({ force: true })).rejects.toThrow(
+      "use TiermemCompactionSession",
+    );
+    expect(await session.getItems()).toEqual(expected);
+  },
+);

@@ -59,7 +59,8 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
 
   /**
    * Keeps the items that are appended during the model call. If any are removed or replaced, an
-   * automatic compaction is discarded, and a manual one throws `ConflictError`.
+   * automatic compaction is discarded, and a manual one throws `ConflictError`. A manual one
+   * sends the stored items to the model, whatever `responseId` and `compactionMode` are.
    */
   async runCompaction(
     ...[options, runContext, ownership, modelExchange]: Parameters<Compactor["runCompaction"]>
@@ -69,6 +70,7 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
     const isPresent = (item: ItemVersion) =>
       objects.some(({ name, version }) => name === item.name && version === item.version);
     if (ownership && !this.#seenItems.get(ownership)?.every(isPresent)) return null;
+    if (objects.length === 0) return null;
     const items = objects.map(decodeItem);
     // The SDK skips an automatic compaction of items that precede the model input.
     const startIndex = ownership
@@ -84,7 +86,9 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
     const compactor = this.#createCompactor(copy);
     const copyOwnership =
       ownership && (await compactor.getItemsWithCompactionOwnership(runContext)).ownership;
-    const result = await compactor.runCompaction(options, runContext, copyOwnership, modelExchange);
+    // A response ID does not say which stored items it covers. Only the runner can verify that.
+    const args = ownership ? options : { ...options, compactionMode: "input" as const };
+    const result = await compactor.runCompaction(args, runContext, copyOwnership, modelExchange);
     if (!result) return null;
     const summary = encodeItems("the compacted items", await copy.getItems());
     const last = objects.at(-1);

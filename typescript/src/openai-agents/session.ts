@@ -35,6 +35,22 @@ const TRANSACTION_PREFIX = "t/";
 
 const checkOptions = objectOf({ namespace: optional(checkName, "openai-agents-js") });
 
+function createCompactorError(): InvalidArgumentError {
+  return new InvalidArgumentError(
+    "OpenAIResponsesCompactionSession cannot replace the history of a TiermemSession " +
+      "atomically; use TiermemCompactionSession",
+  );
+}
+
+/** Through a session class of the application, only the call stack shows the SDK's compaction. */
+function refuseSdkCompaction(): void {
+  const { stackTraceLimit } = Error;
+  Error.stackTraceLimit = Infinity;
+  const { stack } = new Error();
+  Error.stackTraceLimit = stackTraceLimit;
+  if (/(replace|restore)UnderlyingSessionItems/.test(String(stack))) throw createCompactorError();
+}
+
 /** The history of one conversation, in the group `sessionId`. Each change is one commit. */
 export class TiermemSession implements SessionHistoryTransactionAwareSession {
   protected readonly group: Group;
@@ -72,6 +88,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
 
   /** Removes and returns the newest item. Concurrent callers get different items. */
   async popItem(): Promise<AgentInputItem | undefined> {
+    refuseSdkCompaction();
     return await this.runMutation(async () => {
       const tail = await readTail(this.group, 1);
       const [item] = tail.objects.map(decodeItem);
@@ -82,6 +99,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
 
   /** Deletes all items. The group is deleted too, unless it has a TTL or a target. */
   async clearSession(): Promise<void> {
+    refuseSdkCompaction();
     await this.runMutation(async () => clearGroup(this.group, (await this.group.stat()).version));
   }
 
@@ -160,10 +178,7 @@ Object.setPrototypeOf(
       has(target, key) {
         if (typeof key !== "symbol" || key.description !== "OPENAI_SESSION_API")
           return key in target;
-        throw new InvalidArgumentError(
-          "OpenAIResponsesCompactionSession cannot replace the history of a TiermemSession " +
-            "atomically; use TiermemCompactionSession",
-        );
+        throw createCompactorError();
       },
     },
   ),
