@@ -1,7 +1,16 @@
 /** Runs that overlap with a deletion of their thread, or with another run. */
 
+import { setImmediate } from "node:timers/promises";
 import { tool } from "@langchain/core/tools";
-import { Annotation, DeltaChannel, RunControl, START, StateGraph } from "@langchain/langgraph";
+import {
+  Annotation,
+  Command,
+  DeltaChannel,
+  interrupt,
+  RunControl,
+  START,
+  StateGraph,
+} from "@langchain/langgraph";
 import { beforeEach, describe, expect, test } from "vitest";
 import { ConflictError, OutcomeUnknownError } from "../src/index.js";
 import { TiermemSaver } from "../src/langgraph/index.js";
@@ -78,6 +87,21 @@ function pauseNextCall(method: string, position: "before" | "after") {
       return result;
     };
   });
+}
+
+/** The result waits until the runs make no more calls to the saver. */
+function trackCalls() {
+  const calls = [];
+  for (const method of ["put", "putWrites"]) {
+    const original = saver[method].bind(saver);
+    saver[method] = (...parameters) => calls[calls.push(original(...parameters)) - 1];
+  }
+  return async () => {
+    do {
+      await Promise.allSettled(calls.splice(0));
+      await setImmediate();
+    } while (calls.length > 0);
+  };
 }
 
 async function readLog(graph) {
@@ -194,8 +218,65 @@ describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
     controller.abort();
     await expect(run).rejects.toThrow(/abort/i);
     await runTurn(graph, "c");
-    await resumePut();
+    await expect.soft(resumePut()).rejects.toThrow(ConflictError);
     expect(await readLog(graph)).toBe("aAcC");
+  });
+
+  test.each(["before", "after"])(
+    "a run that is aborted %s its read hides no turn",
+    async (position) => {
+      const graph = createGraph(STATES.plain);
+      await runTurn(graph, "a");
+      const controller = new AbortController();
+      const pausedRead = pauseNextCall("getTuple", position);
+      const waitForCalls = trackCalls();
+      const run = graph.invoke(
+        { log: ["b"] },
+        { ...config, durability, signal: controller.signal },
+      );
+      const resumeRead = await pausedRead;
+      controller.abort();
+      await expect(run).rejects.toThrow(/abort/i);
+      await runTurn(graph, "c");
+      await resumeRead().catch(() => {});
+      await waitForCalls();
+      expect(await readLog(graph)).toBe("aAcC");
+    },
+  );
+
+  test("a deletion stops the first run of a thread", async () => {
+    const resumeRun = await startPausedRun(createGraph(STATES.plain), "a", { durability });
+    await saver.deleteThread("thread");
+    await expect.soft(resumeRun()).rejects.toThrow(ConflictError);
+    expect((await client.group(namespace, "thread").stat()).version).toBe(0);
+  });
+
+  test.each(["new", "converted"])("the later run of a %s delta thread wins", async (kind) => {
+    if (kind === "converted") await runTurn(createGraph(STATES.plain), "a");
+    const graph = createGraph(STATES.delta);
+    const pausedRead = pauseNextCall("getTuple", "after");
+    const earlierRun = runTurn(graph, "b");
+    const resumeRead = await pausedRead;
+    const resumeLaterRun = await startPausedRun(graph, "c", { durability });
+    await resumeRead();
+    await expect.soft(earlierRun).rejects.toThrow(ConflictError);
+    const { log } = await resumeLaterRun();
+    expect(await readLog(graph)).toBe(log.join(""));
+  });
+
+  test("overlapping answers to an interrupt of a plain thread each store a branch", async () => {
+    const graph = createGraph(STATES.plain, () => ({ log: [interrupt("question")] }));
+    await runTurn(graph, "a");
+    const answerQuestion = (resume) =>
+      graph.invoke(new Command({ resume }), { ...config, durability });
+    const pausedRead = pauseNextCall("getTuple", "after");
+    const earlierRun = answerQuestion("b");
+    const resumeRead = await pausedRead;
+    expect((await answerQuestion("c")).log).toEqual(["a", "c"]);
+    await resumeRead();
+    expect((await earlierRun).log).toEqual(["a", "b"]);
+    const history = await collectValues(graph.getStateHistory(config));
+    expect(history.slice(0, 2).map(({ values }) => values.log.join(""))).toEqual(["ab", "ac"]);
   });
 
   test("each simultaneous run of a delta thread is stored as it ran, or fails", async () => {
@@ -307,4 +388,155 @@ test("the delta channels of a deleted checkpoint are not reported as empty", asy
   await history.next();
   await saver.deleteThread("thread");
   await expect(history.next()).rejects.toThrow(ConflictError);
+});
+
+test.each(["run", "update"])(
+  "a late checkpoint of a failed run hides no later %s",
+  async (kind) => {
+    const graph = createGraph(STATES.plain);
+    await graph.invoke({ log: ["a"] }, config);
+    const resumeRun = await startPausedRun(graph, "b");
+    const pausedPut = pauseNextCall("put", "before");
+    client.nextFault = "delayed";
+    await expect(resumeRun()).rejects.toThrow(OutcomeUnknownError);
+    const resumePut = await pausedPut;
+    if (kind === "run") await graph.invoke({ log: ["c"] }, config);
+    else await graph.updateState(config, { log: ["c", "C"] }, "node");
+    await expect.soft(resumePut()).rejects.toThrow(ConflictError);
+    expect(await readLog(graph)).toBe("aAbcC");
+  },
+);
+
+test.each([
+  ["call", "Paris"],
+  ["call", "home"],
+  ["commit", "Paris"],
+  ["commit", "home"],
+])(
+  "a late %s with the answer %s of an aborted run replaces no later one",
+  async (stage, answer) => {
+    const askQuestions = () => {
+      const destination = interrupt("destination?");
+      return { log: destination === "home" ? [destination] : [destination, interrupt("book?")] };
+    };
+    const graph = createGraph(STATES.plain, askQuestions);
+    const other = createGraph(
+      STATES.plain,
+      askQuestions,
+      new TiermemSaver(createClient(), { namespace }),
+    );
+    await graph.invoke({ log: [] }, config);
+    const controller = new AbortController();
+    let resumeCommits = () => {};
+    const pause = new Promise((resolve) => {
+      resumeCommits = resolve;
+    });
+    const abortRun = () => {
+      controller.abort();
+      return pause;
+    };
+    if (stage === "commit") client.beforeCommit = async ({ appends }) => appends && abortRun();
+    for (const method of stage === "call" ? ["put", "putWrites"] : []) {
+      const callMethod = saver[method].bind(saver);
+      saver[method] = async (...parameters) => {
+        // The only call with one write has the input of the run, and precedes the node.
+        if (parameters[1].length !== 1) await abortRun();
+        return await callMethod(...parameters);
+      };
+    }
+    const waitForCalls = trackCalls();
+    const run = graph.invoke(new Command({ resume: answer }), {
+      ...config,
+      signal: controller.signal,
+    });
+    await expect(run).rejects.toThrow(/abort/i);
+    await other.invoke(new Command({ resume: "Lisbon" }), config);
+    resumeCommits();
+    await waitForCalls();
+    expect((await other.invoke(new Command({ resume: "yes" }), config)).log).toEqual([
+      "Lisbon",
+      "yes",
+    ]);
+  },
+);
+
+test("a fork gets no delta writes of a run that continues its checkpoint", async () => {
+  const graph = createGraph(STATES.delta);
+  await graph.invoke({ log: ["a"] }, config);
+  const base = (await graph.getState(config)).config;
+  const resumeRun = await startPausedRun(graph, "b", { durability: "exit" });
+  await graph.updateState(config, { log: ["update"] }, "node");
+  await graph.invoke({ log: ["c"] }, base);
+  await expect.soft(resumeRun()).rejects.toThrow(ConflictError);
+  expect(await readLog(graph)).toBe("aAcC");
+});
+
+test.each([false, true])(
+  "an update stores nothing in a deleted thread (reused: %s)",
+  async (isReused) => {
+    const graph = createGraph(STATES.plain);
+    await graph.invoke({ log: ["a"] }, config);
+    const pausedWrite = pauseNextCall("putWrites", "before");
+    const update = graph.updateState(config, { log: ["secret"] }, "node");
+    const resumeWrite = await pausedWrite;
+    await saver.deleteThread("thread");
+    await (isReused ? graph.invoke({ log: ["b"] }, config) : graph.getState(config));
+    const expected = (await client.group(namespace, "thread").stat()).version;
+    await Promise.all([
+      expect(update).rejects.toThrow(ConflictError),
+      resumeWrite().catch(() => {}),
+    ]);
+    expect((await client.group(namespace, "thread").stat()).version).toBe(expected);
+  },
+);
+
+test("a node can update its own delta thread if the graph has a config", async () => {
+  const graph = createGraph(STATES.delta, async (state, nodeConfig) => {
+    await expect.poll(() => readLog(graph), { timeout: 60_000 }).toBe("a");
+    await graph.updateState({ ...nodeConfig, ...config }, { log: ["update"] }, "node");
+    return await addReply(state);
+  }).withConfig({ metadata: { user: "bela" } });
+  expect((await graph.invoke({ log: ["a"] }, config)).log).toEqual(["a", "A"]);
+});
+
+describe("a busy run does not starve", () => {
+  /** Makes one step of a run precede each commit of the returned saver. */
+  async function startBusyRun() {
+    let startStep = () => {};
+    let onStep = () => {};
+    const waitForStep = () =>
+      new Promise((resolve) => {
+        onStep = resolve;
+      });
+    const graph = new StateGraph(STATES.plain)
+      .addNode("node", () => {
+        onStep();
+        return new Promise((resolve) => {
+          startStep = () => resolve({});
+        });
+      })
+      .addEdge(START, "node")
+      .addEdge("node", "node")
+      .compile({ checkpointer: saver });
+    const firstStep = waitForStep();
+    const options = { ...config, durability: "sync", recursionLimit: 5 };
+    const error = graph.invoke({ log: ["a"] }, options).catch((error) => error);
+    await firstStep;
+    const otherClient = new InstrumentedClient();
+    otherClient.beforeCommit = () => Promise.race([error, waitForStep(), startStep() ?? error]);
+    return { otherSaver: new TiermemSaver(otherClient, { namespace }), otherClient, error };
+  }
+
+  test("a deletion", async () => {
+    const { otherSaver, error } = await startBusyRun();
+    await otherSaver.deleteThread("thread");
+    expect(await error).toBeInstanceOf(ConflictError);
+    expect((await client.group(namespace, "thread").stat()).version).toBe(0);
+  });
+
+  test("the claim of another run", async () => {
+    const { otherSaver, otherClient } = await startBusyRun();
+    await otherSaver.getTuple({ ...config, writer() {}, metadata: {} });
+    expect(otherClient.counts.commit).toBe(2);
+  });
 });

@@ -20,6 +20,8 @@ import { emptyCheckpoint, JsonPlusSerializer, RESUME } from "@langchain/langgrap
 import { beforeEach, expect, test } from "vitest";
 import { ConflictError, OutcomeUnknownError } from "../src/index.js";
 import { TiermemSaver } from "../src/langgraph/index.js";
+import { getItem, LogItems } from "../src/langgraph/logs.js";
+import { Item } from "../src/langgraph/values.js";
 import {
   collectValues,
   createClient,
@@ -117,10 +119,10 @@ test.each(
   expect([listContents(actual), actual.value]).toEqual([listContents(expected), expected.value]);
 });
 
-test("a turn takes one read, and one commit for each call", async () => {
+test("a turn takes one read, one claim, and one commit for each call", async () => {
   const graph = createGraph().compile({ checkpointer: saver });
   for (const _ of createRange(10)) await graph.invoke({ messages: ["question"] }, config);
-  expect(client.counts).toEqual({ read: 10, commit: 50 });
+  expect(client.counts).toEqual({ read: 10, commit: 60 });
 });
 
 test("random edits, forks and writers leave every checkpoint as it was stored", async () => {
@@ -206,6 +208,35 @@ test("each read returns its own messages, equal to those of the serializer", asy
     expect(actual).toStrictEqual(expected);
     actual[1].tool_calls[0].args.changed = true;
   }
+});
+
+test("a cached message is not converted a second time", async () => {
+  // The constructor of `AIMessage` in `@langchain/core` 1.1.48 is not idempotent either.
+  class ConvertingMessage extends AIMessage {
+    constructor(fields) {
+      super({ content: fields.text ?? "" });
+    }
+  }
+  await putValues(saver, config, { messages: [{ text: "reply" }] });
+  const serde = new JsonPlusSerializer();
+  serde.loadsTyped = async (...parameters) => {
+    const value = await saver.serde.loadsTyped(...parameters);
+    return value.text ? new ConvertingMessage(value) : value;
+  };
+  expect(listContents(await readValues(createOtherSaver({ serde })))).toEqual(["reply"]);
+});
+
+test("an update stores a changed value whose version is old", async () => {
+  const parent = await putValues(saver, config, { a: "old" });
+  const update = { ...emptyCheckpoint(), channel_values: { a: "new" }, channel_versions: { a: 1 } };
+  await saver.put(parent, update, { ...metadata, source: "update" }, {});
+  expect(await readValues(createOtherSaver())).toEqual({ a: "new" });
+});
+
+test("a cached chunk does not retain the value that it is a part of", () => {
+  const items = new LogItems();
+  items.addItem("log", 0, new Item(Buffer.alloc(1 << 20).subarray(0, 512)));
+  expect(getItem([items], "log", 0).data.buffer.byteLength).toBeLessThan(items.byteCount);
 });
 
 test("all user data passes through the serializer", async () => {

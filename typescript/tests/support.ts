@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { Client, type Group, OutcomeUnknownError } from "../src/index.js";
+import { Client, type Commit, type Group, OutcomeUnknownError } from "../src/index.js";
 
 const OPTIONS = { timeoutMs: 60_000 };
 
@@ -27,6 +27,8 @@ export class InstrumentedClient extends Client {
   /** "applied" loses the reply. "delayed" leaves the commit to `sendDelayedCommit`. */
   nextFault: "applied" | "delayed" | undefined;
   sendDelayedCommit: (() => Promise<unknown>) | undefined;
+  /** Runs before each commit. */
+  beforeCommit: ((commit: Commit) => Promise<unknown>) | undefined;
 
   constructor() {
     super(undefined, OPTIONS);
@@ -42,6 +44,7 @@ export class InstrumentedClient extends Client {
       this.counts.commit++;
       const fault = this.nextFault;
       this.nextFault = undefined;
+      await this.beforeCommit?.(commit);
       if (!fault) return await original.commit(commit);
       if (fault === "applied") await original.commit(commit);
       else this.sendDelayedCommit = () => original.commit(commit);

@@ -1,9 +1,11 @@
 /**
  * The objects of one thread, which is one group.
  *
- *     h/fence          exists from the first checkpoint to the deletion of the thread
+ *     h/fence          exists from the first run or checkpoint to the deletion of the thread
  *     h/SCOPE/         the head: the ID of the latest checkpoint, and a random token
- *     o/SCOPE/         the owner: each run that continues a scope with delta channels rewrites it
+ *     o/SCOPE/         the owner: each run that continues the latest checkpoint rewrites it
+ *     o/SCOPE/ID       the owner of one checkpoint: a fork, or a write of an overlapped run, rewrites it
+ *     d/SCOPE/         exists once a checkpoint of the scope has delta channels
  *     c/SCOPE/ID       the record of a checkpoint
  *     w/SCOPE/ID       a trace with one batch for each call of `putWrites`
  *     l/SCOPE/PATH     a log: a trace of the items of the values at one path
@@ -13,15 +15,17 @@
  * - A log only grows, and is deleted only with its thread. A commit that is conditional on the
  *   version of the fence may therefore refer to any item that was read with that fence.
  * - Each commit to the records or logs of a scope rewrites its head, and is conditional on it.
- * - Each commit of a run is conditional on the fence and the owner that the run has read or written.
+ * - Each commit of a run is conditional on the fence and the owners that the run has read or written.
  */
 
-import { computeDigest } from "../adapter.js";
+import { computeDigest, FORMAT } from "../adapter.js";
+import type { Put } from "../types.js";
 import { Item, MAX_TRACE_RECORD_BYTES, type Tree } from "./values.js";
 
 export const FENCE = "h/fence";
 export const HEADS = "h/";
 export const OWNERS = "o/";
+export const DELTA_MARKERS = "d/";
 export const RECORDS = "c/";
 export const WRITES = "w/";
 export const LOGS = "l/";
@@ -51,6 +55,10 @@ export interface WriteBatch {
   /** The length of the trace that the writer has seen. It orders the writes that replace others. */
   sequence: number;
   writes: [index: number, channel: string, value: Tree<Part>][];
+}
+
+export function createFence(token: string): Put {
+  return { data: "", metadata: { ...FORMAT, token } };
 }
 
 /** Returns `SCOPE/`. With a checkpoint ID appended, it is the key of that checkpoint. */

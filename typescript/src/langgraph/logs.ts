@@ -7,7 +7,7 @@ import { Item, MIN_CHUNK_BYTES, type SplitValue, type Tree } from "./values.js";
 
 /** A cached item takes about this much beside its data and the strings of its deserialized value. */
 const ITEM_OVERHEAD_BYTES = 1000;
-/** The other operations of a commit are its record, its head, its fence and their conditions. */
+/** The other operations of a commit are its record, head, fence and marker, and its conditions. */
 const MAX_APPEND_COUNT = MAX_COUNT - 10;
 
 type Location = { log: string; offset: number };
@@ -21,6 +21,7 @@ export class LogItems {
     const log = this.logs.get(name) ?? { items: new Map(), offsets: new Map() };
     if (log.items.has(offset)) return;
     this.logs.set(name, log);
+    item.detachData();
     log.items.set(offset, item);
     if (!log.offsets.has(item.digest)) log.offsets.set(item.digest, offset);
     this.byteCount += 2 * item.data.length + ITEM_OVERHEAD_BYTES;

@@ -28,9 +28,10 @@ export interface StoredCheckpoint {
   byteCount: number;
   writes: StoredWrite[];
   writeTraceLength: number;
+  ownerVersion: number;
 }
 
-/** Later commits change `scope`, which may be cached, but none of the other fields. */
+/** Later commits change `scope`, which may be cached, and only a claim changes the rest. */
 export interface ScopeRead {
   scope: Scope;
   stored?: StoredCheckpoint;
@@ -73,6 +74,7 @@ function decodeCheckpoint(snapshot: Snapshot, key: string): StoredCheckpoint | u
     byteCount: data.length,
     writes: decodeWrites(trace?.records),
     writeTraceLength: trace?.length ?? 0,
+    ownerVersion: snapshot.objects[layout.OWNERS + key]?.version ?? 0,
   };
 }
 
@@ -258,7 +260,8 @@ export class ThreadReader {
     ranges: ReadOptions["ranges"] = [],
   ): Promise<Snapshot> {
     const traces = new Map(keys.map((key) => [layout.WRITES + key, {}]));
-    return this.#read([...names, ...keys.map((key) => layout.RECORDS + key)], { traces, ranges });
+    const keyNames = keys.flatMap((key) => [layout.RECORDS + key, layout.OWNERS + key]);
+    return this.#read([...names, ...keyNames], { traces, ranges });
   }
 
   async #read(names: string[], options: ReadOptions): Promise<Snapshot> {

@@ -15,19 +15,29 @@ interface Root {
   keys: WeakSet<object> | undefined;
 }
 
-/** A node that passes its own config to `getState` starts no run. */
+/** A node that passes its own config to `getState` or `updateState` starts no run. */
 function isRunConfig(config: RunConfig): config is RunConfig & { metadata: object } {
-  const nodeMetadata = AsyncLocalStorageProviderSingleton.getRunnableConfig()?.metadata;
-  return Boolean(config.writer && config.metadata) && config.metadata !== nodeMetadata;
+  const nodeConfig: RunConfig | undefined = AsyncLocalStorageProviderSingleton.getRunnableConfig();
+  // `updateState` copies `metadata` if the graph has a config. Only a run gets a new signal.
+  const hasNodeSignal = nodeConfig?.writer && config.signal && config.signal === nodeConfig.signal;
+  return (
+    Boolean(config.writer && config.metadata) &&
+    config.metadata !== nodeConfig?.metadata &&
+    !hasNodeSignal
+  );
+}
+
+function getRootSignal(config: RunConfig): AbortSignal | undefined {
+  return config.configurable?.__pregel_abort_signals?.externalAbortSignal;
 }
 
 /**
  * Finds the run of a call. LangGraph passes no ID of a run, but all calls of one invocation have
- * the same new `metadata` object. A subgraph gets the fence of its root. If several runs can be
+ * the same new `signal`. A subgraph gets the fence of its root. If several runs can be
  * that root, they must all have one fence, or the subgraph is refused.
  */
 export class RunRegistry {
-  readonly #runsByMetadata = new WeakMap<object, Run>();
+  readonly #runsBySignal = new WeakMap<object, Run>();
   readonly #rootsByThread = new Map<string, Set<Root>>();
   readonly #rootKeys = new WeakSet<object>();
   /** No call marks the end of a run. Its `metadata` is reachable from the configs of its nodes. */
@@ -42,21 +52,22 @@ export class RunRegistry {
     const found = this.findRun(config, group, namespace);
     if (found || !isRunConfig(config)) return found;
     const { metadata, writer, signal, control, executionInfo } = config;
-    const run = new Run(group, namespace, { fenceVersion: 0 });
+    const run = new Run(group, namespace, { fenceVersion: 0 }, [signal]);
     const keys = executionInfo ? undefined : [writer, signal, control].filter((key) => !!key);
     const root = { run, keys: keys && new WeakSet(keys) };
     for (const key of keys ?? []) this.#rootKeys.add(key);
     const roots = this.#rootsByThread.get(group.name) ?? new Set<Root>();
     this.#rootsByThread.set(group.name, roots.add(root));
     this.#finalizer.register(metadata, root);
-    this.#runsByMetadata.set(metadata, run);
+    this.#runsBySignal.set(signal ?? metadata, run);
     return run;
   }
 
   /** Returns `undefined` for a call outside a run, such as one of `updateState`. */
   findRun(config: RunConfig, group: Group, namespace: string): Run | undefined {
     if (!isRunConfig(config)) return undefined;
-    const known = this.#runsByMetadata.get(config.metadata);
+    const key = config.signal ?? config.metadata;
+    const known = this.#runsBySignal.get(key);
     if (known?.group.name === group.name && known.namespace === namespace) return known;
     const parentIds = new Map<string, string>(
       Object.entries(config.configurable?.checkpoint_map ?? {}),
@@ -75,8 +86,15 @@ export class RunRegistry {
       );
     }
     for (const { run } of roots) run.checkpointIds.add(parentIds.get(run.namespace) ?? "");
-    const run = new Run(group, namespace, thread);
-    this.#runsByMetadata.set(config.metadata, run);
+    const signals = [config.signal, getRootSignal(config)];
+    const run = new Run(
+      group,
+      namespace,
+      thread,
+      signals,
+      roots.map((root) => root.run),
+    );
+    this.#runsBySignal.set(key, run);
     return run;
   }
 
@@ -89,9 +107,8 @@ export class RunRegistry {
     let roots = [...(this.#rootsByThread.get(group.name) ?? [])].filter(({ run }) =>
       parentIds.has(run.namespace),
     );
-    const signal = config.configurable?.__pregel_abort_signals?.externalAbortSignal;
-    for (const key of [config.writer, signal, config.control]) {
-      if (!this.#rootKeys.has(key)) continue;
+    for (const key of [config.writer, getRootSignal(config), config.control]) {
+      if (!key || !this.#rootKeys.has(key)) continue;
       const matches = roots.filter(({ keys }) => keys?.has(key));
       // A `key` without a match is from a root of another thread.
       roots = matches.length > 0 ? matches : roots.filter(({ keys }) => !keys);

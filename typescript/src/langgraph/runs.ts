@@ -1,19 +1,32 @@
-/** What each run of a graph has read. Its commits are conditional on that, whatever is cached. */
+/**
+ * What each run of a graph has read. Its commits are conditional on that, whatever is cached.
+ *
+ * A run claims its scope in its first read, so a commit that an earlier run has already sent fails.
+ * The earlier run is then overlapped. It repeats the commit and stores its own branch, unless:
+ * - It has failed or was aborted. LangGraph does not wait for the commits of such a run, so they
+ *   would replace the turn that the application has started after the error.
+ * - The scope has delta channels. They are rebuilt from the pending writes of all ancestors, so two
+ *   runs must not both continue one checkpoint.
+ */
 
+import { randomUUID } from "node:crypto";
 import type { CheckpointMetadata } from "@langchain/langgraph-checkpoint";
 import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
+import type { Put } from "../types.js";
 import * as layout from "./layout.js";
 import type { ScopeRead } from "./reader.js";
 
-/** A run shares this with its subgraphs. The version is 0 until the thread has a checkpoint. */
+/** A run shares this with its subgraphs. The version is 0 until the run has claimed its scope. */
 type ThreadState = { fenceVersion: number };
 
 const DELTA_METADATA_KEYS = ["delta_writes_versioned", "counters_since_delta_snapshot"];
 /** The step of the empty checkpoint that holds the first delta writes with durability `exit`. */
 const DELTA_ANCHOR_STEP = -2;
+/** With durability `exit`, the task IDs of delta writes start with their step, or with "f"s. */
+const DELTA_TASK_ID = /^(0000\d{4}|ffffffff)-(?!0000-0000-0000-000000000000)/;
 
-function hasDeltaChannels(metadata: Partial<CheckpointMetadata> | undefined): boolean {
+export function hasDeltaChannels(metadata: Partial<CheckpointMetadata> | undefined): boolean {
   return (
     metadata?.step === DELTA_ANCHOR_STEP ||
     DELTA_METADATA_KEYS.some((key) => key in (metadata ?? {}))
@@ -27,62 +40,127 @@ export class Run {
   readonly thread: ThreadState;
   /** The checkpoints that it has read or stored, or that its subgraphs have named as their parent. */
   readonly checkpointIds = new Set<string>();
-  readonly #ownerName: string;
+  /** The version of the head that it has read or stored last. */
+  headVersion: number | undefined;
+  hasFailed = false;
+  readonly #prefix: string;
+  /** The listeners of a signal can refer to the config, whose collection unregisters the run. */
+  readonly #signals: WeakRef<AbortSignal>[];
+  readonly #possibleRoots: Run[];
   #ownerVersion: number | undefined;
+  /** The checkpoint that it continues. All other checkpoints that it writes to are its own. */
+  #base: { id?: string; ownerVersion: number; isFork: boolean } | undefined;
+  #hasDeltaChannels = false;
+  #isOverlapped = false;
 
-  constructor(group: Group, namespace: string, thread: ThreadState) {
+  constructor(
+    group: Group,
+    namespace: string,
+    thread: ThreadState,
+    signals: (AbortSignal | undefined)[],
+    possibleRoots: Run[] = [],
+  ) {
     this.group = group;
     this.namespace = namespace;
     this.thread = thread;
-    this.#ownerName = layout.OWNERS + layout.formatScope(namespace);
+    this.#prefix = layout.formatScope(namespace);
+    this.#signals = signals.flatMap((signal) => (signal ? [new WeakRef(signal)] : []));
+    this.#possibleRoots = possibleRoots;
   }
 
   /**
-   * A delta channel is rebuilt from the pending writes of all ancestors, so two runs must not both
-   * continue one checkpoint. A fork of an earlier checkpoint stores snapshots instead of such writes.
-   * The later run becomes the owner. After `ConflictError`, the caller must repeat the read.
+   * Becomes the owner of the scope, or only of the checkpoint if it forks an earlier one.
+   * After `ConflictError`, the caller must repeat the read.
    */
-  async claimScope(
-    read: ScopeRead,
-    metadata?: CheckpointMetadata,
-    signal?: AbortSignal,
-  ): Promise<void> {
-    if (this.#ownerVersion !== undefined) return;
-    const { scope, stored, head, fenceVersion } = read;
-    let { ownerVersion } = read;
-    if (
-      (ownerVersion > 0 || hasDeltaChannels(metadata)) &&
-      stored &&
-      stored.id === head?.metadata.id
-    ) {
-      signal?.throwIfAborted();
-      const { version } = await this.group.commit({
-        puts: { [this.#ownerName]: "" },
-        ifObjectVersions: {
-          [layout.FENCE]: fenceVersion,
-          [this.#ownerName]: ownerVersion,
-          [head.name]: head.version,
-        },
-        ifTraceLengths: { [layout.WRITES + scope.prefix + stored.id]: stored.writeTraceLength },
-      });
-      ownerVersion = version;
+  async claimScope(read: ScopeRead, metadata: CheckpointMetadata | undefined): Promise<void> {
+    if (this.#base) return;
+    const { stored, head } = read;
+    const isFork = stored !== undefined && stored.id !== head?.metadata.id;
+    const key = this.#prefix + stored?.id;
+    const ifTraceLengths = stored ? { [layout.WRITES + key]: stored.writeTraceLength } : {};
+    let ownerVersion = stored?.ownerVersion ?? 0;
+    if (isFork) {
+      const name = layout.OWNERS + key;
+      ownerVersion = await this.#commitClaim(read, name, { [name]: ownerVersion }, ifTraceLengths);
+      this.#ownerVersion ??= read.ownerVersion;
+    } else {
+      const ifHead = { [layout.HEADS + this.#prefix]: head?.version ?? 0 };
+      await this.becomeOwner(read, ifHead, ifTraceLengths);
     }
-    this.thread.fenceVersion ||= fenceVersion;
-    this.#ownerVersion = ownerVersion;
+    this.#base = { id: stored?.id, ownerVersion, isFork };
+    this.headVersion = head?.version ?? 0;
+    this.recordMetadata(metadata);
   }
 
-  /** Returns the object versions that each commit of the run requires. */
-  getConditions(): Record<string, number> {
-    return {
-      ...(this.thread.fenceVersion > 0 && { [layout.FENCE]: this.thread.fenceVersion }),
-      ...(this.#ownerVersion !== undefined && { [this.#ownerName]: this.#ownerVersion }),
-    };
+  get isOwner(): boolean {
+    return this.#ownerVersion !== undefined;
   }
 
-  async verifyConditions(): Promise<boolean> {
-    const conditions = Object.entries(this.getConditions());
-    const { objects } = await this.group.read(conditions.map(([name]) => name));
-    return conditions.every(([name, version]) => (objects[name]?.version ?? 0) === version);
+  /** Without conditions, a busy run cannot starve the claim, but the caller must read again. */
+  async becomeOwner(
+    read: ScopeRead,
+    ifObjectVersions: Record<string, number> = {},
+    ifTraceLengths: Record<string, number> = {},
+  ): Promise<void> {
+    const name = layout.OWNERS + this.#prefix;
+    const conditions = { ...ifObjectVersions, [name]: read.ownerVersion };
+    this.#ownerVersion ??= await this.#commitClaim(read, name, conditions, ifTraceLengths);
+  }
+
+  recordMetadata(metadata: CheckpointMetadata | undefined): void {
+    this.#hasDeltaChannels ||= hasDeltaChannels(metadata);
+  }
+
+  /** After a channel has become a delta channel, such writes can precede all delta metadata. */
+  recordWrites(checkpointId: string, taskId: string): void {
+    this.#hasDeltaChannels ||= checkpointId === this.#base?.id && DELTA_TASK_ID.test(taskId);
+  }
+
+  /** Returns whether it may commit. The commit of a checkpoint passes the version of the head. */
+  canCommit(headVersion = this.headVersion): boolean {
+    if (this.#isOverlapped && this.#hasDeltaChannels) return false;
+    if (!this.hasFailed && !this.#findAbortedSignal()) return true;
+    return !this.#isOverlapped && headVersion === this.headVersion;
+  }
+
+  /** Returns the object versions that the pending writes of the checkpoint `id` require. */
+  getWriteConditions(id: string | undefined): Record<string, number> {
+    const conditions: Record<string, number> = {};
+    if (this.thread.fenceVersion > 0) conditions[layout.FENCE] = this.thread.fenceVersion;
+    if (this.#ownerVersion !== undefined)
+      conditions[layout.OWNERS + this.#prefix] = this.#ownerVersion;
+    if (this.#isOverlapped) conditions[layout.DELTA_MARKERS + this.#prefix] = 0;
+    else if (this.#base && id !== undefined)
+      conditions[layout.OWNERS + this.#prefix + id] =
+        id === this.#base.id ? this.#base.ownerVersion : 0;
+    return conditions;
+  }
+
+  /** A fork stores snapshots of its delta channels, so several can continue one checkpoint. */
+  getCheckpointConditions(parentId: string | undefined): Record<string, number> {
+    const isForked = this.#base?.isFork && parentId === this.#base.id;
+    return this.getWriteConditions(isForked ? undefined : parentId);
+  }
+
+  /** The writes of an overlapped run also overlap the other run that uses the checkpoint `id`. */
+  getWritePuts(id: string): Record<string, string> {
+    return this.#isOverlapped ? { [layout.OWNERS + this.#prefix + id]: "" } : {};
+  }
+
+  /** Reads the objects of `conditions` after a conflict, and returns whether a retry can succeed. */
+  async refreshConditions(conditions: Record<string, number>): Promise<boolean> {
+    const markerName = layout.DELTA_MARKERS + this.#prefix;
+    const { objects } = await this.group.read([
+      ...new Set([markerName, ...Object.keys(conditions)]),
+    ]);
+    const changedNames = Object.keys(conditions).filter(
+      (name) => (objects[name]?.version ?? 0) !== conditions[name],
+    );
+    if (changedNames.length === 0) return true;
+    if (changedNames.includes(layout.FENCE) || objects[markerName]) return false;
+    this.#isOverlapped = true;
+    this.#ownerVersion = objects[layout.OWNERS + this.#prefix]?.version ?? 0;
+    return true;
   }
 
   acceptsFence(version: number): boolean {
@@ -94,5 +172,36 @@ export class Run {
     return new ConflictError(
       `during this run, the thread in ${this.group} was deleted, or another run continued ${subject}`,
     );
+  }
+
+  /** A subgraph that is invoked without the config of its node lacks the signal of its root. */
+  #findAbortedSignal(): AbortSignal | undefined {
+    const own = this.#signals.map((signal) => signal.deref()).find((signal) => signal?.aborted);
+    if (own || this.#possibleRoots.some((root) => !root.#findAbortedSignal())) return own;
+    return this.#possibleRoots.map((root) => root.#findAbortedSignal())[0];
+  }
+
+  /** The first claim of a thread creates its fence, so that a deletion stops a first run too. */
+  async #commitClaim(
+    read: ScopeRead,
+    name: string,
+    ifObjectVersions: Record<string, number>,
+    ifTraceLengths: Record<string, number>,
+  ): Promise<number> {
+    this.#findAbortedSignal()?.throwIfAborted();
+    const puts = new Map<string, Put>([[name, { data: "" }]]);
+    const token = randomUUID();
+    if (read.fenceVersion === 0) puts.set(layout.FENCE, layout.createFence(token));
+    const { version } = await this.group.commit({
+      puts,
+      ifObjectVersions: { ...ifObjectVersions, [layout.FENCE]: read.fenceVersion },
+      ifTraceLengths,
+    });
+    if (read.fenceVersion === 0) {
+      read.fenceVersion = version;
+      read.scope.fence = { version, token };
+    }
+    this.thread.fenceVersion ||= read.fenceVersion;
+    return version;
   }
 }

@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { isDeepStrictEqual } from "node:util";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import {
@@ -28,7 +29,7 @@ import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
 import { type Scope, ScopeCache } from "./cache.js";
-import type { Part } from "./layout.js";
+import { createFence, FENCE, type Part } from "./layout.js";
 import { resolveParts } from "./logs.js";
 import {
   createMissingCheckpointError,
@@ -96,21 +97,23 @@ export class TiermemSaver extends BaseCheckpointSaver {
     const group = this.#getGroup(threadId);
     const namespace = getNamespace(config);
     const run = this.#runs.startRun(config, group, namespace);
-    const expectedFenceVersion = run?.thread.fenceVersion;
-    const { read, tuple } = await retryConflicts(group, async () => {
+    const id = getId(config);
+    const { read, tuple } = await retryConflicts(group, async (isRetry) => {
       const reader = new ThreadReader(group);
       const cached = this.#cache.getScope(group.name, namespace);
-      const read = await reader.readScope(namespace, getId(config), cached);
+      let read = await reader.readScope(namespace, id, cached);
+      if (isRetry && id === undefined && run?.acceptsFence(read.fenceVersion) && !run.isOwner) {
+        await run.becomeOwner(read);
+        read = await reader.readScope(namespace, id, read.scope);
+      }
       const { scope, stored } = read;
       const tuple = stored && (await this.#loadTuple(reader, threadId, stored, scope));
       if (stored)
         scope.recent = { id: stored.id, record: stored.record, byteCount: stored.byteCount };
-      if (!expectedFenceVersion || read.fenceVersion === expectedFenceVersion)
-        await run?.claimScope(read, tuple?.metadata, config.signal);
+      if (run?.acceptsFence(read.fenceVersion)) await run.claimScope(read, tuple?.metadata);
       return { read, tuple };
     });
-    if (expectedFenceVersion && read.fenceVersion !== expectedFenceVersion)
-      throw run.createConflictError();
+    if (run && !run.acceptsFence(read.fenceVersion)) throw run.createConflictError();
     if (tuple) run?.checkpointIds.add(tuple.checkpoint.id);
     this.#cache.storeScope(group.name, read.scope);
     return tuple;
@@ -126,9 +129,11 @@ export class TiermemSaver extends BaseCheckpointSaver {
     const [id = "", beforeId = ""] = [getId(config), getId(options?.before)];
     let remainingCount = options?.limit ?? Infinity;
     if (remainingCount <= 0 || (beforeId && id >= beforeId)) return;
-    // In a replay, this is the first call of a subgraph, which must precede those of its subgraphs.
-    if (threadId !== undefined && namespace)
-      this.#runs.findRun(config, this.#getGroup(threadId), namespace);
+    // In a replay, this is the first call of a subgraph, which `getTuple` then makes an owner.
+    const run =
+      threadId !== undefined && namespace
+        ? this.#runs.findRun(config, this.#getGroup(threadId), namespace)
+        : undefined;
     for await (const name of threadId === undefined
       ? this.#client.listGroups(this.#namespace)
       : [threadId]) {
@@ -144,6 +149,10 @@ export class TiermemSaver extends BaseCheckpointSaver {
             const metadata = await this.#codec.deserializeValue(stored.record.metadata);
             if (!matchesFilter(metadata, options.filter)) continue;
           }
+          if (run?.isOwner === false) {
+            const configurable = { ...config.configurable, checkpoint_id: stored.id };
+            await this.getTuple({ ...config, configurable });
+          }
           yield await this.#loadTuple(reader, name, stored);
           if (--remainingCount <= 0) return;
         }
@@ -152,6 +161,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
         if (!(error instanceof ConflictError && threadId === undefined)) throw error;
       }
     }
+    if (run?.isOwner === false) await this.getTuple(config);
   }
 
   async put(
@@ -162,7 +172,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
   ): Promise<RunnableConfig> {
     const writer = this.#createWriter(config);
     const id = checkName("checkpoint.id", checkpoint.id);
-    await writer.putCheckpoint(getId(config), checkpoint, metadata, newVersions, config.signal);
+    await writer.putCheckpoint(getId(config), checkpoint, metadata, newVersions);
     return {
       configurable: {
         thread_id: config.configurable?.thread_id,
@@ -187,10 +197,19 @@ export class TiermemSaver extends BaseCheckpointSaver {
   /** Deletes a thread. A run that is in progress on it fails with `ConflictError`. */
   async deleteThread(threadId: string): Promise<void> {
     const group = this.#getGroup(threadId);
-    // With the condition, a delayed commit deletes no later turn.
-    await retryConflicts(group, async () =>
-      group.commit({ deleteGroup: true, ifVersion: (await group.stat()).version }),
-    );
+    // With the conditions, a delayed commit deletes no later turn.
+    await retryConflicts(group, async (isRetry) => {
+      const { version, objects } = await group.read([FENCE], { touch: false });
+      const fence = objects[FENCE];
+      let ifVersion = version;
+      if (isRetry && fence) {
+        // A new fence stops the runs whose commits would otherwise precede each attempt.
+        const puts = { [FENCE]: createFence(randomUUID()) };
+        const ifObjectVersions = { [FENCE]: fence.version };
+        ifVersion = (await group.commit({ puts, ifObjectVersions })).version;
+      }
+      await group.commit({ deleteGroup: true, ifVersion });
+    });
     this.#cache.dropData(group.name);
   }
 

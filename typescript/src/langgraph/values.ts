@@ -1,6 +1,5 @@
 /** Divides values into serialized items, so that successive versions of a value share most items. */
 
-import type { BaseMessage } from "@langchain/core/messages";
 import { JsonPlusSerializer, type SerializerProtocol } from "@langchain/langgraph-checkpoint";
 import { computeDigest } from "../adapter.js";
 import { isPlainObject } from "../arguments.js";
@@ -8,7 +7,7 @@ import { createFingerprint, type Fingerprint, matchesFingerprint } from "./finge
 
 /** Immutable bytes: the type name of the serializer, a NUL and its output, or a chunk of that. */
 export class Item {
-  readonly data: Buffer;
+  data: Buffer;
   #digest: string | undefined;
 
   constructor(data: Buffer) {
@@ -18,6 +17,12 @@ export class Item {
   get digest(): string {
     this.#digest ??= computeDigest(this.data);
     return this.#digest;
+  }
+
+  /** A view keeps its whole buffer in memory, which the cache does not count. */
+  detachData(): void {
+    if (this.data.length < this.data.buffer.byteLength)
+      this.data = Buffer.from(new Uint8Array(this.data).buffer);
   }
 }
 
@@ -113,15 +118,22 @@ function assembleValue(kind: BranchKind, values: unknown[]): unknown {
   return Object.fromEntries((values[0] as string[]).map((key, index) => [key, values[index + 1]]));
 }
 
-/** Copies a value that has a fingerprint. As in LangChain's `load`, a message is constructed anew. */
-function copyValue(value: unknown): unknown {
+/** Copies a value that has a fingerprint. A constructor would convert a message a second time. */
+function copyValue(value: unknown, copies = new Map<object, unknown>()): unknown {
   if (!isObject(value)) return value;
-  if (Array.isArray(value)) return value.map(copyValue);
-  if (!isPlainObject(value))
-    return Reflect.construct(value.constructor, [copyValue((value as BaseMessage).lc_kwargs)]);
-  const copy = { ...value };
-  for (const key in copy) copy[key] = copyValue(copy[key]);
+  // A message shares objects with its `lc_kwargs`.
+  if (copies.has(value)) return copies.get(value);
+  const copy = Array.isArray(value)
+    ? value.map((element) => copyValue(element, copies))
+    : copyObject(value, copies);
+  copies.set(value, copy);
   return copy;
+}
+
+function copyObject(value: object, copies: Map<object, unknown>): object {
+  const copy: Record<string, unknown> = { ...value };
+  for (const key in copy) copy[key] = copyValue(copy[key], copies);
+  return Object.setPrototypeOf(copy, Object.getPrototypeOf(value));
 }
 
 /** The item of an element, or of the entry with `key`. It is valid while `fingerprint` matches. */

@@ -5,18 +5,20 @@ import {
   type ChannelVersions,
   type Checkpoint,
   type CheckpointMetadata,
+  INTERRUPT,
   type PendingWrite,
   WRITES_IDX_MAP,
 } from "@langchain/langgraph-checkpoint";
-import { FORMAT, retryConflicts, runInOrder } from "../adapter.js";
+import { retryConflicts, runInOrder } from "../adapter.js";
 import type { Client } from "../client.js";
+import type { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
 import type { Put } from "../types.js";
 import type { Scope, ScopeCache } from "./cache.js";
 import * as layout from "./layout.js";
 import { CommitPlan, isRun } from "./logs.js";
-import { createMissingCheckpointError, ThreadReader } from "./reader.js";
-import type { Run } from "./runs.js";
+import { createMissingCheckpointError, type ScopeRead, ThreadReader } from "./reader.js";
+import { hasDeltaChannels, type Run } from "./runs.js";
 import { listParts, type ValueCodec } from "./values.js";
 
 const SPECIAL_INDEXES = new Map(Object.entries(WRITES_IDX_MAP));
@@ -51,13 +53,16 @@ export class ScopeWriter {
     checkpoint: Checkpoint,
     metadata: CheckpointMetadata,
     newVersions: ChannelVersions,
-    signal: AbortSignal | undefined,
   ): Promise<void> {
     this.#run?.checkpointIds.add(checkpoint.id);
+    this.#run?.recordMetadata(metadata);
     const { channel_values: channelValues, ...fields } = checkpoint;
     const values = new Map(Object.entries(channelValues ?? {}));
     const versions = new Map(Object.entries(checkpoint.channel_versions ?? {}));
     const isNew = (channel: string) => Object.hasOwn(newVersions, channel);
+    // Old versions of `updateState` apply the writes of finished tasks without new versions.
+    const isUpdate = metadata?.source === "update" && parentId !== undefined;
+    const isChanged = (channel: string) => isNew(channel) || (isUpdate && values.has(channel));
     const splitChannels = (channels: string[]) =>
       Promise.all(
         channels.map(
@@ -67,7 +72,7 @@ export class ScopeWriter {
     const serialization = Promise.all([
       this.#codec.serializeValue(fields),
       this.#codec.serializeValue(metadata),
-      splitChannels([...values.keys()].filter(isNew)),
+      splitChannels([...values.keys()].filter(isChanged)),
     ]);
     // A first checkpoint omits the channels with old versions, unless it is the copy of another.
     const hasOldChannels = parentId !== undefined || metadata?.source === "fork";
@@ -81,18 +86,17 @@ export class ScopeWriter {
           ? { scope: cached, parent: cached.recent?.record }
           : await this.#loadParent(parentId, cached);
       if (parentId !== undefined && !parent && (needsParent || cached?.latestId === parentId))
-        return false;
+        return createMissingCheckpointError(this.#group, parentId);
       const channels = (parent?.channels ?? []).filter(
-        ([name, version]) => !isNew(name) && versions.get(name) === version,
+        ([name, version]) => !isChanged(name) && versions.get(name) === version,
       );
       const inherited = new Set(channels.map(([name]) => name));
       const remaining = [...values.keys()].filter(
-        (name) => (hasOldChannels || !versions.has(name)) && !isNew(name) && !inherited.has(name),
+        (name) =>
+          (hasOldChannels || !versions.has(name)) && !isChanged(name) && !inherited.has(name),
       );
       const splitValues = [...newValues, ...(await splitChannels(remaining))];
-      // An aborted `invoke` does not wait for its checkpoints, which must not hide the next turn.
-      const isSuperseded = signal?.aborted && parentId !== scope.latestId;
-      const isLatest = await this.#isLatest(scope, checkpoint.id, Boolean(parent) && !isSuperseded);
+      const isLatest = await this.#isLatest(scope, checkpoint.id, Boolean(parent));
       const plan = new CommitPlan(this.#cache.listEnclosingItems(this.#group.name, scope), {
         scope: scope.prefix,
         lengths: scope.logLengths,
@@ -108,10 +112,14 @@ export class ScopeWriter {
         metadata: metadataItem,
         channels,
       };
-      await this.#commitRecord(scope, checkpoint.id, record, plan, isLatest);
-      return true;
+      const run = this.#run;
+      if (run?.canCommit(scope.head.version) === false) return run.createConflictError();
+      const isDelta = hasDeltaChannels(metadata);
+      await this.#commitRecord(scope, checkpoint.id, record, plan, isLatest, isDelta);
+      return undefined;
     };
-    await Promise.all([serialization, this.#commitInOrder([], parentId, attemptCommit)]);
+    const getConditions = (run: Run) => run.getCheckpointConditions(parentId);
+    await this.#commitInOrder([], serialization, getConditions, attemptCommit);
   }
 
   async putWrites(
@@ -120,6 +128,8 @@ export class ScopeWriter {
     taskId: string,
     taskPath: string,
   ): Promise<void> {
+    const run = this.#run;
+    run?.recordWrites(id, taskId);
     const name = layout.WRITES + layout.formatScope(this.#namespace) + id;
     const writesByIndex = new Map(
       writes.map((write, index) => [SPECIAL_INDEXES.get(write[0]) ?? index, write]),
@@ -135,19 +145,19 @@ export class ScopeWriter {
 
     const attemptCommit = async (isRetry: boolean) => {
       const splitWrites = await serialization;
-      if (isRetry) {
-        const current = await new ThreadReader(this.#group).readScope(this.#namespace, id);
-        if (!current.stored) return false;
+      if (!run && (isRetry || scope?.recent?.id !== id)) {
+        const current = await this.#readAfterQueuedPuts(id);
+        // Writes may precede their checkpoint, but `updateState` has read its checkpoint before.
+        const canPrecede = !isRetry && current.fenceVersion > 0 && !taskPath.includes(INTERRUPT);
+        if (!current.stored && !canPrecede) return createMissingCheckpointError(this.#group, id);
         scope = current.scope;
       }
-      // A queued checkpoint may create the fence, on which these writes can then be conditional.
-      if (this.#run?.thread.fenceVersion === 0) await this.#runInOrder([], async () => {});
       let sequence = 0;
       if (splitWrites.some(([index]) => index < 0)) {
         const snapshot = await this.#group.read([{ name, metadataOnly: true }]);
         sequence = snapshot.objects[name]?.traceLength ?? 0;
       }
-      if (scope && this.#run?.acceptsFence(scope.fence.version) === false) scope = undefined;
+      if (scope && run?.acceptsFence(scope.fence.version) === false) scope = undefined;
       const plan = new CommitPlan(
         scope ? [scope.items, ...this.#cache.listEnclosingItems(this.#group.name, scope)] : [],
       );
@@ -161,38 +171,54 @@ export class ScopeWriter {
           plan.storeValue(value),
         ]),
       });
-      // The first writes of a thread can precede or follow the checkpoint that creates its fence.
-      const ifObjectVersions = {
-        ...(scope?.fence.version ? { [layout.FENCE]: scope.fence.version } : {}),
-        ...this.#run?.getConditions(),
-      };
-      await this.#group.commit({ appends: { [name]: layout.splitFrame(frame) }, ifObjectVersions });
-      return true;
+      if (run?.canCommit() === false) return run.createConflictError();
+      await this.#group.commit({
+        puts: run?.getWritePuts(id),
+        appends: { [name]: layout.splitFrame(frame) },
+        ifObjectVersions: {
+          ...(scope && { [layout.FENCE]: scope.fence.version }),
+          ...run?.getWriteConditions(id),
+        },
+      });
+      return undefined;
     };
-    await Promise.all([serialization, this.#commitInOrder([id, taskId], id, attemptCommit)]);
+    const getConditions = (run: Run) => run.getWriteConditions(id);
+    await this.#commitInOrder([id, taskId], serialization, getConditions, attemptCommit);
+  }
+
+  async #readAfterQueuedPuts(id: string): Promise<ScopeRead> {
+    const readScope = () =>
+      new ThreadReader(this.#group).readScope(this.#namespace, id, this.#getCachedScope());
+    const read = await readScope();
+    return read.stored ? read : await this.#runInOrder([], readScope);
   }
 
   #getCachedScope(): Scope | undefined {
     return this.#cache.getScope(this.#group.name, this.#namespace);
   }
 
-  /** `attemptCommit` returns `false` if the checkpoint `requiredId` is not stored. */
+  /** `attemptCommit` throws a conflict that a retry can resolve, and returns a final one. */
   async #commitInOrder(
     keys: string[],
-    requiredId: string | undefined,
-    attemptCommit: (isRetry: boolean) => Promise<boolean>,
+    serialization: Promise<unknown>,
+    getConditions: (run: Run) => Record<string, number>,
+    attemptCommit: (isRetry: boolean) => Promise<ConflictError | undefined>,
   ): Promise<void> {
-    const [group, run] = [this.#group, this.#run];
-    // These conflicts are final, so they are returned instead of thrown.
-    const error = await this.#runInOrder(keys, () =>
-      retryConflicts(group, async (isRetry) => {
-        if (isRetry && run && !(await run.verifyConditions())) return run.createConflictError();
-        return (await attemptCommit(isRetry))
-          ? undefined
-          : createMissingCheckpointError(group, requiredId);
-      }),
+    const run = this.#run;
+    const commit = this.#runInOrder(keys, () =>
+      retryConflicts(this.#group, async (isRetry) =>
+        isRetry && run && !(await run.refreshConditions(getConditions(run)))
+          ? run.createConflictError()
+          : await attemptCommit(isRetry),
+      ),
     );
-    if (error) throw error;
+    try {
+      const [, conflict] = await Promise.all([serialization, commit]);
+      if (conflict) throw conflict;
+    } catch (error) {
+      if (run) run.hasFailed = true;
+      throw error;
+    }
   }
 
   #runInOrder<Result>(keys: string[], task: () => Promise<Result>): Promise<Result> {
@@ -226,6 +252,7 @@ export class ScopeWriter {
     record: layout.CheckpointRecord,
     plan: CommitPlan,
     isLatest: boolean,
+    isDelta: boolean,
   ): Promise<void> {
     if (this.#run?.acceptsFence(scope.fence.version) === false)
       throw this.#run.createConflictError();
@@ -236,8 +263,8 @@ export class ScopeWriter {
       [layout.RECORDS + scope.prefix + id, { data: frame }],
       [layout.HEADS + scope.prefix, { data: "", metadata: { id: latestId, token } }],
     ]);
-    if (scope.fence.version === 0)
-      puts.set(layout.FENCE, { data: "", metadata: { ...FORMAT, token } });
+    if (scope.fence.version === 0) puts.set(layout.FENCE, layout.createFence(token));
+    if (isDelta) puts.set(layout.DELTA_MARKERS + scope.prefix, { data: "", ifAbsent: true });
     const { version } = await this.#group.commit({
       puts,
       appends: new Map(
@@ -247,15 +274,20 @@ export class ScopeWriter {
         ]),
       ),
       ifObjectVersions: {
-        ...this.#run?.getConditions(),
+        ...this.#run?.getCheckpointConditions(record.parentId),
         [layout.FENCE]: scope.fence.version,
         [layout.HEADS + scope.prefix]: scope.head.version,
       },
     });
     scope.head = { version, token };
     if (scope.fence.version === 0) scope.fence = scope.head;
-    if (this.#run) this.#run.thread.fenceVersion ||= scope.fence.version;
+    if (this.#run) {
+      this.#run.thread.fenceVersion ||= scope.fence.version;
+      this.#run.headVersion = version;
+    }
     scope.latestId = latestId;
+    for (const part of record.channels.flatMap(([, , tree]) => listParts(tree)))
+      if (!isRun(part)) part.detachData();
     scope.recent = { id, record, byteCount: frame.length };
     for (const [log, { items }] of plan.appended.logs) {
       for (const [offset, item] of items) scope.items.addItem(log, offset, item);
