@@ -8,4 +8,4 @@ mod call;
 mod client;
 mod results;
 mod transfer;
-mod validation;
+pub mod validation;
