@@ -471,24 +471,22 @@ test("a fork gets no delta writes of a run that continues its checkpoint", async
   expect(await readLog(graph)).toBe("aAcC");
 });
 
-test.each([false, true])(
-  "an update stores nothing in a deleted thread (reused: %s)",
-  async (isReused) => {
-    const graph = createGraph(STATES.plain);
-    await graph.invoke({ log: ["a"] }, config);
-    const pausedWrite = pauseNextCall("putWrites", "before");
-    const update = graph.updateState(config, { log: ["secret"] }, "node");
-    const resumeWrite = await pausedWrite;
-    await saver.deleteThread("thread");
-    await (isReused ? graph.invoke({ log: ["b"] }, config) : graph.getState(config));
-    const expected = (await client.group(namespace, "thread").stat()).version;
-    await Promise.all([
-      expect(update).rejects.toThrow(ConflictError),
-      resumeWrite().catch(() => {}),
-    ]);
-    expect((await client.group(namespace, "thread").stat()).version).toBe(expected);
-  },
-);
+test.each([
+  ["node", false],
+  ["node", true],
+  ["__input__", true],
+])("an update as %s stores nothing in a deleted thread (reused: %s)", async (asNode, isReused) => {
+  const graph = createGraph(STATES.plain);
+  await graph.invoke({ log: ["a"] }, config);
+  const pausedWrite = pauseNextCall("putWrites", "before");
+  const update = graph.updateState(config, { log: ["secret"] }, asNode);
+  const resumeWrite = await pausedWrite;
+  await saver.deleteThread("thread");
+  await (isReused ? graph.invoke({ log: ["b"] }, config) : graph.getState(config));
+  const expected = (await client.group(namespace, "thread").stat()).version;
+  await Promise.all([expect(update).rejects.toThrow(ConflictError), resumeWrite().catch(() => {})]);
+  expect((await client.group(namespace, "thread").stat()).version).toBe(expected);
+});
 
 test("a node can update its own delta thread if the graph has a config", async () => {
   const graph = createGraph(STATES.delta, async (state, nodeConfig) => {

@@ -7,6 +7,7 @@ import {
   type CheckpointMetadata,
   INTERRUPT,
   type PendingWrite,
+  uuid5,
   WRITES_IDX_MAP,
 } from "@langchain/langgraph-checkpoint";
 import { retryConflicts, runInOrder } from "../adapter.js";
@@ -22,6 +23,15 @@ import { hasDeltaChannels, type Run } from "./runs.js";
 import { listParts, type ValueCodec } from "./values.js";
 
 const SPECIAL_INDEXES = new Map(Object.entries(WRITES_IDX_MAP));
+
+const UUID = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/;
+
+/** Old versions of `updateState` pass no path, and neither does an update as `__input__`. */
+function isUpdateTask(checkpointId: string, taskId: string, taskPath: string): boolean {
+  if (taskPath.includes(INTERRUPT)) return true;
+  const names = UUID.test(checkpointId) ? [INTERRUPT, "__input__"] : [];
+  return names.some((name) => uuid5(name, checkpointId) === taskId);
+}
 
 /** Writes to one checkpoint namespace of the thread in `group`. */
 export class ScopeWriter {
@@ -148,7 +158,8 @@ export class ScopeWriter {
       if (!run && (isRetry || scope?.recent?.id !== id)) {
         const current = await this.#readAfterQueuedPuts(id);
         // Writes may precede their checkpoint, but `updateState` has read its checkpoint before.
-        const canPrecede = !isRetry && current.fenceVersion > 0 && !taskPath.includes(INTERRUPT);
+        const canPrecede =
+          !isRetry && current.fenceVersion > 0 && !isUpdateTask(id, taskId, taskPath);
         if (!current.stored && !canPrecede) return createMissingCheckpointError(this.#group, id);
         scope = current.scope;
       }
