@@ -1,6 +1,6 @@
-import { Agent, Runner, Usage } from "@openai/agents-core";
+import { Agent, RunContext, Runner, Usage } from "@openai/agents-core";
 import { OpenAIResponsesCompactionSession } from "@openai/agents-openai";
-import { beforeEach, expect, test } from "vitest";
+import { beforeEach, describe, expect, test } from "vitest";
 import {
   ConflictError,
   InvalidArgumentError,
@@ -169,13 +169,16 @@ test("a compaction of replaced items is not stored", async () => {
 });
 
 /** Runs a turn whose response has the items that `editOutput` returns. */
-function runEditedTurn(target: TiermemSession, editOutput) {
+function runEditedTurn(target: TiermemSession, editOutput, options = {}) {
   const getResponse = async (request) => {
     const response = await model.getResponse(request);
     return { ...response, responseId: "response", output: await editOutput(response.output) };
   };
   const agent = new Agent({ name: "agent", model: { getResponse } });
-  return new Runner({ tracingDisabled: true }).run(agent, "question", { session: target });
+  return new Runner({ tracingDisabled: true }).run(agent, "question", {
+    ...options,
+    session: target,
+  });
 }
 
 test("a turn in which the model compacts its context is stored", async () => {
@@ -266,3 +269,42 @@ test.each([false, true])(
     expect(await session.getItems()).toEqual(expected);
   },
 );
+
+describe.each(["plain", "compacting"])("a model's compaction item in a %s session", (kind) => {
+  async function runCompactedTurn(changeSession) {
+    await session.addItems(createItems("secret"));
+    const target = kind === "plain" ? session : createCompactionSession();
+    await runEditedTurn(target, (output) => changeSession().then(() => [SUMMARY, ...output]));
+  }
+
+  test("hides no concurrent item from the next turn", async () => {
+    await runCompactedTurn(() => session.addItems(createItems("concurrent")));
+    expect(await session.getItems()).toMatchObject([
+      ...createItems("secret"),
+      SUMMARY,
+      { role: "assistant" },
+      ...createItems("concurrent"),
+    ]);
+  });
+
+  test("does not restore a cleared history", async () => {
+    await expect
+      .soft(runCompactedTurn(() => session.clearSession()))
+      .rejects.toThrow(ConflictError);
+    expect(await session.getItems()).toEqual([]);
+  });
+});
+
+test("runs that reuse a context store the compaction items of their model", async () => {
+  const context = new RunContext({});
+  for (const _ of createRange(2)) {
+    await session.clearSession();
+    await session.addItems(createItems("a"));
+    await runEditedTurn(session, (output) => [SUMMARY, ...output], { context });
+    expect(await session.getItems()).toMatchObject([
+      { content: "a" },
+      SUMMARY,
+      { role: "assistant" },
+    ]);
+  }
+});

@@ -42,8 +42,11 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
   }
 
   /** With this method, the runner tells `runCompaction` which items the model has seen. */
-  async getItemsWithCompactionOwnership(): Promise<{ items: AgentInputItem[]; ownership: object }> {
+  async getItemsWithCompactionOwnership(
+    runContext?: object,
+  ): Promise<{ items: AgentInputItem[]; ownership: object }> {
     const { objects } = await retryConflicts(this.group, () => readTail(this.group));
+    this.views.recordRead(runContext, objects);
     const ownership = {};
     this.#seenItems.set(ownership, objects.slice(-1));
     return { items: objects.map(decodeItem), ownership };
@@ -52,8 +55,9 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
   async addItemsWithCompactionOwnership(
     items: AgentInputItem[],
     ownership: object | null,
+    runContext?: object,
   ): Promise<void> {
-    const stored = await this.appendItems(items);
+    const stored = await this.appendItems(items, runContext);
     if (ownership) this.#seenItems.get(ownership)?.push(...stored.slice(-1));
   }
 
@@ -103,7 +107,11 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
         ...tail.objects,
       ]);
       const stored = await commitItems(this.group, commit);
-      if (ownership) this.#seenItems.set(ownership, stored.slice(-1));
+      const storedSummary = stored.slice(0, summary.length);
+      if (ownership) {
+        this.#seenItems.set(ownership, stored.slice(-1));
+        this.views.recordCommit(runContext, storedSummary, commit.deleteRanges[0]?.start);
+      }
       return true;
     });
     if (isStored || ownership !== undefined) return result;

@@ -19,12 +19,14 @@ import {
   commitItems,
   decodeItem,
   digestItems,
+  type EncodedItem,
   encodeItems,
   hasSuffix,
   type ItemVersion,
   planReplacement,
   readTail,
 } from "./history.js";
+import { planInsertion, RunViews } from "./run-views.js";
 
 export interface TiermemSessionOptions {
   /** The tiermem namespace, which must hold nothing else. The default is "openai-agents-js". */
@@ -53,7 +55,10 @@ function refuseSdkCompaction(): void {
 
 /** The history of one conversation, in the group `sessionId`. Each change is one commit. */
 export class TiermemSession implements SessionHistoryTransactionAwareSession {
+  /** With it, the runner tells the session which calls belong to one run. */
+  readonly acceptsRunContext = true;
   protected readonly group: Group;
+  protected readonly views = new RunViews();
   readonly #client: Client;
 
   constructor(sessionId: string, client: Client, options: TiermemSessionOptions = {}) {
@@ -67,12 +72,12 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   }
 
   /** Returns the newest `limit` items, or all, oldest first. */
-  async getItems(limit = Infinity): Promise<AgentInputItem[]> {
+  async getItems(limit = Infinity, runContext?: object): Promise<AgentInputItem[]> {
     if (typeof limit === "number" && limit <= 0) return [];
     if (limit !== Infinity) checkPositiveInteger("limit", limit);
-    return (await retryConflicts(this.group, () => readTail(this.group, limit))).objects.map(
-      decodeItem,
-    );
+    const { objects } = await retryConflicts(this.group, () => readTail(this.group, limit));
+    if (limit === Infinity) this.views.recordRead(runContext, objects);
+    return objects.map(decodeItem);
   }
 
   /** Returns all items, and the version for `replaceItems`. */
@@ -82,8 +87,8 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   }
 
   /** Appends up to 10,000 items atomically. */
-  async addItems(items: AgentInputItem[]): Promise<void> {
-    await this.appendItems(items);
+  async addItems(items: AgentInputItem[], runContext?: object): Promise<void> {
+    await this.appendItems(items, runContext);
   }
 
   /** Removes and returns the newest item. Concurrent callers get different items. */
@@ -116,17 +121,18 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
 
   /**
    * Appends a compaction item and its successors, at which the runner then starts the model input.
-   * The earlier items remain, because the call does not say which of them the model has seen.
+   * The earlier items remain, and those that the run has not seen move behind `items`. It throws
+   * `ConflictError` if another writer has removed items, or compacted them, during the run.
    */
-  async replaceHistoryWithCompaction(items: AgentInputItem[]): Promise<void> {
-    await this.addItems(items);
+  async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: object): Promise<void> {
+    await this.addItems(items, runContext);
   }
 
   /** Applies a change at most once for each `operationId`. */
-  async applyHistoryTransaction({
-    operationId,
-    transaction,
-  }: SessionHistoryTransactionArgs): Promise<void> {
+  async applyHistoryTransaction(
+    { operationId, transaction }: SessionHistoryTransactionArgs,
+    runContext?: object,
+  ): Promise<void> {
     const name = TRANSACTION_PREFIX + computeDigest(checkName("operationId", operationId));
     indexIn(["append_items", "replace_suffix"])("transaction.type", transaction.type);
     const isAppend = transaction.type === "append_items";
@@ -145,19 +151,49 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       if (!hasSuffix(tail, suffix)) return false;
       const commit = planReplacement(tail, suffix.length, items);
       commit.puts.set(name, { data: digest });
-      await this.group.commit(commit);
+      const stored = await commitItems(this.group, commit);
+      this.views.recordCommit(runContext, stored.slice(0, -1), commit.deleteRanges[0]?.start);
       return true;
     });
     if (!isApplied)
       throw new ConflictError(`the history in ${this.group} does not end with the expected items`);
   }
 
-  protected async appendItems(items: AgentInputItem[]): Promise<ItemVersion[]> {
+  protected async appendItems(
+    items: AgentInputItem[],
+    runContext?: object,
+  ): Promise<ItemVersion[]> {
     const encoded = encodeItems("items", items);
     if (encoded.length === 0) return [];
-    return await this.runMutation(async () =>
+    const covered = items[0]?.type === "compaction" && this.views.getCoveredItems(runContext);
+    if (covered) return await this.#insertCompaction(encoded, covered, runContext);
+    const stored = await this.runMutation(async () =>
       commitItems(this.group, planReplacement(await readTail(this.group, 1, true), 0, encoded)),
     );
+    this.views.recordCommit(runContext, stored);
+    return stored;
+  }
+
+  async #insertCompaction(
+    items: EncodedItem[],
+    covered: ItemVersion[],
+    runContext: object | undefined,
+  ): Promise<ItemVersion[]> {
+    const seen = await this.runMutation(async () => {
+      const tail = await readTail(this.group);
+      const plan = planInsertion(tail, covered, items);
+      if (!plan) return undefined;
+      const stored = await commitItems(this.group, planReplacement(tail, plan.count, plan.suffix));
+      return stored.slice(0, plan.seenCount);
+    });
+    if (!seen) {
+      throw new ConflictError(
+        `items of ${this.group} were removed or compacted during a run whose model has compacted ` +
+          "them too, so its turn is not stored; repeat the run",
+      );
+    }
+    this.views.recordCommit(runContext, seen, seen[0]?.name);
+    return seen;
   }
 
   protected runMutation<Result>(attempt: () => Promise<Result>): Promise<Result> {
