@@ -92,7 +92,7 @@ Besides, the author of ARCHIVE-37's fix ran the simulation seeds 9500000 to 9502
 
 ## Findings
 
-1. **[SEARCH-5](../attempts/search-5-cold-searches-block-local-ones.md), open.** While the archive is down, waiting searches of archived groups block the searches of local ones.
+1. **[SEARCH-5](../bugs/search-5-cold-searches-block-local-ones.md), fixed later.** While the archive is down, waiting searches of archived groups block the searches of local ones.
 2. **[ARCHIVE-38](../bugs/archive-38-handshakes-of-abandoned-connections.md), partly fixed.** With TLS, a bundled archive service that lacks CPU time spends it on the handshakes of abandoned connections. On c8bf7d13, that failed
    two runs of `applications` at a load average of 150 to 500. In the runs below, signals limited the time of the service, and all nodes lost power twice. Each cell is one run.
 

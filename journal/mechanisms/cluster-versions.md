@@ -4,6 +4,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 
 | New in version 7 | Content |
 |---|---|
+| Search pages | Index pages of format 4, and the shard command `DropSearchPages`. At version 6, this build stores no page. |
 
 | New in version 6 | Content |
 |---|---|

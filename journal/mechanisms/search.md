@@ -4,6 +4,9 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 
 The search fields are stored with the value of their object. The leader indexes them in *pages* of up to 1 MiB, which are payloads of the group. A page is stored 2 s after a group has 64 objects
 without one. A deletion or an overwrite drops the page of that object at once, so erasure covers it; such a group gets new pages after 5 minutes. A search builds missing or damaged pages in DRAM,
-which is slower and gives the same result.
+which is slower and gives the same result. Repair drops a page without a usable copy, and a search drops one of another format. The page writer waits while its group has a migration.
 
-A text search of a namespace visits its shards in sequence. `written_after` and `written_before` compare the cluster time of the commit.
+A step of a search reads at most 48 MiB, where the attributes count once for each condition of the filter. A search that needs the archive moves all its memory to `archive_search_memory`,
+and touches its groups even if it fails.
+
+A text search of a namespace visits its shards in sequence. `written_after` and `written_before` compare the [agreed time](clocks.md#paused-machines) of the commit.

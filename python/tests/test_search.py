@@ -173,6 +173,14 @@ def test_size_limit_of_a_split_namespace_counts_only_the_hits() -> None:
         assert [hit.group for hit in hits if hit.data == values[hit.group]] == ["08", "09"]
         with pytest.raises(LimitExceededError, match="the hits are too large"):
             client.search("split", text="map", limit=18)
+        # Even without their data, the candidates of one shard exceed a message.
+        put = Put(b"x", attributes={"report": "r" * 900_000})
+        for start in (0, 40):
+            puts = {f"{index:02}": put for index in range(start, start + 40)}
+            client.group("split", "reports").commit(puts)
+        hits = client.search("split", filter={"report": {"$exists": True}}, offset=78).hits
+        expected = [(name, b"x", put.attributes) for name in ("78", "79")]
+        assert [(hit.name, hit.data, hit.attributes) for hit in hits] == expected
 
 
 def test_export_and_command_line_keep_the_fields(cluster, group, tmp_path):

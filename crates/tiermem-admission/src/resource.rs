@@ -47,8 +47,10 @@ pub enum Resource {
     DeletionScans,
     /// The bytes with which streams read ahead or write behind. A stream also runs without them.
     StreamBuffers,
-    /// The bytes from which running searches load the pages that are not in DRAM.
+    /// The buffers of running searches: the pages that are not in DRAM, and the payloads of candidates.
     SearchMemory,
+    /// All memory of the searches that need the archive. They hold none of the two resources for other searches.
+    ArchiveSearchMemory,
     /// The bytes that reads of clients have requested from the archive.
     ArchiveReads,
     /// The bytes of the running steps of streams and scans, which stand for their CPU and disk time.
@@ -78,7 +80,7 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -88,6 +90,7 @@ impl Resource {
         Self::DeletionScans,
         Self::StreamBuffers,
         Self::SearchMemory,
+        Self::ArchiveSearchMemory,
         Self::ArchiveReads,
         Self::Bulk,
         Self::SearchSteps,
@@ -115,6 +118,7 @@ impl Resource {
             Self::ArchiveReads => "archive_reads",
             Self::Bulk => "bulk",
             Self::SearchMemory => "search_memory",
+            Self::ArchiveSearchMemory => "archive_search_memory",
             Self::SearchSteps => "search_steps",
             Self::UploadMemory => "upload_memory",
             Self::PromotionMemory => "promotion_memory",
@@ -154,7 +158,7 @@ impl Resource {
             ..limits
         };
         match self {
-            Self::CallMemory => {
+            Self::CallMemory | Self::ArchiveSearchMemory => {
                 Limits { hard_limit: scaled.capacity + MAX_READ_PLAN_BYTES, ..scaled }
             }
             // The last message below the hard limit must not use up the reserve.
@@ -215,6 +219,16 @@ impl Resource {
             Self::Bulk => Limits { max_delay: Duration::from_secs(3), ..Limits::new(32 * MIB) },
             Self::DeletionScans => Limits { max_delay: Duration::from_secs(3), ..Limits::new(1) },
             Self::SearchMemory => Limits::new(256 * MIB),
+            // A waiter already holds a part of its cost, so the queue is short.
+            Self::ArchiveSearchMemory => Limits {
+                capacity: 256 * MIB,
+                min_share: 16 * MIB,
+                hard_limit: 256 * MIB + MAX_READ_PLAN_BYTES,
+                reserve: 0,
+                max_queued_cost: 512 * MIB,
+                max_delay: Duration::from_secs(10),
+                is_late_work_useful: true,
+            },
             Self::SearchSteps => {
                 Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * SEARCH_STEP_COST) }
             }

@@ -80,7 +80,7 @@ impl PayloadStore {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
         match is_large {
-            true => Ok(Box::pin(self.member.tasks.run_computation(work)).await?),
+            true => Ok(Box::pin(self.member.tasks.run_codec(work)).await?),
             false => Ok(work()),
         }
     }

@@ -92,6 +92,12 @@ impl Leadership {
         }
     }
 
+    /// Whether a migration of `group` is running, or an urgent erasure waits for the group.
+    pub fn is_migrating(&self, group: &GroupKey) -> bool {
+        let claims = self.engine.claims.lock();
+        claims.contains(group) || claims.reserved_groups.contains(group)
+    }
+
     /// The groups that are due, queued or running.
     pub fn count_pending_migrations(&self) -> u64 {
         self.components.demoter.count_pending_migrations().unwrap_or(0)

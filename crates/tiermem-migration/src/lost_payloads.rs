@@ -1,8 +1,10 @@
-//! Reports the groups that repair cannot complete, because a payload has no usable copy.
+//! Handles the payloads without a usable copy: it drops index pages, and reports the groups of others.
 
 use tiermem_placement::planner::Topology;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{GroupKey, Location, Result};
-use tiermem_shard::{PayloadRecord, Slot, query};
+use tiermem_shard::search::list_stored_pages;
+use tiermem_shard::{Command, PayloadRecord, Slot, query};
 
 use crate::engine::PAGE_LENGTH;
 use crate::repair::Repairer;
@@ -12,17 +14,51 @@ const MAX_NAMED_GROUP_COUNT: usize = 4;
 pub(crate) const LOST_PAYLOAD_REMEDY: &str = "within backup.retention, copy what a `tiermem restore \
     --clone --at TIME` can read, and then delete only the unreadable objects";
 
-/// The scrub reports the payloads whose only copy is in a damaged pack.
-fn is_lost(payload: &PayloadRecord, topology: &Topology) -> bool {
-    let is_unusable = |copy: &Location| {
+fn lacks_usable_copy(payload: &PayloadRecord, topology: &Topology) -> bool {
+    payload.locations.iter().all(|copy: &Location| {
         topology.damaged.contains(&copy.file)
             || copy.holder().is_some_and(|node| topology.is_lost(node))
-    };
+    })
+}
+
+/// The scrub reports the payloads whose only copy is in a damaged pack.
+fn is_lost(payload: &PayloadRecord, topology: &Topology) -> bool {
     payload.locations.iter().any(|copy| copy.holder().is_some())
-        && payload.locations.iter().all(is_unusable)
+        && lacks_usable_copy(payload, topology)
 }
 
 impl Repairer {
+    /// Drops the index pages that the repair of `groups` has left without a usable copy, since a search
+    /// builds them from their documents. Returns whether it has dropped any.
+    pub(crate) async fn drop_lost_pages(&self, groups: &[GroupKey]) -> Result<bool> {
+        let version = self.engine.member.check_index(self.engine.shard.get_cluster_version())?;
+        if !version.supports(Feature::SEARCH_PAGE_FORMAT_4) {
+            return Ok(false);
+        }
+        let (topology, mut has_dropped_pages) = (self.engine.take_view()?.topology, false);
+        for group in groups {
+            tokio::task::coop::consume_budget().await;
+            let slots = self.list_lost_pages(group, &topology)?;
+            if !slots.is_empty() {
+                let command = Command::DropSearchPages { group: group.clone(), slots };
+                self.engine.shard.propose(&command).await?;
+                has_dropped_pages = true;
+            }
+        }
+        Ok(has_dropped_pages)
+    }
+
+    fn list_lost_pages(&self, group: &GroupKey, topology: &Topology) -> Result<Vec<Slot>> {
+        let (member, rows) = (&self.engine.member, self.engine.shard.take_snapshot().rows);
+        let Some(record) = self.engine.get_group(&rows, group)? else { return Ok(Vec::new()) };
+        let mut slots = Vec::new();
+        for page in member.check_index(list_stored_pages(&rows, group, &record))? {
+            let payload = member.check_index(query::get_payload(&rows, group, page.slot))?;
+            slots.extend(payload.filter(|p| lacks_usable_copy(p, topology)).map(|_| page.slot));
+        }
+        Ok(slots)
+    }
+
     /// Publishes which of `groups`, whose repair has just been tried, have a lost payload.
     pub(crate) async fn report_lost_payloads(&self, groups: &[GroupKey]) -> Result<()> {
         let (topology, mut lost_groups) = (self.engine.take_view()?.topology, Vec::new());

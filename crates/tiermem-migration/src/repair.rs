@@ -229,6 +229,9 @@ impl Repairer {
             let groups = self.repair_all_groups(&scope, ScanMode::AllCopies).await?;
             *state = RepairState { groups, damaged_files };
         }
+        if self.drop_lost_pages(&state.groups).await? {
+            return Ok(TaskReport::DONE.run_after(Duration::ZERO));
+        }
         let (files, report) = self.assess_files()?;
         self.report_lost_payloads(if files.is_empty() { &[] } else { &state.groups }).await?;
         Ok(report)

@@ -95,7 +95,8 @@ impl NodeService {
         caller: impl Into<Caller<'a>>,
         request: &api::CommitRequest,
     ) -> Result<api::CommitResponse> {
-        let mut commit = PendingCommit::begin(self.get_node()?.clone(), caller.into(), request)?;
+        let mut commit =
+            PendingCommit::begin(self.get_node()?.clone(), caller.into(), request).await?;
         commit.admit_call(tiermem_proto::limits::count_operations(request)).await?;
         if is_planted(Bug::LeakedCancelledCommit) {
             return Box::pin(crate::planted::leak_if_cancelled(commit.finish(None))).await;
@@ -104,12 +105,12 @@ impl NodeService {
     }
 
     /// Starts to serve `Memory.CommitStream`. It fails at once if this node does not lead.
-    pub fn begin_commit<'a>(
+    pub async fn begin_commit<'a>(
         &self,
         caller: impl Into<Caller<'a>>,
         header: &api::CommitRequest,
     ) -> Result<CommitUpload> {
-        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header)
+        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header).await
     }
 
     /// Serves `Memory.Read`.

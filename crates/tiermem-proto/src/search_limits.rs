@@ -12,6 +12,8 @@ pub const MAX_DIMENSION_COUNT: u64 = 16_384;
 pub const MAX_EMBEDDING_COUNT: u64 = 1024;
 /// The largest encoded search fields. With the name and the write time, they fit into one payload.
 pub const MAX_FIELD_BYTES: u64 = 1_000_000;
+/// The latest write time: the last second of the year 9999, at which the date types of clients end.
+pub const MAX_WRITE_TIME_US: u64 = 253_402_300_799_000_000;
 /// The number of hits that `limit = 0` selects.
 pub const DEFAULT_HIT_COUNT: u32 = 10;
 /// The highest `limit` of a search.

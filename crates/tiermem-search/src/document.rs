@@ -1,13 +1,22 @@
 //! The stored form of search fields: a `SearchFields` message that precedes the value of its object.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use prost::Message;
+use tiermem_proto::search_limits::MAX_WRITE_TIME_US;
 use tiermem_proto::{Error, Result, api};
 use tiermem_shard::search::{DocumentShape, NewDocument};
 
 use crate::attributes;
+
+/// The result of [`encode_document`].
+pub struct EncodedDocument {
+    /// The bytes that precede the value in its first payload.
+    pub data: Bytes,
+    /// Their description in the commit.
+    pub document: NewDocument,
+    /// One JSON text for equal attributes, whatever their key order and spacing.
+    pub normalized_attributes: String,
+}
 
 /// Encodes the `fields` of the object `name`, which have passed `limits::validate_commit`. `now_us`
 /// is their write time, unless they have one.
@@ -15,10 +24,14 @@ pub fn encode_document(
     name: &str,
     fields: &api::SearchFields,
     now_us: u64,
-) -> Result<(Bytes, NewDocument)> {
-    attributes::parse_attributes(&fields.attributes_json).map_err(|error| {
-        Error::invalid_argument(format!("the attributes of {name:?} are no JSON object: {error}"))
-    })?;
+) -> Result<EncodedDocument> {
+    let mut attributes =
+        attributes::parse_attributes(&fields.attributes_json).map_err(|error| {
+            Error::invalid_argument(format!(
+                "the attributes of {name:?} are no JSON object: {error}"
+            ))
+        })?;
+    attributes.sort_all_objects();
     let stored = api::SearchFields {
         name: name.to_owned(),
         write_time_us: if fields.write_time_us == 0 { now_us } else { fields.write_time_us },
@@ -28,20 +41,12 @@ pub fn encode_document(
     let data = stored.encode_to_vec();
     let dimension_count = fields.embeddings.first().map_or(0, |first| first.values.len() as u32);
     let shape = DocumentShape { size: data.len() as u32, dimension_count };
-    Ok((data.into(), NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions }))
-}
-
-/// Returns `request` with one JSON text for equal attributes, whatever their key order and spacing.
-pub fn normalize_attributes(request: &api::CommitRequest) -> Cow<'_, api::CommitRequest> {
-    let mut normalized = Cow::Borrowed(request);
-    for (index, put) in request.puts.iter().enumerate() {
-        let Some(fields) = &put.search else { continue };
-        let Ok(mut value) = attributes::parse_attributes(&fields.attributes_json) else { continue };
-        value.sort_all_objects();
-        normalized.to_mut().puts[index].search.get_or_insert_default().attributes_json =
-            value.to_string();
-    }
-    normalized
+    let document = NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions };
+    Ok(EncodedDocument {
+        data: data.into(),
+        document,
+        normalized_attributes: attributes.to_string(),
+    })
 }
 
 /// A `SearchFields` message whose embeddings remain slices of the stored bytes.
@@ -79,8 +84,10 @@ pub fn decode_floats(data: &[u8]) -> Vec<f32> {
     data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
 }
 
-/// Decodes a result of [`encode_document`].
+/// Decodes the `data` of an [`EncodedDocument`]. It clamps the write time, which an import or an
+/// earlier release may have stored above [`MAX_WRITE_TIME_US`].
 pub fn decode_document(data: &Bytes) -> Result<Document> {
-    Document::decode(data.clone())
-        .map_err(|error| Error::internal(format!("stored search fields do not decode: {error}")))
+    let document = Document::decode(data.clone())
+        .map_err(|error| Error::internal(format!("stored search fields do not decode: {error}")))?;
+    Ok(Document { write_time_us: document.write_time_us.min(MAX_WRITE_TIME_US), ..document })
 }

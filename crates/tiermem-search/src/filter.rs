@@ -38,6 +38,17 @@ impl Filter {
         Compiler::default().compile_fields(&fields, 1)
     }
 
+    /// The most times that [`Self::matches`] reads each byte of a value.
+    pub fn count_conditions(&self) -> u64 {
+        1 + match self {
+            Self::All(filters) | Self::Any(filters) | Self::Items(filters) => {
+                filters.iter().map(Self::count_conditions).sum()
+            }
+            Self::Not(filter) | Self::Field(_, filter) => filter.count_conditions(),
+            _ => 0,
+        }
+    }
+
     pub fn matches(&self, value: Option<Encoded<'_>>) -> bool {
         let present = value.unwrap_or(Encoded::NULL);
         match self {

@@ -37,6 +37,14 @@ pub struct PageSpan {
     pub load_bytes: u64,
 }
 
+impl PageSpan {
+    /// An upper estimate of the payload bytes that building the page from its documents holds.
+    pub fn estimate_source_bytes(&self) -> u64 {
+        let max_bytes = (self.document_count * MAX_PAYLOAD_BYTES) as u64;
+        self.stored_slot.map_or(self.load_bytes, |_| max_bytes.min(2 * MAX_SOURCE_BYTES))
+    }
+}
+
 /// The pages of one state of a group. Each document is in exactly one of them.
 #[derive(Clone, Debug, Default)]
 pub struct Layout {
@@ -80,7 +88,8 @@ impl Layout {
                 unknown.extend(gaps);
                 continue;
             }
-            let mut span = PageSpan { stored_slot: None, ..span.clone() };
+            let load_bytes = span.estimate_source_bytes();
+            let mut span = PageSpan { stored_slot: None, load_bytes, ..span.clone() };
             let is_valid = match &removals {
                 Some(removals) => {
                     for slot in removals.iter().filter(|slot| span.slots.contains(slot)) {
@@ -172,13 +181,20 @@ fn merge_last_spans(spans: &mut Vec<PageSpan>, allocate_id: impl Fn() -> Payload
     }
 }
 
-/// Selects consecutive documents for the next page to store: the first ones from `start` without a
-/// page, after those of the small pages that directly precede them. The result is empty at the end.
+/// The consecutive documents of the next page to store.
+pub struct PagePlan {
+    /// The documents of the small pages that directly precede `documents`, and that the page may replace.
+    pub merged_documents: Vec<Slice>,
+    /// The documents without a page; at least one.
+    pub documents: Vec<Slice>,
+}
+
+/// Selects the first documents from `start` without a page. Returns `None` if there is none.
 pub fn plan_stored_page(
     index: &dyn IndexRead,
     (group, record): (&GroupKey, &GroupRecord),
     start: Slot,
-) -> Result<Vec<Slice>> {
+) -> Result<Option<PagePlan>> {
     let (stored, all_slots) =
         (list_stored_pages(index, group, record)?, record.get_document_slots());
     for gap in list_gaps(all_slots, &stored).into_iter().filter(|gap| gap.end > start) {
@@ -195,6 +211,7 @@ pub fn plan_stored_page(
         if documents.is_empty() {
             continue;
         }
+        let (new_count, mut source_bytes) = (documents.len(), bytes);
         for page in stored.iter().rev().skip_while(|page| page.slots.end > gap.start) {
             bytes += u64::from(page.size);
             let page_count = page.document_count as usize;
@@ -205,12 +222,15 @@ pub fn plan_stored_page(
             }
             let rows = scan_documents(index, group, page.slots.start..documents[0].slot);
             let earlier = rows.take(page_count + 1).collect::<Result<Vec<_>>>()?;
-            if earlier.len() != page_count {
+            // The page of a repetitive text is much smaller than that text.
+            source_bytes += earlier.iter().map(|document| document.range.len() as u64).sum::<u64>();
+            if earlier.len() != page_count || source_bytes > MAX_SOURCE_BYTES {
                 break;
             }
             documents.splice(..0, earlier);
         }
-        return Ok(documents);
+        let new_documents = documents.split_off(documents.len() - new_count);
+        return Ok(Some(PagePlan { merged_documents: documents, documents: new_documents }));
     }
-    Ok(Vec::new())
+    Ok(None)
 }

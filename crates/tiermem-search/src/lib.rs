@@ -19,12 +19,13 @@ mod shards;
 #[cfg(test)]
 mod tests;
 mod text;
+mod tokens;
 mod vector;
 
-pub use document::{Document, decode_document, encode_document, normalize_attributes};
-pub use layout::{Layout, PageSpan, plan_stored_page};
+pub use document::{Document, EncodedDocument, decode_document, encode_document};
+pub use layout::{Layout, PagePlan, PageSpan, plan_stored_page};
 pub use page::{PageBuilder, has_documents};
-pub use query::{Query, check_response_size};
+pub use query::{Query, check_response_size, create_term_mismatch_error};
 pub use ranking::{DocumentKey, Ranked};
-pub use scan::{GroupScope, PageInput, Scan, count_terms};
+pub use scan::{GroupScope, PageInput, SCAN_STEP_COST, Scan, count_terms};
 pub use shards::search_shards;

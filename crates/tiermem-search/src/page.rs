@@ -12,11 +12,11 @@ use tiermem_shard::Slot;
 use crate::attributes::{self, Encoded};
 use crate::document::decode_document;
 use crate::layout::PageSpan;
-use crate::text::split_tokens;
+use crate::tokens::NormalizedText;
 use crate::vector::{QuantizedVector, VectorBlock};
 
 /// A page of another version is ignored, and built again from its documents.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// Row numbers have 16 bits. A larger page would take longer to build again after an overwrite.
 pub const MAX_ROW_COUNT: usize = 4096;
 /// The version and ordinal of the slot, the token count and the write time.
@@ -36,6 +36,10 @@ impl Strings<Vec<u8>> {
     fn push(&mut self, string: &[u8]) {
         self.bytes.extend(string);
         self.ends.extend((self.bytes.len() as u32).to_le_bytes());
+    }
+
+    fn as_slices(&self) -> Strings<&[u8]> {
+        Strings { ends: &self.ends, bytes: &self.bytes }
     }
 }
 
@@ -110,6 +114,11 @@ impl<'a> Page<&'a [u8]> {
         Encoded(self.attributes.get(row))
     }
 
+    /// The size of the attributes of all rows.
+    pub fn get_attribute_bytes(&self) -> usize {
+        self.attributes.bytes.len()
+    }
+
     pub fn find_row(&self, slot: Slot) -> Option<usize> {
         find_sorted(self.get_row_count(), |row| self.get_slot(row).cmp(&slot))
     }
@@ -145,8 +154,11 @@ struct Row {
     name: String,
     write_time_us: u64,
     attributes: Vec<u8>,
-    /// Sorted.
-    tokens: Vec<String>,
+    token_count: u32,
+    /// The distinct tokens.
+    terms: Strings<Vec<u8>>,
+    /// One for each of `terms`.
+    frequencies: Vec<u16>,
     vectors: Vec<QuantizedVector>,
 }
 
@@ -161,14 +173,20 @@ impl PageBuilder {
             let fields = decode_document(data)?;
             let attributes = attributes::parse_attributes(&fields.attributes_json)
                 .map_err(|error| Error::internal(format!("invalid stored attributes: {error}")))?;
-            let mut tokens = split_tokens(&fields.text);
-            tokens.sort_unstable();
+            let (mut token_count, mut terms, mut frequencies) = (0, Strings::default(), Vec::new());
+            for (term, frequency) in NormalizedText::new(&fields.text).count_document_tokens() {
+                token_count += frequency;
+                terms.push(term.as_bytes());
+                frequencies.push(u16::try_from(frequency).unwrap_or(u16::MAX));
+            }
             let vectors = fields.list_embeddings().map(|v| QuantizedVector::new(&v)).collect();
             Ok(Row {
                 slot: *slot,
                 write_time_us: fields.write_time_us,
                 attributes: attributes::encode_value(&attributes),
-                tokens,
+                token_count,
+                terms,
+                frequencies,
                 vectors,
                 name: fields.name,
             })
@@ -181,7 +199,8 @@ impl PageBuilder {
         encode_rows(&self.0)
     }
 
-    /// Encodes the first documents within `max_bytes`, and returns their count, which may be 0.
+    /// Encodes the first documents within `max_bytes`, and returns their count. It is 0 only if the
+    /// first document alone exceeds `max_bytes`.
     pub fn build_prefix(&self, max_bytes: usize) -> (Bytes, usize) {
         let mut row_count = self.0.len();
         loop {
@@ -189,36 +208,37 @@ impl PageBuilder {
             if data.len() <= max_bytes || row_count == 0 {
                 return (data, row_count);
             }
-            row_count = (row_count * max_bytes / data.len() * 99 / 100).max(row_count / 4);
+            let min_count = (row_count / 4).max(usize::from(row_count > 1));
+            row_count = (row_count * max_bytes / data.len() * 99 / 100).max(min_count);
         }
     }
 }
 
 fn encode_rows(rows: &[Row]) -> Bytes {
     let mut page = Page::<Vec<u8>>::default();
-    let mut postings = BTreeMap::<&str, Vec<u8>>::new();
+    let mut postings = Vec::with_capacity(rows.iter().map(|row| row.frequencies.len()).sum());
     let mut vectors = BTreeMap::<usize, Vec<_>>::new();
     for (row, index) in rows.iter().zip(0u16..) {
         page.rows.extend(row.slot.version.to_le_bytes());
         page.rows.extend(row.slot.ordinal.to_le_bytes());
-        page.rows.extend((row.tokens.len() as u32).to_le_bytes());
+        page.rows.extend(row.token_count.to_le_bytes());
         page.rows.extend(row.write_time_us.to_le_bytes());
         page.names.push(row.name.as_bytes());
         page.attributes.push(&row.attributes);
-        page.text_totals.0 += u64::from(!row.tokens.is_empty());
-        page.text_totals.1 += row.tokens.len() as u64;
-        for equal_tokens in row.tokens.chunk_by(PartialEq::eq) {
-            let frequency = u16::try_from(equal_tokens.len()).unwrap_or(u16::MAX);
-            let posting = [index, frequency].into_iter().flat_map(u16::to_le_bytes);
-            postings.entry(&equal_tokens[0]).or_default().extend(posting);
+        page.text_totals.0 += u64::from(row.token_count > 0);
+        page.text_totals.1 += u64::from(row.token_count);
+        for (term_index, frequency) in row.frequencies.iter().enumerate() {
+            postings.push((row.terms.as_slices().get(term_index), [index, *frequency]));
         }
         for vector in &row.vectors {
             vectors.entry(vector.get_dimension_count()).or_default().push((index, vector));
         }
     }
-    for (term, postings) in postings {
-        page.terms.push(term.as_bytes());
-        page.postings.push(&postings);
+    postings.sort_unstable();
+    for term_postings in postings.chunk_by(|left, right| left.0 == right.0) {
+        let fields = term_postings.iter().flat_map(|(_, posting)| *posting);
+        page.terms.push(term_postings[0].0);
+        page.postings.push(&Vec::from_iter(fields.flat_map(u16::to_le_bytes)));
     }
     page.vector_blocks = vectors.values().map(|vectors| VectorBlock::build(vectors)).collect();
     codec::encode(&(FORMAT_VERSION, page)).into()

@@ -8,7 +8,7 @@ use tiermem_proto::{Error, Result, api};
 
 use crate::filter::Filter;
 use crate::page::Page;
-use crate::text::split_tokens;
+use crate::tokens::NormalizedText;
 use crate::vector::VectorQuery;
 
 /// Each ranking of a hybrid search has at least this many documents.
@@ -19,7 +19,7 @@ pub struct Query {
     pub(crate) vector: Option<VectorQuery>,
     /// The distinct tokens of the text, if the request has text.
     pub(crate) terms: Option<Vec<String>>,
-    filter: Option<Filter>,
+    pub(crate) filter: Option<Filter>,
     name_prefix: String,
     write_times_us: Option<Range<u64>>,
     /// Whether documents without a score are hits.
@@ -33,18 +33,19 @@ impl Query {
     pub fn compile(request: &api::SearchRequest) -> Result<Self> {
         validate_search(request)?;
         let api::SearchRequest { vector, text, filter_json, .. } = request;
-        let mut terms = split_tokens(request.text());
-        terms.sort_unstable();
-        terms.dedup();
+        let terms = NormalizedText::new(request.text()).list_query_terms();
         check_limit("the count of distinct words in text", terms.len() as u64, MAX_TERM_COUNT)?;
         let statistics = request.shard.as_ref().and_then(|shard| shard.statistics.as_ref());
-        let is_invalid = |statistics: &api::TextStatistics| {
-            let api::TextStatistics { object_count, token_count, term_object_counts } = statistics;
+        if let Some(api::TextStatistics { object_count, token_count, term_object_counts }) =
+            statistics
+        {
             let mut counts = term_object_counts.iter().chain([object_count, token_count]);
-            term_object_counts.len() != terms.len() || counts.any(|count| *count > u64::MAX / 2)
-        };
-        if statistics.is_some_and(is_invalid) {
-            return Err(Error::invalid_argument("shard.statistics do not belong to this text"));
+            if counts.any(|count| *count > u64::MAX / 2) {
+                return Err(Error::invalid_argument("shard.statistics has a count above 2^63"));
+            }
+            if term_object_counts.len() != terms.len() {
+                return Err(create_term_mismatch_error());
+            }
         }
         let (start_us, end_us) = (request.written_after_us, request.written_before_us);
         let limit = if request.limit == 0 { DEFAULT_HIT_COUNT } else { request.limit };
@@ -79,12 +80,20 @@ impl Query {
         self.hit_indexes.end.max(if is_hybrid { MIN_FUSION_DEPTH } else { 0 })
     }
 
-    pub(crate) fn selects_row(&self, page: &Page<&[u8]>, row: usize) -> bool {
-        let Self { filter, name_prefix, write_times_us, .. } = self;
+    /// Whether the write time and the name of `row` are selected.
+    pub(crate) fn has_row_in_range(&self, page: &Page<&[u8]>, row: usize) -> bool {
+        let Self { name_prefix, write_times_us, .. } = self;
         write_times_us.as_ref().is_none_or(|times| times.contains(&page.get_write_time_us(row)))
             && (name_prefix.is_empty() || page.get_name(row).starts_with(name_prefix.as_bytes()))
-            && filter.as_ref().is_none_or(|filter| filter.matches(Some(page.get_attributes(row))))
     }
+}
+
+/// The error of a search across shards whose leaders split its text into different terms.
+pub fn create_term_mismatch_error() -> Error {
+    Error::unavailable(
+        "shard.statistics have other terms than text, because the nodes run different releases; \
+         search again after the upgrade of all nodes",
+    )
 }
 
 /// Fails with `LimitExceeded` if a response of `bytes` does not fit into one message.

@@ -3,6 +3,7 @@
 //! Pages give the final scores of text, but only bounds of the scores of vectors. The caller fetches
 //! the full vectors of the candidates, until no other candidate can reach the ranking.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use tiermem_proto::{Error, GroupKey, Result};
 use tiermem_shard::{GroupRecord, Slot};
 
 use crate::document::decode_document;
+use crate::filter::Filter;
 use crate::kernels::find_scores_from;
 use crate::page::Page;
 use crate::query::Query;
@@ -21,6 +23,11 @@ use crate::vector::{VectorBlock, VectorQuery};
 
 /// The most candidates that are fetched at a time.
 const MAX_BATCH_LENGTH: usize = 256;
+/// The work of one step, in bytes that it reads. That takes some tens of milliseconds.
+pub const SCAN_STEP_COST: u64 = 48 << 20;
+/// The cost of opening a page, and of looking up one term in it.
+const PAGE_COST: u64 = 2 << 10;
+const TERM_COST: u64 = 128;
 
 /// One snapshot of a searched group.
 pub struct GroupScope {
@@ -40,6 +47,44 @@ pub struct PageInput {
     pub data: Bytes,
     /// [`crate::PageSpan::removed`].
     pub removed: Vec<Slot>,
+    /// Whether the first rows match the filter; see [`Self::advance_filter`].
+    filter_results: Vec<bool>,
+}
+
+impl PageInput {
+    /// Creates an input whose filter has not been evaluated.
+    pub fn new(group: Arc<GroupScope>, data: Bytes, removed: Vec<Slot>) -> Self {
+        Self { group, data, removed, filter_results: Vec::new() }
+    }
+
+    /// The cost of a scan without that of the filter, in the unit of [`SCAN_STEP_COST`].
+    pub fn estimate_scan_cost(&self, query: &Query) -> u64 {
+        let term_count = query.terms.as_ref().map_or(0, Vec::len) as u64;
+        PAGE_COST + self.data.len() as u64 + TERM_COST * term_count
+    }
+
+    /// The cost of the filter of `query`; 0 once [`Self::advance_filter`] has evaluated all rows.
+    pub fn estimate_filter_cost(&self, query: &Query) -> Result<u64> {
+        let Some(filter) = &query.filter else { return Ok(0) };
+        let page = Page::open(&self.data)?;
+        let is_pending = self.filter_results.len() < page.get_row_count();
+        Ok(u64::from(is_pending) * filter.count_conditions() * page.get_attribute_bytes() as u64)
+    }
+
+    /// Evaluates the filter of `query` for further rows: at least one, and up to [`SCAN_STEP_COST`].
+    pub fn advance_filter(&mut self, query: &Query) -> Result<()> {
+        let Some(filter) = &query.filter else { return Ok(()) };
+        let (page, condition_count, mut cost) =
+            (Page::open(&self.data)?, filter.count_conditions(), 0);
+        while cost < SCAN_STEP_COST && self.filter_results.len() < page.get_row_count() {
+            let row = self.filter_results.len();
+            let (attributes, is_in_range) =
+                (page.get_attributes(row), query.has_row_in_range(&page, row));
+            cost += u64::from(is_in_range) * condition_count * attributes.0.len() as u64;
+            self.filter_results.push(is_in_range && filter.matches(Some(attributes)));
+        }
+        Ok(())
+    }
 }
 
 struct OpenPage<'a> {
@@ -47,10 +92,13 @@ struct OpenPage<'a> {
     group: &'a GroupScope,
     /// The rows of deleted and replaced objects, in ascending order.
     dead_rows: Vec<usize>,
+    /// For each row, whether it matches the filter. It is allocated at the first use of a filter.
+    filter_results: OnceCell<Vec<OnceCell<bool>>>,
+    initial_filter_results: &'a [bool],
 }
 
 impl<'a> OpenPage<'a> {
-    fn new(PageInput { group, data, removed }: &'a PageInput) -> Result<Self> {
+    fn new(PageInput { group, data, removed, filter_results }: &'a PageInput) -> Result<Self> {
         let page = Page::open(data)?;
         let mut dead_rows = Vec::from_iter(removed.iter().filter_map(|slot| page.find_row(*slot)));
         if let Some(record) = &group.record_with_deletions {
@@ -60,7 +108,13 @@ impl<'a> OpenPage<'a> {
         }
         dead_rows.sort_unstable();
         dead_rows.dedup();
-        Ok(Self { page, group, dead_rows })
+        Ok(Self {
+            page,
+            group,
+            dead_rows,
+            filter_results: OnceCell::new(),
+            initial_filter_results: filter_results,
+        })
     }
 
     fn is_live(&self, row: usize) -> bool {
@@ -68,7 +122,18 @@ impl<'a> OpenPage<'a> {
     }
 
     fn is_selected(&self, query: &Query, row: usize) -> bool {
-        self.is_live(row) && query.selects_row(&self.page, row)
+        self.is_live(row)
+            && query.has_row_in_range(&self.page, row)
+            && query.filter.as_ref().is_none_or(|filter| self.matches_filter(filter, row))
+    }
+
+    /// It evaluates `filter` at most once for each row, whatever the number of its embeddings.
+    fn matches_filter(&self, filter: &Filter, row: usize) -> bool {
+        self.initial_filter_results.get(row).copied().unwrap_or_else(|| {
+            let create_results = || vec![OnceCell::new(); self.page.get_row_count()];
+            let result = &self.filter_results.get_or_init(create_results)[row];
+            *result.get_or_init(|| filter.matches(Some(self.page.get_attributes(row))))
+        })
     }
 
     fn create_key(&self, row: usize) -> DocumentKey {
@@ -290,6 +355,17 @@ impl Scan {
                 }
             }
         }
+    }
+
+    /// The number of documents that [`Self::take_candidates`] sorts.
+    pub fn get_candidate_count(&self) -> usize {
+        self.candidates.len()
+    }
+
+    /// The memory of the candidates, of which there may be one for each document with equal scores.
+    pub fn measure_candidates(&self) -> u64 {
+        let name_bytes: usize = self.candidates.iter().map(|(_, key)| key.name.len()).sum();
+        (name_bytes + self.candidates.capacity() * size_of::<(f64, DocumentKey)>()) as u64
     }
 
     /// After the last page, returns the next documents for [`Self::rescore`]; none at the end.

@@ -12,15 +12,18 @@ use crate::ranking::{Ranked, TopList};
 
 /// Merges the rankings of all shards. `send` passes a request to the shard that its `shard` field selects.
 /// Each response names the start of the next shard, so a concurrent split skips and repeats no group.
+/// `keys_only` is passed in [`ShardSearch`].
 pub async fn search_shards<Call: Future<Output = Result<SearchResponse>>>(
     request: &SearchRequest,
+    keys_only: bool,
     send: impl Fn(SearchRequest) -> Call,
 ) -> Result<SearchResponse> {
     let query = Query::compile(request)?;
     let (mut shard, mut items, mut partial_groups) =
         (Some(ShardSearch::default()), Vec::new(), Vec::new());
-    while shard.is_some() {
-        let response = send(SearchRequest { shard, ..request.clone() }).await?;
+    while let Some(next) = shard {
+        let next = Some(ShardSearch { keys_only, ..next });
+        let response = send(SearchRequest { shard: next, ..request.clone() }).await?;
         shard = response.shard.filter(|next| !next.cursor.is_empty());
         partial_groups.extend(response.partial_groups);
         items.extend(response.hits.into_iter().map(|item| Ranked {

@@ -21,15 +21,14 @@ struct Fixture {
 impl Fixture {
     fn new(fields: &[SearchFields], page_length: usize, removed: &[usize]) -> Self {
         let documents = Vec::from_iter(fields.iter().zip(0..).map(|(fields, ordinal)| {
-            let (data, _) = encode_document(&format!("{ordinal:05}"), fields, 1).unwrap();
+            let data = encode_document(&format!("{ordinal:05}"), fields, 1).unwrap().data;
             (Slot { version: 1, ordinal }, data)
         }));
         let key = GroupKey::new("t", "n", "g");
         let group = Arc::new(GroupScope { index: 0, key, record_with_deletions: None });
-        let pages = documents.chunks(page_length).map(|chunk| PageInput {
-            group: group.clone(),
-            data: PageBuilder::new(chunk).unwrap().build(),
-            removed: removed.iter().map(|index| documents[*index].0).collect(),
+        let pages = documents.chunks(page_length).map(|chunk| {
+            let removed = removed.iter().map(|index| documents[*index].0).collect();
+            PageInput::new(group.clone(), PageBuilder::new(chunk).unwrap().build(), removed)
         });
         Self { pages: pages.collect(), documents }
     }
@@ -213,6 +212,39 @@ fn text_and_hybrid_scores_ignore_pages_and_removed_documents() {
             assert_eq!(round(&hits), round(&expected), "page_length={page_length}");
         }
     }
+}
+
+#[test]
+fn text_search_finds_exactly_the_words_of_a_text() {
+    let cases = [
+        ("Acme™ blender", "acme", true),
+        ("Lisbon¹ is sunny", "lisbon", true),
+        ("CO₂", "co2", true),
+        ("Bela\u{200E} wrote", "bela", true),
+        ("\u{2068}Bela\u{2069} wrote", "bela", true),
+        ("Donau\u{AD}dampfer", "donaudampfer", true),
+        ("Lisbon\u{200B}Porto", "porto", true),
+        ("葛\u{E0100}", "葛", true),
+        ("Bela‘s trip", "bela", true),
+        ("Lisbon·Porto", "porto", true),
+        ("10،20", "20", true),
+        ("Işık", "ışık", true),
+        ("KIRMIZI İZMİR", "kırmızı", true),
+        ("Łódź", "lodz", true),
+        ("مُحَمَّد", "محمد", true),
+        ("שָׁלוֹם", "שלום", true),
+        ("แมว", "หมา", false),
+        ("ฉันรักหมามาก", "หมา", true),
+        ("อาหารดีมาก", "ดี", true),
+        ("さくら", "くるま", false),
+        ("あのくるまです", "くるま", true),
+        ("काम", "कम", false),
+    ];
+    let is_wrong = |(text, query, is_hit): &(&str, &str, bool)| {
+        let request = SearchRequest { text: Some((*query).into()), ..Default::default() };
+        Fixture::new(&[create_fields([], text)], 1, &[]).search(request).0.is_empty() == *is_hit
+    };
+    assert_eq!(Vec::from_iter(cases.into_iter().filter(is_wrong)), []);
 }
 
 #[test]

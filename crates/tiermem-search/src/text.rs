@@ -1,23 +1,11 @@
-//! Tokens and BM25 scores. A change of the tokens needs a new `page::FORMAT_VERSION`.
+//! BM25 scores.
 
 use tiermem_proto::api::TextStatistics;
-use unicase::UniCase;
-use unicode_normalization::UnicodeNormalization;
-use unicode_segmentation::UnicodeSegmentation;
 
 /// The parameter k1 of BM25.
 const SATURATION: f64 = 1.2;
 /// The parameter b of BM25.
 const LENGTH_WEIGHT: f64 = 0.75;
-
-/// Splits `text` into case-folded words without accents. Punctuation always separates words.
-pub fn split_tokens(text: &str) -> Vec<String> {
-    let is_accent = |character: &char| ('\u{300}'..='\u{36F}').contains(character);
-    let characters = text.nfkd().filter(|character| !is_accent(character)).nfc();
-    let separate = |c: char| if c.is_ascii_punctuation() || c == '’' { ' ' } else { c };
-    let text: String = characters.map(separate).collect();
-    text.unicode_words().map(|word| UniCase::new(word).to_folded_case()).collect()
-}
 
 /// The weights of one query.
 #[derive(Default)]
@@ -46,24 +34,5 @@ impl Bm25 {
     pub fn score_term(&self, term_index: usize, frequency: f64, half_saturation: f64) -> f64 {
         self.inverse_frequencies[term_index] * frequency * (SATURATION + 1.0)
             / (frequency + half_saturation)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn tokens_ignore_case_accents_and_punctuation() {
-        let cases = [
-            ("Bela’s CAFÉ, in São_Paulo!", "bela s cafe in sao paulo"),
-            ("v1.2 ﬁle", "v1 2 file"),
-            ("里斯本 서울", "里 斯 本 서울"),
-            ("Straße STRASSE ΟΔΟΣ οδος", "strasse strasse οδοσ οδοσ"),
-            ("?! 🧠", ""),
-        ];
-        for (text, expected) in cases {
-            assert_eq!(split_tokens(text).join(" "), expected);
-        }
     }
 }

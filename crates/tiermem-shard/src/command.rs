@@ -212,6 +212,13 @@ pub enum Command {
     },
     /// Adds index pages to a group, and changes no version. It needs cluster version 6.
     StoreSearchPages(crate::search::PageWrite),
+    /// Removes index pages of a group, and changes no version. It needs cluster version 7.
+    DropSearchPages {
+        /// A group that is absent is skipped.
+        group: GroupKey,
+        /// The payloads of the pages.
+        slots: Vec<Slot>,
+    },
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.

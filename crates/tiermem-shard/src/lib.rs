@@ -230,6 +230,7 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             }
         }
         Command::StoreSearchPages(write) => writer.store_search_pages(write)?,
+        Command::DropSearchPages { group, slots } => writer.drop_search_pages(&group, &slots)?,
         Command::Backup(step) => return writer.apply_backup_step(step),
         Command::Split { .. } => {}
         Command::Resume { term } => writer.skip_lost_versions(term),

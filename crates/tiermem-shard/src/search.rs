@@ -328,6 +328,20 @@ impl Writer<'_> {
         Ok(())
     }
 
+    /// Removes the pages whose payloads are in `slots`, and skips the absent ones.
+    pub(crate) fn drop_search_pages(&mut self, group: &GroupKey, slots: &[Slot]) -> Result<()> {
+        let Some(mut record) = self.get_group(group)? else { return Ok(()) };
+        let indexed = record.get_index_entries();
+        for page in list_stored_pages(&self.rows, group, &record)? {
+            if slots.contains(&page.slot) {
+                self.remove_pages(group, &mut record, page.slots)?;
+                record.extension.search.get_or_insert_default().change_count += 1;
+            }
+        }
+        self.put_group(group, &record, indexed);
+        Ok(())
+    }
+
     /// Has no effect after a removal, or in the archive. It skips a page whose segments take no new
     /// reference.
     pub(crate) fn store_search_pages(&mut self, write: PageWrite) -> Result<()> {

@@ -30,6 +30,8 @@ struct Runtimes {
     background: Handle,
     /// Only its blocking threads are used.
     computation: Handle,
+    /// The same for compression, so that reads and commits do not queue behind searches.
+    codec: Handle,
     /// Only its one blocking thread is used, which exits while the node is idle.
     apply: Handle,
 }
@@ -46,28 +48,33 @@ impl Tasks {
                 .thread_name("background-io")
                 .max_blocking_threads(MAX_BACKGROUND_IO_THREAD_COUNT)
                 .build()?;
-            let computation = Builder::new_current_thread()
-                .thread_name("computation")
-                .max_blocking_threads(std::thread::available_parallelism()?.get())
-                .on_thread_start(lower_thread_priority)
-                .build()?;
+            let build_pool = |name: &str| {
+                Builder::new_current_thread()
+                    .thread_name(name)
+                    .max_blocking_threads(std::thread::available_parallelism()?.get())
+                    .on_thread_start(lower_thread_priority)
+                    .build()
+            };
+            let (computation, codec) = (build_pool("computation")?, build_pool("codec")?);
             let apply = Builder::new_current_thread()
                 .thread_name("apply")
                 .max_blocking_threads(1)
                 .build()?;
-            let handles = [&runtime, &computation, &apply].map(|runtime| runtime.handle().clone());
+            let handles =
+                [&runtime, &computation, &codec, &apply].map(|runtime| runtime.handle().clone());
             let run = move || {
                 runtime.block_on(token.cancelled());
-                drop((computation, apply));
+                drop((computation, codec, apply));
             };
             let thread = std::thread::Builder::new().name("background".into());
             thread.spawn(run).map(|_| handles)
         };
-        let [background, computation, apply] =
+        let [background, computation, codec, apply] =
             start_thread().map_err(|error: std::io::Error| {
                 StorageError::Fatal(format!("cannot start the background thread: {error}"))
             })?;
-        tasks.runtimes = Some(Arc::new(Runtimes { foreground, background, computation, apply }));
+        tasks.runtimes =
+            Some(Arc::new(Runtimes { foreground, background, computation, codec, apply }));
         Ok(tasks)
     }
 
@@ -101,13 +108,29 @@ impl Tasks {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, StorageError> {
+        self.run_in_pool(|runtimes| &runtimes.computation, work).await
+    }
+
+    /// As [`Self::run_computation`], for the compression or decompression of payloads.
+    pub async fn run_codec<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, StorageError> {
+        self.run_in_pool(|runtimes| &runtimes.codec, work).await
+    }
+
+    async fn run_in_pool<T: Send + 'static>(
+        &self,
+        select_pool: fn(&Runtimes) -> &Handle,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, StorageError> {
         let Some(runtimes) = &self.runtimes else {
             tokio::task::yield_now().await;
             return Ok(work());
         };
         let group = TaskGroup::get_current().unwrap_or_default();
         let work = move || group.run_poll(work);
-        let result = runtimes.computation.spawn_blocking(work).await;
+        let result = select_pool(runtimes).spawn_blocking(work).await;
         result.map_err(|error| StorageError::Unavailable(format!("a computation failed: {error}")))
     }
 

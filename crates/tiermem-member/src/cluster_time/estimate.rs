@@ -37,7 +37,7 @@ impl OffsetRange {
         Self { min_us: first[first.len() - rank], max_us: second[rank - 1] }
     }
 
-    fn clamp_offset(self, offset_us: i64) -> i64 {
+    pub fn clamp_offset(self, offset_us: i64) -> i64 {
         offset_us.clamp(self.min_us, self.max_us)
     }
 
@@ -108,6 +108,21 @@ impl Estimate {
     }
 }
 
+/// Returns the offset that at least two of `samples` have, and that more of them have than any other.
+pub(super) fn find_agreed_offset_us(samples: &[Sample]) -> Option<i64> {
+    let get_offset = |sample: &Sample| sample.confirmed_offset_us.unwrap_or(sample.wall_offset_us);
+    let is_below = |left: &Sample, right: &Sample| {
+        get_offset(left) + left.round_trip_us + TOLERANCE_US < get_offset(right)
+    };
+    let is_close = |left: &Sample, right: &Sample| !is_below(left, right) && !is_below(right, left);
+    let count_votes =
+        |sample: &Sample| samples.iter().filter(|other| is_close(sample, other)).count();
+    let max_count = samples.iter().map(count_votes).max().filter(|count| *count >= 2)?;
+    let mut winners = samples.iter().filter(|sample| count_votes(sample) == max_count);
+    let most_precise = winners.clone().min_by_key(|sample| sample.round_trip_us)?;
+    winners.all(|sample| is_close(sample, most_precise)).then(|| get_offset(most_precise))
+}
+
 /// Returns the range from the `rank`-th highest to the `rank`-th lowest offset twice: as wide and as
 /// narrow as the round trips allow. `rank` must be a majority of `samples`, so that the ends of the
 /// first range are in order. Those of the second need not be.
@@ -168,6 +183,22 @@ mod tests {
             let expected = (bounds, confirmed_days.map(|days| days * DAY_US));
             assert_eq!((estimate.bounds, estimate.confirmed_offset_us), expected, "{case_name}");
             assert_eq!(estimate.dispute.is_some(), min_days != max_days, "{case_name}");
+        }
+    }
+
+    #[test]
+    fn agreed_offset_is_that_of_a_plurality() {
+        let cases: [(_, &[ClockErrors], _); 7] = [
+            ("the local clocks jump", &[JUMPED, CORRECT, CORRECT], Some(0)),
+            ("a jump beside a restart", &[CORRECT, JUMPED, RESTARTED], Some(0)),
+            ("a restart with a wrong clock", &[(-9, None), CORRECT, CORRECT], Some(0)),
+            ("two of four differ", &[JUMPED, PAUSED, CORRECT, CORRECT], Some(0)),
+            ("two of four jump", &[JUMPED, JUMPED, CORRECT, CORRECT], None),
+            ("all differ", &[CORRECT, JUMPED, PAUSED], None),
+            ("no peer", &[CORRECT], None),
+        ];
+        for (case_name, errors, expected) in cases {
+            assert_eq!(find_agreed_offset_us(&create_samples(errors)), expected, "{case_name}");
         }
     }
 

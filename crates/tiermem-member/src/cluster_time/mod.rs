@@ -12,6 +12,7 @@
 //! | Start a lifetime, or lower a stored time | [`ClusterClock::sample_bounds`] |
 //! | End a lifetime on time | [`ClusterClock::fetch_recent_bounds`] |
 //! | End a lifetime some seconds late, without a request | [`ClusterClock::get_last_bounds`] |
+//! | Store the time of a document | [`ClusterClock::fetch_agreed_time_us`] |
 //! | Schedule work, or decide what can be undone | [`ClusterClock::estimate_bounds`] |
 
 mod estimate;
@@ -90,7 +91,7 @@ impl ClusterClock {
     /// `latest_us` is not before the time of the call, even if this machine has just been paused.
     pub async fn sample_bounds(&self) -> Result<TimeBounds> {
         let round_number = self.state.read().next_round_number;
-        self.wait_for_bounds(round_number).await
+        self.compute_bounds(&self.wait_for_round(round_number, |state| state.round).await?)
     }
 
     /// As [`Self::sample_bounds`], but it reuses a round that is under 1 s old. `latest_us` is then in
@@ -102,6 +103,25 @@ impl ClusterClock {
             return self.compute_bounds(&state);
         }
         self.sample_bounds().await
+    }
+
+    /// Returns the time that most machines of a round under 1 s old have, for a stored time that no
+    /// repair can correct. Fails with `Unavailable` if no time has more machines than every other.
+    pub async fn fetch_agreed_time_us(&self) -> Result<u64> {
+        self.detect_wall_clock_step();
+        let mut state = *self.state.read();
+        if state.agreed_round.number < state.min_valid_round_number
+            || self.measure_age(state.agreed_round.start_time) >= RECENT_ROUND_AGE
+        {
+            state =
+                self.wait_for_round(state.next_round_number, |state| state.agreed_round).await?;
+        }
+        state.agreed_offset_us.map(|offset_us| self.convert_to_time(offset_us)).ok_or_else(|| {
+            Error::unavailable(
+                "the clocks of the reachable nodes disagree about the time; synchronize them, or \
+                 start the nodes that are down",
+            )
+        })
     }
 
     /// Returns the bounds of the latest round, or `Unavailable` before the first one. `earliest_us` stops
@@ -166,18 +186,22 @@ impl ClusterClock {
         }
     }
 
-    async fn wait_for_bounds(&self, min_round_number: u64) -> Result<TimeBounds> {
+    async fn wait_for_round(
+        &self,
+        min_round_number: u64,
+        get_round: fn(&State) -> Round,
+    ) -> Result<State> {
         let deadline = Instant::now() + ROUND_TIMEOUT;
         loop {
             let state_change = self.state_change.notified();
             let state = *self.state.read();
-            if state.round.number >= min_round_number {
-                return self.compute_bounds(&state);
+            if get_round(&state).number >= min_round_number {
+                return Ok(state);
             } else if Instant::now() >= deadline {
                 return Err(create_unconfirmed_error());
             }
             // All callers that arrive during one round share the next one.
-            if state.round.number + 1 == state.next_round_number {
+            if get_round(&state).number + 1 == state.next_round_number {
                 self.sampling_request.notify_one();
             }
             if timeout(ROUND_RETRY_INTERVAL, state_change).await.is_err() {
@@ -302,9 +326,13 @@ impl ClusterClock {
         is_round_complete: bool,
     ) -> bool {
         let now = self.wall_clock.get_monotonic_time();
+        let mut state = self.state.write();
+        let previous_number = state.agreed_round.number;
         let is_sufficient =
-            self.state.write().record_samples(samples, quorum_size, round, is_round_complete, now);
-        if is_sufficient {
+            state.record_samples(samples, quorum_size, round, is_round_complete, now);
+        let has_new_agreement = state.agreed_round.number != previous_number;
+        drop(state);
+        if is_sufficient || has_new_agreement {
             self.state_change.notify_waiters();
         }
         is_sufficient

@@ -2,7 +2,7 @@
 
 use tokio::time::Instant;
 
-use super::estimate::{Estimate, OffsetRange, Sample, TOLERANCE_US};
+use super::estimate::{Estimate, OffsetRange, Sample, TOLERANCE_US, find_agreed_offset_us};
 
 /// One round of samples.
 #[derive(Clone, Copy)]
@@ -30,6 +30,12 @@ pub(super) struct State {
     pub message_offset_us: Option<i64>,
     /// The sample count of the latest complete round that had a quorum.
     reachable_node_count: usize,
+    /// Whether the latest complete round had no quorum, and no round has had one since.
+    lacks_quorum: bool,
+    /// The offset that most machines of `agreed_round` had, if any.
+    pub agreed_offset_us: Option<i64>,
+    /// Unlike `round`, it also advances while only two voters of a core are running.
+    pub agreed_round: Round,
 }
 
 impl State {
@@ -44,6 +50,9 @@ impl State {
             wall_offset_us,
             message_offset_us: None,
             reachable_node_count: usize::MAX,
+            lacks_quorum: false,
+            agreed_offset_us: None,
+            agreed_round: Round { number: 0, start_time },
         }
     }
 
@@ -88,7 +97,13 @@ impl State {
         is_round_complete: bool,
         now: Instant,
     ) -> bool {
+        if is_round_complete || samples.len() >= quorum_size {
+            self.lacks_quorum = samples.len() < quorum_size;
+        }
         if samples.len() < quorum_size {
+            if self.lacks_quorum && samples.len() > 1 {
+                self.record_agreement(round, find_agreed_offset_us(samples));
+            }
             return false;
         }
         if is_round_complete {
@@ -114,6 +129,17 @@ impl State {
             next.message_offset_us = None;
         }
         *self = next;
+        let agreed_offset_us = match estimate.dispute {
+            None => Some(estimate.median_offset_us),
+            Some(_) => find_agreed_offset_us(samples).map(|us| estimate.bounds.clamp_offset(us)),
+        };
+        self.record_agreement(round, agreed_offset_us);
         true
+    }
+
+    fn record_agreement(&mut self, round: Round, offset_us: Option<i64>) {
+        if round.number >= self.agreed_round.number {
+            (self.agreed_round, self.agreed_offset_us) = (round, offset_us);
+        }
     }
 }

@@ -18,12 +18,12 @@ pub struct CommitUpload {
 }
 
 impl CommitUpload {
-    pub(crate) fn begin(
+    pub(crate) async fn begin(
         node: Arc<Node>,
         caller: Caller<'_>,
         header: &api::CommitRequest,
     ) -> Result<Self> {
-        let mut commit = PendingCommit::begin(node, caller, header)?;
+        let mut commit = PendingCommit::begin(node, caller, header).await?;
         commit.admit_stream()?;
         Ok(Self { commit, operation_count: limits::count_operations(header), staging_error: None })
     }

@@ -158,4 +158,7 @@ impl Feature {
 }
 
 /// The features of cluster version 7.
-impl Feature {}
+impl Feature {
+    /// Shard: the leader stores index pages of format 4, and proposes `DropSearchPages`.
+    pub const SEARCH_PAGE_FORMAT_4: Self = Self(ClusterVersion::V7);
+}

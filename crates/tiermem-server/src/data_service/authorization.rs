@@ -85,6 +85,11 @@ impl DataService {
         result.inspect_err(|error| self.log_denial(call, error))
     }
 
+    /// Refuses a `call` that only an admin or a forwarding node may make.
+    pub(super) fn require_admin(&self, call: &str) -> Result<()> {
+        self.principal.require_admin().inspect_err(|error| self.log_denial(call, error))
+    }
+
     fn log_denial(&self, call: &str, error: &Error) {
         let principal = &self.principal;
         self.gateway.audit_log.log_denial(call, principal.client_address, Some(principal), error);

@@ -1,13 +1,20 @@
 //! `Memory.Search`.
 
+use std::collections::BTreeMap;
+
 use futures::future::BoxFuture;
 use tiermem_admission::{FlowId, Resource};
 use tiermem_client::Client;
-use tiermem_node::NodeService;
+use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{Error, ErrorKind, Result, api};
-use tiermem_search::{check_response_size, search_shards};
+use tiermem_search::{check_response_size, decode_document, search_shards};
 
 use super::{CallOptions, DataService};
+use crate::access::Metering;
+use crate::gateway::Effect;
+
+/// The hits of one read. Their search fields take at most 16 MB.
+const READ_HIT_COUNT: usize = 16;
 
 impl DataService {
     pub async fn search(
@@ -15,18 +22,22 @@ impl DataService {
         options: CallOptions,
         request: api::SearchRequest,
     ) -> Result<api::SearchResponse> {
+        if request.shard.is_some() {
+            // The cursor in the response is a shard boundary, which may be a name of a deleted tenant.
+            self.require_admin("search")?;
+        }
         let namespace_request =
             (request.group.is_none() && request.shard.is_none()).then(|| request.clone());
-        let response = self.search_shard(options, request).await?;
+        let response = self.search_shard(options, request, Metering::Counted).await?;
         let Some(request) = namespace_request.filter(|_| response.shard.is_some()) else {
             return Ok(response);
         };
         let send = |request| self.clone().send_to_shard(options, request);
-        match Box::pin(search_shards(&request, send)).await {
-            // The shards send the data of all their candidates, of which only few may be hits.
-            Err(error) if error.kind() == ErrorKind::LimitExceeded && !request.metadata_only => {
-                let request = api::SearchRequest { metadata_only: true, ..request };
-                let mut response = Box::pin(search_shards(&request, send)).await?;
+        match Box::pin(search_shards(&request, false, send)).await {
+            // The shards send the fields and the data of all their candidates, of which only few may be hits.
+            Err(error) if error.kind() == ErrorKind::LimitExceeded => {
+                let key_request = api::SearchRequest { metadata_only: true, ..request.clone() };
+                let mut response = Box::pin(search_shards(&key_request, true, send)).await?;
                 Box::pin(self.read_hits(options, &request, &mut response)).await?;
                 Ok(response)
             }
@@ -34,50 +45,91 @@ impl DataService {
         }
     }
 
-    /// Adds the data to the hits of `response`. Fails with `Unavailable` if one has changed.
+    /// Adds the objects and the search fields to the hits of `response`, which have only their keys and
+    /// scores. Fails with `Unavailable` if one has changed.
     async fn read_hits(
         &self,
         options: CallOptions,
         request: &api::SearchRequest,
         response: &mut api::SearchResponse,
     ) -> Result<()> {
-        let data_bytes: u64 =
-            response.hits.iter().flat_map(|hit| &hit.object).map(|o| o.size).sum();
-        let response_bytes = data_bytes + prost::Message::encoded_len(response) as u64;
-        check_response_size(response_bytes)?;
+        let mut response_bytes = prost::Message::encoded_len(response) as u64;
         let flow = FlowId::of_tenant(self.principal.get_tenant());
         let admission = self.service.get_admission()?;
-        let _memory = admission.admit(Resource::CallMemory, flow, response_bytes).await?;
-        for api::SearchHit { group, object, .. } in &mut response.hits {
-            let Some(object) = object else { continue };
-            let read = api::ReadRequest {
-                namespace: request.namespace.clone(),
-                group: group.clone(),
-                objects: vec![api::ObjectRead { name: object.name.clone(), ..Default::default() }],
-                no_touch: request.no_touch,
-                ..Default::default()
-            };
-            let mut result = self.read(CallOptions { may_forward: true, ..options }, read).await?;
-            *object = (result.objects.pop_if(|current| current.version == object.version))
-                .ok_or_else(|| Error::unavailable("a hit has changed; search again"))?;
+        let mut memory = admission.admit(Resource::CallMemory, flow, response_bytes).await?;
+        let mut hits_by_group = BTreeMap::<_, Vec<_>>::new();
+        for hit in &mut response.hits {
+            hits_by_group.entry(hit.group.clone()).or_default().push(hit);
+        }
+        for hits in hits_by_group.values_mut().flat_map(|hits| hits.chunks_mut(READ_HIT_COUNT)) {
+            let selection = api::ObjectRead { search_fields: true, ..Default::default() };
+            let all_fields = self.read_hit_objects(options, request, hits, selection).await?;
+            let selection =
+                api::ObjectRead { metadata_only: request.metadata_only, ..Default::default() };
+            let objects = self.read_hit_objects(options, request, hits, selection).await?;
+            for ((hit, fields), object) in hits.iter_mut().zip(all_fields).zip(objects) {
+                let (document, key_bytes) =
+                    (decode_document(&fields.data)?, prost::Message::encoded_len(*hit));
+                (hit.text, hit.attributes_json) = (document.text, document.attributes_json);
+                (hit.object, hit.write_time_us) = (Some(object), document.write_time_us);
+                response_bytes +=
+                    prost::Message::encoded_len(*hit).saturating_sub(key_bytes) as u64;
+            }
+            check_response_size(response_bytes)?;
+            memory.try_grow(response_bytes)?;
         }
         Ok(())
+    }
+
+    /// Reads `selection` of the objects of `hits`, which are in one group, at the versions that were scored.
+    async fn read_hit_objects(
+        &self,
+        options: CallOptions,
+        request: &api::SearchRequest,
+        hits: &[&mut api::SearchHit],
+        selection: api::ObjectRead,
+    ) -> Result<Vec<api::Object>> {
+        let keys = Vec::from_iter(hits.iter().flat_map(|hit| &hit.object));
+        let select =
+            |key: &&api::Object| api::ObjectRead { name: key.name.clone(), ..selection.clone() };
+        let read = api::ReadRequest {
+            namespace: request.namespace.clone(),
+            group: hits[0].group.clone(),
+            objects: keys.iter().map(select).collect(),
+            no_touch: request.no_touch,
+            ..Default::default()
+        };
+        let forward = async |client: Client, request| client.read(request).await;
+        let run_locally =
+            async |service: &NodeService, caller: Caller<'_>, request: &api::ReadRequest| {
+                service.read(caller.tenant, request).await
+            };
+        let options = CallOptions { may_forward: true, ..options };
+        let objects = self
+            .dispatch(options, read, Effect::None, Metering::Exempt, run_locally, forward)
+            .await?
+            .objects;
+        match objects.iter().map(|object| object.version).eq(keys.iter().map(|key| key.version)) {
+            true => Ok(objects),
+            false => Err(Error::unavailable("a hit has changed; search again")),
+        }
     }
 
     async fn search_shard(
         &self,
         options: CallOptions,
         request: api::SearchRequest,
+        metering: Metering,
     ) -> Result<api::SearchResponse> {
         let forward = async |client: Client, request| client.search(request).await;
         // Each forwarding would shorten the deadline by a tenth. The nested call ends with this one.
         let (sender, nested_options) = (self.clone(), CallOptions { deadline: None, ..options });
         let send_to_shard = move |request| sender.clone().send_to_shard(nested_options, request);
         let run_locally =
-            async |service: &NodeService, tenant: &str, request: &api::SearchRequest| {
-                service.search_with_sender(tenant, request, &send_to_shard).await
+            async |service: &NodeService, caller: Caller<'_>, request: &api::SearchRequest| {
+                service.search_with_sender(caller.tenant, request, &send_to_shard).await
             };
-        self.dispatch_query(options, request, run_locally, forward).await
+        self.dispatch(options, request, Effect::None, metering, run_locally, forward).await
     }
 
     fn send_to_shard(
@@ -86,6 +138,6 @@ impl DataService {
         request: api::SearchRequest,
     ) -> BoxFuture<'static, Result<api::SearchResponse>> {
         let options = CallOptions { may_forward: true, ..options };
-        Box::pin(async move { self.search_shard(options, request).await })
+        Box::pin(async move { self.search_shard(options, request, Metering::Exempt).await })
     }
 }

@@ -48,7 +48,7 @@ impl DataService {
             }
         });
         let commit = async {
-            let upload = timer.check(self.service.begin_commit(caller, &header));
+            let upload = timer.check(self.service.begin_commit(caller, &header).await);
             trace.finish(&upload);
             if options.requires_forwarding(&upload) {
                 let forwarder = self.gateway.get_caller_forwarder(caller)?;

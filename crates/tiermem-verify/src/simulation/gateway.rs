@@ -82,7 +82,7 @@ impl Gateway {
         let appends = header.appends.iter_mut().map(|append| &mut append.records);
         let mut appends =
             Vec::from_iter((0..).zip(appends.map(|r| r.split_off(draw_length(r.len())))));
-        let mut upload = service.begin_commit(DEFAULT_TENANT, &header)?;
+        let mut upload = service.begin_commit(DEFAULT_TENANT, &header).await?;
         loop {
             sleep(self.draw_value(Duration::ZERO..MAX_PART_DELAY)).await;
             puts.retain(|(_, data)| !data.is_empty());

@@ -157,8 +157,9 @@ fn small_calls_pass_streams_that_wait() -> Result<()> {
             Ok(Instant::now())
         };
         let upload = async {
-            let mut upload =
-                service.begin_commit(DEFAULT_TENANT, &build_commit(1, "value", Bytes::new()))?;
+            let mut upload = service
+                .begin_commit(DEFAULT_TENANT, &build_commit(1, "value", Bytes::new()))
+                .await?;
             upload.add_put_data(0, data.clone()).await?;
             upload.finish().await.map(|_| Instant::now())
         };
@@ -195,7 +196,7 @@ fn stalled_streams_hold_no_step_of_bulk_work() -> Result<()> {
         };
         let export = service.export_group(DEFAULT_TENANT, &export).await?;
         let mut upload =
-            service.begin_commit(DEFAULT_TENANT, &build_commit(1, "value", Bytes::new()))?;
+            service.begin_commit(DEFAULT_TENANT, &build_commit(1, "value", Bytes::new())).await?;
         upload.add_put_data(0, data.slice(..3 << 20)).await?;
         sleep_seconds(5).await;
         let status = admission.get_status(Resource::Bulk);
@@ -214,7 +215,7 @@ fn retried_stream_gets_its_result_from_a_full_tier() -> Result<()> {
             let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low });
             let header =
                 api::CommitRequest { request_id, ..build_commit(0, "value", Bytes::new()) };
-            let mut upload = service.begin_commit(DEFAULT_TENANT, &header)?;
+            let mut upload = service.begin_commit(DEFAULT_TENANT, &header).await?;
             for _ in 0..2 {
                 upload.add_put_data(0, create_value(1 << 20)).await?;
             }

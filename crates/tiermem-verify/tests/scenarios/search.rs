@@ -1,5 +1,9 @@
 //! Searches beside the writes, migrations, backups and erasure of their index pages.
 
+mod resources;
+mod stored_pages;
+mod write_times;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};

@@ -101,7 +101,7 @@ fn upload_holds_its_segments_only_while_it_receives_data() -> Result<()> {
     run_script(async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
         let mut upload =
-            service.begin_commit(DEFAULT_TENANT, &build_commit("stalled", Bytes::new()))?;
+            service.begin_commit(DEFAULT_TENANT, &build_commit("stalled", Bytes::new())).await?;
         upload.add_put_data(0, create_value()).await?;
         sleep_seconds(400).await;
         upload.add_put_data(0, Bytes::from("more")).await?;
@@ -135,7 +135,7 @@ pub async fn restart_followers(scenario: &Scenario) -> Result<()> {
 fn upload_replaces_the_copies_of_a_restarted_node_before_its_end() {
     run_script(async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
-        let mut upload = service.begin_commit(DEFAULT_TENANT, &build_commit("large", Bytes::new()))?;
+        let mut upload = service.begin_commit(DEFAULT_TENANT, &build_commit("large", Bytes::new())).await?;
         upload.add_put_data(0, create_value()).await?;
         sleep_seconds(3).await;
         restart_followers(scenario).await?;

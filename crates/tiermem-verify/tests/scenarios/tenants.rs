@@ -40,7 +40,7 @@ fn writes_in_flight_do_not_reach_the_next_tenant() -> Result<()> {
     run_script(async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
         let old = create_tenant(&service).await?;
-        let upload = service.begin_commit(TENANT, &build_commit("late"))?;
+        let upload = service.begin_commit(TENANT, &build_commit("late")).await?;
         service.delete_tenant(TENANT, Some(0)).await?;
         let new = create_tenant(&service).await?;
         service.commit(new, &build_commit("n")).await?;
@@ -80,7 +80,7 @@ fn writes_in_flight_are_refused_after_the_revocation_of_their_token() -> Result<
         };
         service.change_access(AccessCommand::CreateToken(token)).await?;
         service.commit(caller, &build_commit("n")).await?;
-        let upload = service.begin_commit(caller, &build_commit("late"))?;
+        let upload = service.begin_commit(caller, &build_commit("late")).await?;
         scenario.get_service(scenario.list_followers()?[0])?.revoke_token(1).await?;
 
         let change = api::SetOverridesRequest {
@@ -190,7 +190,7 @@ fn deletion_of_an_empty_tenant_deletes_no_concurrent_write() -> Result<()> {
     run_script(async |scenario| {
         let service = scenario.get_service(scenario.find_leader()?)?;
         create_tenant(&service).await?;
-        let upload = service.begin_commit(TENANT, &build_commit("n"))?;
+        let upload = service.begin_commit(TENANT, &build_commit("n")).await?;
         let breakpoint = scenario.breakpoints.set("TenantDeletion.after_seal");
         let write = async {
             let _hit = breakpoint.wait_for_hit().await?;
@@ -204,7 +204,7 @@ fn deletion_of_an_empty_tenant_deletes_no_concurrent_write() -> Result<()> {
         ensure!(!is_deleted?, "the tenant was deleted with an acknowledged write");
 
         service.delete_namespace(TENANT, &"n".into()).await?;
-        let upload = service.begin_commit(TENANT, &build_commit("n"))?;
+        let upload = service.begin_commit(TENANT, &build_commit("n")).await?;
         ensure!(service.delete_empty_tenant(TENANT, 0).await?);
         ensure!(upload.finish().await.is_err());
         Ok(create_tenant(&service).await.map(drop)?)

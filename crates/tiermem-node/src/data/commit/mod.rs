@@ -69,7 +69,7 @@ pub(crate) struct PendingCommit {
 }
 
 impl PendingCommit {
-    pub fn begin(
+    pub async fn begin(
         node: Arc<Node>,
         caller: Caller<'_>,
         request: &api::CommitRequest,
@@ -82,7 +82,7 @@ impl PendingCommit {
         let target = CommitTarget { node, shard, group, scope };
         let mut commit = Self {
             request_id: None,
-            values: Values::take_from_request(&target, &mut header)?,
+            values: Values::take_from_request(&target, tenant, &mut header).await?,
             header,
             staging: Staging::default(),
             quota: CommitQuota::find(&target.node, tenant),

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tiermem_admission::BULK_STEP_BYTES;
+use tiermem_admission::{BULK_STEP_BYTES, FlowId};
 use tiermem_holder::{PayloadStore, is_cacheable, select_lifetime};
 use tiermem_proto::digest::{ContentDigest, ValueHasher};
 use tiermem_proto::fault::{Bug, is_planted};
@@ -75,18 +75,23 @@ pub(in crate::data) struct Values {
 }
 
 impl Values {
-    /// Moves the data out of `request`.
-    pub(super) fn take_from_request(
+    /// Moves the data out of `request`, and normalizes its attributes.
+    pub(super) async fn take_from_request(
         target: &CommitTarget,
+        tenant: &str,
         request: &mut api::CommitRequest,
     ) -> Result<Self> {
+        let mut documents = Vec::new().into_iter();
+        if request.puts.iter().any(|put| put.search.is_some()) {
+            let (CommitTarget { node, shard, .. }, flow) = (target, FlowId::of_tenant(tenant));
+            documents =
+                Box::pin(encode_search_fields(node, shard, flow, request)).await?.into_iter();
+        }
         let value_count = request.puts.len() + request.appends.len();
         let mut values = Self { hashers: Vec::with_capacity(value_count), ..Self::default() };
         for put in &mut request.puts {
             let index = values.add_value(put.kind().into());
-            if let Some((fields, document)) =
-                encode_search_fields(&target.node, &target.shard, put)?
-            {
+            if let Some((fields, document)) = put.search.as_ref().and_then(|_| documents.next()) {
                 values.values[index].document = Some(document);
                 values.queue_bytes(index, fields);
             }
@@ -171,7 +176,7 @@ impl Values {
         if let Some(order) = order {
             order.sort_values(&mut self.hashers);
         }
-        ContentDigest::of_commit(&tiermem_search::normalize_attributes(header), &self.hashers)
+        ContentDigest::of_commit(header, &self.hashers)
     }
 
     /// All batches must have been recorded.

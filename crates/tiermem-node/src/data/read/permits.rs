@@ -8,12 +8,13 @@ pub(super) struct ReadPermits<'a> {
     flow: FlowId,
     call: Option<Permit>,
     memory: Option<Permit>,
+    memory_resource: Resource,
 }
 
 impl<'a> ReadPermits<'a> {
     pub async fn admit(admission: &'a Admission, flow: FlowId) -> Result<Self> {
         let call = Some(admission.admit(Resource::Calls, flow, 1).await?);
-        Ok(Self { admission, flow, call, memory: None })
+        Ok(Self { admission, flow, call, memory: None, memory_resource: Resource::CallMemory })
     }
 
     /// Records that a small read moves `bytes`.
@@ -33,8 +34,13 @@ impl<'a> ReadPermits<'a> {
             return Ok(permit.try_grow(bytes)?);
         }
         self.admission.check_delay(Resource::Bulk, self.flow)?;
-        self.memory = Some(self.admission.admit(Resource::CallMemory, self.flow, bytes).await?);
+        self.memory = Some(self.admission.admit(self.memory_resource, self.flow, bytes).await?);
         Ok(())
+    }
+
+    /// Ends the reservation, and takes all later ones from `resource`.
+    pub fn select_memory_resource(&mut self, resource: Resource) {
+        (self.memory, self.memory_resource) = (None, resource);
     }
 
     /// Ends the reservation, so that the next one waits again.

@@ -74,7 +74,7 @@ fn slow_upload_does_not_keep_deleted_data_beyond_the_deadline() -> Result<()> {
         scenario.write_turn(0).await?;
         let service = scenario.get_service(scenario.find_leader()?)?;
         let mut upload =
-            service.begin_commit(DEFAULT_TENANT, &crate::tenants::build_commit("slow"))?;
+            service.begin_commit(DEFAULT_TENANT, &crate::tenants::build_commit("slow")).await?;
         upload.add_put_data(0, vec![1; 2 << 20].into()).await?;
         sleep_seconds(1).await;
         scenario.delete_group(0).await?;

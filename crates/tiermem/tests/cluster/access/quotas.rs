@@ -131,6 +131,28 @@ async fn read_that_leaves_the_pipeline_counts_once() {
     }
 }
 
+/// With one request a second, a charge for each shard would refuse every attempt.
+#[tokio::test]
+async fn search_of_a_split_namespace_counts_once_and_reveals_no_shard_boundary() {
+    let secure = SecureCluster::start().await;
+    let token = secure.create_tenant("a").await;
+    let client = secure.connect(Some(&token));
+    let (tenant, namespace, group) = ("a".into(), "n".into(), "m".into());
+    let request = api::SplitShardRequest { shard_id: 0, tenant, namespace, group };
+    secure.cluster.client.split_shard(request).await.unwrap();
+    for name in ["first", "second"] {
+        let put = tiermem_client::Put::new("").text("note");
+        client.group("n", name).commit().put_with("note", put).await.unwrap();
+    }
+    let request = api::SearchRequest { namespace: "n".into(), ..Default::default() };
+    let shard_request = api::SearchRequest { shard: Some(Default::default()), ..request.clone() };
+    expect_error(client.search(shard_request).await, tiermem_client::ErrorKind::PermissionDenied);
+    secure.set_quotas(None, Some(1)).await;
+    for _ in 0..2 {
+        assert_eq!(client.search(request.clone()).await.unwrap().hits.len(), 2);
+    }
+}
+
 #[tokio::test]
 async fn names_metadata_and_empty_items_count_against_the_quota() {
     let secure = SecureCluster::start().await;

@@ -1,26 +1,77 @@
 //! Prepares the search fields of a commit.
 
 use bytes::Bytes;
+use tiermem_admission::{FlowId, Resource, SMALL_CALL_BYTES};
 use tiermem_proto::codec::version::Feature;
+use tiermem_proto::search_limits::MAX_WRITE_TIME_US;
 use tiermem_proto::{Error, Result, api};
 use tiermem_replica::Shard;
 use tiermem_search::encode_document;
 use tiermem_shard::search::NewDocument;
+use tiermem_transport::split_by_size;
 
+use super::run_step;
 use crate::node::Node;
 
-/// Encodes the bytes that precede the data of `put` in its first payload, if it has search fields.
-/// They have the time of this attempt, so the digest of the commit must not cover them.
-pub(in crate::data) fn encode_search_fields(
+/// A commit with more bytes of attributes parses them outside the request workers.
+const MAX_DIRECT_ATTRIBUTE_BYTES: u64 = SMALL_CALL_BYTES / 8;
+/// The attributes of one step. A single object may have more.
+const STEP_ATTRIBUTE_BYTES: u64 = SMALL_CALL_BYTES;
+
+/// Encodes, for each put of `request` with search fields, the bytes that precede its data in its first
+/// payload. They have the time of this attempt, so the digest of the commit must not cover them. It
+/// normalizes the attributes in `request` for that digest.
+pub(in crate::data) async fn encode_search_fields(
     node: &Node,
     shard: &Shard,
-    put: &api::Put,
-) -> Result<Option<(Bytes, NewDocument)>> {
-    let Some(fields) = &put.search else { return Ok(None) };
+    flow: FlowId,
+    request: &mut api::CommitRequest,
+) -> Result<Vec<(Bytes, NewDocument)>> {
+    let (mut inputs, mut attribute_bytes, mut needs_time) = (Vec::new(), 0, false);
+    for put in &mut request.puts {
+        let Some(fields) = &mut put.search else { continue };
+        if inputs.is_empty() {
+            check_cluster_version(node, shard, &put.name)?;
+        }
+        // An export may have such a time from a release that accepted it.
+        if fields.write_time_us > MAX_WRITE_TIME_US && request.imported.is_none() {
+            return Err(Error::invalid_argument(format!(
+                "write_time_us of {:?} is {}, but must be Unix microseconds of at most {MAX_WRITE_TIME_US}",
+                put.name, fields.write_time_us
+            )));
+        }
+        attribute_bytes += fields.attributes_json.len() as u64;
+        needs_time |= fields.write_time_us == 0;
+        inputs.push((put.name.clone(), std::mem::take(fields)));
+    }
+    let is_large = attribute_bytes > MAX_DIRECT_ATTRIBUTE_BYTES;
+    if is_large {
+        node.store.admission.check_delay(Resource::SearchSteps, flow)?;
+    }
+    let now_us = if needs_time { node.member.clock.fetch_agreed_time_us().await? } else { 0 };
+    let mut outputs = Vec::with_capacity(inputs.len());
+    for batch in split_by_size(inputs, STEP_ATTRIBUTE_BYTES, |(_, fields)| {
+        fields.attributes_json.len() as u32
+    }) {
+        let encode_fields = move |(name, fields): (String, api::SearchFields)| {
+            let encoded = encode_document(&name, &fields, now_us)?;
+            let fields =
+                api::SearchFields { attributes_json: encoded.normalized_attributes, ..fields };
+            Ok((fields, (encoded.data, encoded.document)))
+        };
+        let step = move || batch.into_iter().map(encode_fields).collect::<Result<Vec<_>>>();
+        outputs.extend(if is_large { run_step(node, flow, step).await? } else { step()? });
+    }
+    let (all_fields, documents): (Vec<_>, _) = outputs.into_iter().unzip();
+    let targets = request.puts.iter_mut().filter_map(|put| put.search.as_mut());
+    targets.zip(all_fields).for_each(|(target, fields)| *target = fields);
+    Ok(documents)
+}
+
+fn check_cluster_version(node: &Node, shard: &Shard, name: &str) -> Result<()> {
     if !node.member.check_index(shard.get_cluster_version())?.supports(Feature::SEARCH) {
         let message = format!(
-            "the search fields of {:?} need cluster version 6; run `tiermem upgrade finalize`",
-            put.name
+            "the search fields of {name:?} need cluster version 6; run `tiermem upgrade finalize`"
         );
         let is_activating =
             node.member.get_map().extension.cluster_version.supports(Feature::SEARCH);
@@ -30,6 +81,5 @@ pub(in crate::data) fn encode_search_fields(
             Error::invalid_argument(message)
         });
     }
-    let now = node.member.clock.estimate_bounds()?;
-    encode_document(&put.name, fields, now.earliest_us.midpoint(now.latest_us)).map(Some)
+    Ok(())
 }

@@ -3,6 +3,7 @@
 //! Pages are copies in the DRAM tier, and the layout is the attachment of the group there. They
 //! therefore share its budget, and leave with the group at an eviction or an erasure.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -10,7 +11,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tiermem_holder::is_only_in_archive;
 use tiermem_migration::Leadership;
-use tiermem_proto::{AgingTime, Result};
+use tiermem_proto::{AgingTime, PayloadId, Result};
+use tiermem_replica::AttachedCopies;
 use tiermem_search::{GroupScope, Layout, PageBuilder, PageInput, PageSpan, has_documents};
 use tiermem_shard::query::{self, Slice};
 use tiermem_shard::search::scan_documents;
@@ -19,22 +21,30 @@ use tiermem_storage::index::Keyspace;
 
 use super::super::bulk::{Parts, PlanSource};
 use super::super::inline_source::InlineSource;
-use super::super::{Reader, SMALL_READ_BYTES, measure_payloads, split_windows};
-use super::{CONCURRENCY, run_step};
+use super::super::{Reader, SMALL_READ_BYTES, measure_payloads, measure_slices, split_windows};
+use super::memory::SearchMemory;
+use super::run_step;
 
 /// The payload bytes that one fetch holds.
 const FETCH_BYTES: u64 = 8 << 20;
 /// The charge for a cache, and for each of its spans.
 const CACHE_BYTES: u64 = 3 << 10;
 const SPAN_BYTES: u64 = 256;
+/// The memory of the payload row of a document, and of its row in a page.
+const DOCUMENT_BYTES: u64 = 512;
+
+/// The memory for building the page of `span`: its documents, and the page.
+pub(super) fn estimate_build_bytes(span: &PageSpan) -> u64 {
+    2 * span.estimate_source_bytes() + DOCUMENT_BYTES * span.document_count as u64
+}
 
 /// What the searches of a group share during one term.
 struct GroupCache {
     leadership: Weak<Leadership>,
     /// It is locked during an update, so that concurrent searches scan the index once.
     layout: Arc<tokio::sync::Mutex<Arc<Layout>>>,
-    /// The same for the loads of pages, by the index of their span.
-    load_locks: [tokio::sync::Mutex<()>; CONCURRENCY],
+    /// The same for the loads of pages, by the ID of their span.
+    load_locks: Mutex<BTreeMap<PayloadId, Weak<tokio::sync::Mutex<()>>>>,
     /// The latest touch of all documents; `NEVER` while one runs.
     touch_time: Mutex<Option<AgingTime>>,
 }
@@ -46,8 +56,7 @@ impl GroupCache {
         let leadership = node.migrator.get_leadership(shard).ok();
         let weak = leadership.as_ref().map(Arc::downgrade).unwrap_or_default();
         Self::find(reader).filter(|cache| cache.leadership.ptr_eq(&weak)).unwrap_or_else(|| {
-            let (layout, touch_time) = Default::default();
-            let load_locks = std::array::from_fn(|_| Default::default());
+            let (layout, load_locks, touch_time) = Default::default();
             let cache = Arc::new(Self { leadership: weak, layout, load_locks, touch_time });
             if let Some(time) = reader.touch_time.filter(|_| leadership.is_some()) {
                 node.store.dram.set_attachment(group, cache.clone(), CACHE_BYTES, time);
@@ -58,6 +67,17 @@ impl GroupCache {
 
     fn find(reader: &Reader) -> Option<Arc<Self>> {
         reader.node.store.dram.get_attachment(&reader.group)?.downcast().ok()
+    }
+
+    async fn lock_page(&self, id: PayloadId) -> tokio::sync::OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.load_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(id, Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
     }
 
     /// The time with which `reader` may add to DRAM. After an erasure, it must not bring data back.
@@ -96,6 +116,8 @@ pub(super) struct SearchedGroup {
     pub record: GroupRecord,
     layout: Arc<Layout>,
     cache: Arc<GroupCache>,
+    /// Those of the shard at about the time of `rows`.
+    pub attached_copies: Arc<AttachedCopies>,
 }
 
 impl SearchedGroup {
@@ -105,6 +127,7 @@ impl SearchedGroup {
         reader: Reader,
         mut rows: Keyspace,
         mut record: GroupRecord,
+        attached_copies: Arc<AttachedCopies>,
     ) -> Result<Option<Self>> {
         let (Reader { node, shard, group, .. }, cache) =
             (&reader, GroupCache::find_or_create(&reader));
@@ -124,7 +147,7 @@ impl SearchedGroup {
             let update = move || cache.update_layout(&mut latest, (&state.0, &state.1, &state.2));
             run_step(node, reader.flow, update).await?
         };
-        Ok(Some(Self { reader, rows, record, layout, cache }))
+        Ok(Some(Self { reader, rows, record, layout, cache, attached_copies }))
     }
 
     pub fn create_scope(&self, index: usize) -> Arc<GroupScope> {
@@ -133,63 +156,103 @@ impl SearchedGroup {
         Arc::new(GroupScope { index, key: self.reader.group.clone(), record_with_deletions })
     }
 
-    /// The bytes from which each page is loaded.
-    pub fn list_load_sizes(&self) -> impl Iterator<Item = u32> {
-        self.layout.spans.iter().map(|span| span.load_bytes as u32)
+    pub fn get_spans(&self) -> &[PageSpan] {
+        &self.layout.spans
     }
 
-    pub fn get_cached_page(&self, scope: &Arc<GroupScope>, span_index: usize) -> Option<PageInput> {
-        let (Reader { node, group, touch_time, .. }, span) =
-            (&self.reader, &self.layout.spans[span_index]);
+    pub fn get_cached_page(&self, scope: &Arc<GroupScope>, span: &PageSpan) -> Option<PageInput> {
+        let Reader { node, group, touch_time, .. } = &self.reader;
         let data = node.store.dram.get(group, &[span.id], *touch_time).pop()??;
-        has_documents(&data, span).then(|| PageInput {
-            group: scope.clone(),
-            data,
-            removed: span.removed.clone(),
-        })
+        has_documents(&data, span)
+            .then(|| PageInput::new(scope.clone(), data, span.removed.clone()))
     }
 
-    /// Returns `None` if the page must be built from a document that has been collected.
-    pub async fn load_page(
+    /// Returns `None` if the stored page of `span` cannot be used, or is on a slower tier than its documents.
+    pub async fn load_stored_page(
         &self,
         scope: &Arc<GroupScope>,
-        span_index: usize,
+        span: &PageSpan,
+        memory: &SearchMemory<'_>,
     ) -> Result<Option<PageInput>> {
-        let _lock = self.cache.load_locks[span_index % CONCURRENCY].lock().await;
-        if let Some(page) = self.get_cached_page(scope, span_index) {
+        let (Reader { node, flow, .. }, source) = (&self.reader, self.create_page_source());
+        let slice = span.stored_slot.map(|slot| source.select_payload(&self.rows, slot));
+        let Some(slice) = slice.transpose()?.flatten() else { return Ok(None) };
+        if is_only_in_archive(&slice.payload) {
+            let (reader, rows, slots) = (source.clone(), self.rows.clone(), span.slots.clone());
+            if !run_step(node, *flow, move || reader.has_cold_document(&rows, slots)).await? {
+                return Ok(None);
+            }
+        }
+        // It precedes the lock, whose holder may be waiting for the archive.
+        memory.prepare_fetch([&slice]).await?;
+        let _lock = self.cache.lock_page(span.id).await;
+        if let Some(page) = self.get_cached_page(scope, span) {
             return Ok(Some(page));
         }
-        let (Reader { node, flow, .. }, span) = (&self.reader, &self.layout.spans[span_index]);
-        // Neither the stored page nor its documents enter DRAM under their own IDs.
-        let source = Reader { touch_time: None, ..self.reader.clone() };
-        let (stored, mut documents) = (self.fetch_stored_page(&source, span).await, Vec::new());
-        if stored.is_none() {
-            let (reader, rows, slots) = (source.clone(), self.rows.clone(), span.slots.clone());
-            let slices = run_step(node, *flow, move || reader.list_documents(&rows, slots)).await?;
-            let Some(fetched) = source.fetch_documents(&self.rows, &self.record, slices).await?
-            else {
-                return Ok(None);
-            };
-            documents = fetched;
+        // The fetch reports damaged copies, and repair drops a page that has no other.
+        let slot = slice.slot;
+        let parts = source.fetch_slices(&self.rows, &self.record, vec![slice]).await;
+        let Some(data) = parts.ok().flatten().and_then(|mut parts| parts.pop()) else {
+            return Ok(None);
+        };
+        if !has_documents(&data, span) {
+            node.page_writer.replace_page(&source, slot);
+            return Ok(None);
         }
+        self.cache_page(scope, span, move || Ok(data)).await.map(Some)
+    }
+
+    /// Builds the page of `span` from its documents. Returns `None` if one has been collected.
+    pub async fn build_cached_page(
+        &self,
+        scope: &Arc<GroupScope>,
+        span: &PageSpan,
+        memory: &SearchMemory<'_>,
+    ) -> Result<Option<PageInput>> {
+        let (Reader { node, flow, .. }, source) = (&self.reader, self.create_page_source());
+        let (reader, rows, slots) = (source.clone(), self.rows.clone(), span.slots.clone());
+        let mut slices = run_step(node, *flow, move || reader.list_documents(&rows, slots)).await?;
+        slices.iter_mut().for_each(|slice| self.attached_copies.add_location(&mut slice.payload));
+        let estimated_bytes = span.estimate_source_bytes();
+        memory.grow_buffer(measure_slices(&slices).saturating_sub(estimated_bytes)).await?;
+        memory.prepare_fetch(&slices).await?;
+        let lock = self.cache.lock_page(span.id).await;
+        if let Some(page) = self.get_cached_page(scope, span) {
+            return Ok(Some(page));
+        }
+        let Some(documents) = source.fetch_documents(&self.rows, &self.record, slices).await?
+        else {
+            return Ok(None);
+        };
+        let build = move || Ok(PageBuilder::new(&documents)?.build());
+        let page = self.cache_page(scope, span, build).await?;
+        drop(lock);
+        memory.grow_buffer((page.data.len() as u64).saturating_sub(estimated_bytes)).await?;
+        Ok(Some(page))
+    }
+
+    /// Neither a stored page nor its documents enter DRAM under their own IDs.
+    fn create_page_source(&self) -> Reader {
+        Reader { touch_time: None, ..self.reader.clone() }
+    }
+
+    /// Runs `create_data` in a step, and adds its result to DRAM as the page of `span`.
+    async fn cache_page(
+        &self,
+        scope: &Arc<GroupScope>,
+        span: &PageSpan,
+        create_data: impl FnOnce() -> Result<Bytes> + Send + 'static,
+    ) -> Result<PageInput> {
         let (cache, reader, id) = (self.cache.clone(), self.reader.clone(), span.id);
-        let build = move || {
-            let data =
-                stored.map_or_else(|| PageBuilder::new(&documents).map(|page| page.build()), Ok)?;
+        let step = move || {
+            let data = create_data()?;
             if let Some(time) = cache.get_insertion_time(&reader) {
                 reader.node.store.dram.insert(&reader.group, vec![(id, data.clone())], time);
             }
             Ok(data)
         };
-        let data = run_step(node, *flow, build).await?;
-        Ok(Some(PageInput { group: scope.clone(), data, removed: span.removed.clone() }))
-    }
-
-    /// Returns `None` if the page is not stored, or cannot be used.
-    async fn fetch_stored_page(&self, source: &Reader, span: &PageSpan) -> Option<Bytes> {
-        let slice = source.select_payload(&self.rows, span.stored_slot?).ok()??;
-        let data = source.fetch_slices(&self.rows, &self.record, vec![slice]).await.ok()??.pop()?;
-        has_documents(&data, span).then_some(data)
+        let data = run_step(&self.reader.node, self.reader.flow, step).await?;
+        Ok(PageInput::new(scope.clone(), data, span.removed.clone()))
     }
 
     /// Touches the group, and from time to time all its documents and pages, since the search could
@@ -224,6 +287,13 @@ impl Reader {
         self.node.member.check_index(scan_documents(rows, &self.group, slots).collect())
     }
 
+    fn has_cold_document(&self, rows: &Keyspace, slots: Range<Slot>) -> Result<bool> {
+        let mut documents = scan_documents(rows, &self.group, slots);
+        let first =
+            documents.find(|row| !matches!(row, Ok(slice) if !is_only_in_archive(&slice.payload)));
+        Ok(self.node.member.check_index(first.transpose())?.is_some())
+    }
+
     /// Selects all bytes of the payload in `slot`.
     pub(super) fn select_payload(&self, rows: &Keyspace, slot: Slot) -> Result<Option<Slice>> {
         let payload = self.node.member.check_index(query::get_payload(rows, &self.group, slot))?;
@@ -242,7 +312,8 @@ impl Reader {
         Ok(())
     }
 
-    /// As [`Reader::fetch`], for any number of `slices` of the snapshot `rows`.
+    /// As [`Reader::fetch`], for any number of `slices` of the snapshot `rows`. A part keeps at most twice
+    /// its own size in memory.
     pub(super) async fn fetch_slices(
         &self,
         rows: &Keyspace,
@@ -251,20 +322,20 @@ impl Reader {
     ) -> Result<Parts> {
         let inline_source = InlineSource::new(rows, &slices);
         let needs_archive = slices.iter().any(|slice| is_only_in_archive(&slice.payload));
-        if measure_payloads(&slices) <= SMALL_READ_BYTES / 2 && !needs_archive {
-            return Box::pin(self.fetch(slices, &inline_source)).await;
-        }
+        let is_small = measure_payloads(&slices) <= SMALL_READ_BYTES / 2 && !needs_archive;
         let source = PlanSource { record: record.clone(), stale_slots: Vec::new(), inline_source };
-        let (windows, mut parts) = (split_windows(slices, FETCH_BYTES), Vec::new());
-        // A part would keep its whole payload in memory.
-        let must_copy = windows.len() > 1;
-        for window in windows {
-            let Some(fetched) = Box::pin(self.fetch_in_steps(window, &source)).await? else {
-                return Ok(None);
+        let mut parts = Vec::with_capacity(slices.len());
+        for window in split_windows(slices, FETCH_BYTES) {
+            let sizes = Vec::from_iter(window.iter().map(|slice| slice.payload.get_logical_size()));
+            let fetched = match is_small {
+                true => Box::pin(self.fetch(window, &source.inline_source)).await?,
+                false => Box::pin(self.fetch_in_steps(window, &source)).await?,
             };
-            parts.extend(
-                fetched.into_iter().map(|p| if must_copy { Bytes::copy_from_slice(&p) } else { p }),
-            );
+            let Some(fetched) = fetched else { return Ok(None) };
+            // A part would keep its whole payload in memory.
+            parts.extend(fetched.into_iter().zip(sizes).map(|(part, size)| {
+                if part.len() < size as usize / 2 { Bytes::copy_from_slice(&part) } else { part }
+            }));
         }
         Ok(Some(parts))
     }

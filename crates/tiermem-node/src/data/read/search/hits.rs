@@ -4,20 +4,25 @@ use std::collections::BTreeMap;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::SMALL_CALL_BYTES;
+use tiermem_proto::limits::{MAX_READ_PLAN_BYTES, check_limit};
 use tiermem_proto::{Error, Result, api};
 use tiermem_search::{Document, DocumentKey, Ranked, Scan, check_response_size, decode_document};
 use tiermem_shard::query::{ReadPlan, Slice};
 use tiermem_shard::search::select_fields;
+use tiermem_transport::split_by_size;
 
 use super::super::bulk::Parts;
 use super::super::permits::ReadPermits;
-use super::super::{LargeData, fill_response, measure_slices};
+use super::super::{LargeData, fill_response, measure_payloads, measure_slices};
 use super::group::SearchedGroup;
+use super::memory::SearchMemory;
 use super::{CONCURRENCY, Search, run_step};
 
-/// The limits of the hits that are planned and fetched at a time.
-const BATCH_BYTES: u64 = 8 << 20;
+/// The limits of the hits that are planned and fetched at a time. The bytes are those of their first payloads.
+const BATCH_BYTES: u64 = 16 << 20;
 const BATCH_LENGTH: usize = 256;
+/// The memory of one metadata entry of a hit, without its key and its value.
+const METADATA_ENTRY_BYTES: u64 = 128;
 
 fn create_mismatch_error(key: &DocumentKey) -> Error {
     Error::internal(format!("an index page has {key:?}, but the snapshot has no such document"))
@@ -63,10 +68,16 @@ struct GroupResponse {
 }
 
 /// Fetches `slices`, each with the index of its group, and returns their bytes in the same order.
-async fn fetch_from_groups(groups: &[SearchedGroup], slices: Vec<(usize, Slice)>) -> Result<Parts> {
+async fn fetch_from_groups(
+    groups: &[SearchedGroup],
+    slices: Vec<(usize, Slice)>,
+    memory: &SearchMemory<'_>,
+) -> Result<Parts> {
+    memory.prepare_fetch(Vec::from_iter(slices.iter().map(|(_, slice)| slice))).await?;
     let mut parts = vec![Default::default(); slices.len()];
     let mut by_group = BTreeMap::<usize, (Vec<usize>, Vec<Slice>)>::new();
-    for (part_index, (group_index, slice)) in slices.into_iter().enumerate() {
+    for (part_index, (group_index, mut slice)) in slices.into_iter().enumerate() {
+        groups[group_index].attached_copies.add_location(&mut slice.payload);
         by_group.entry(group_index).or_default().extend([(part_index, slice)]);
     }
     let fetch = |(group_index, (part_indexes, slices)): (usize, (Vec<usize>, _))| async move {
@@ -101,19 +112,36 @@ impl Search<'_> {
     ) -> Result<Option<Scan>> {
         let mut keys = scan.take_candidates();
         while !keys.is_empty() {
-            let select = |key: &DocumentKey| {
-                Ok((key.group_index, groups[key.group_index].select_document(key)?))
-            };
-            let slices = keys.iter().map(select).collect::<Result<_>>()?;
-            let Some(parts) = fetch_from_groups(groups, slices).await? else { return Ok(None) };
-            let bytes = parts.iter().map(|part| part.len()).sum();
-            let rescore = move || {
-                keys.into_iter().zip(parts).try_for_each(|(key, part)| scan.rescore(key, &part))?;
-                Ok((scan.take_candidates(), scan))
-            };
-            (keys, scan) = self.decode_fields(bytes, rescore).await?;
+            let select =
+                |key: DocumentKey| Ok((groups[key.group_index].select_document(&key)?, key));
+            let candidates = keys.into_iter().map(select).collect::<Result<_>>()?;
+            for batch in split_by_size(candidates, BATCH_BYTES, |(slice, _)| {
+                slice.payload.get_logical_size()
+            }) {
+                self.memory
+                    .reserve_buffer(measure_payloads(batch.iter().map(|(slice, _)| slice)))
+                    .await?;
+                let (slices, keys): (_, Vec<_>) =
+                    batch.into_iter().map(|(slice, key)| ((key.group_index, slice), key)).unzip();
+                let Some(parts) = fetch_from_groups(groups, slices, &self.memory).await? else {
+                    return Ok(None);
+                };
+                let bytes = parts.iter().map(|part| part.len()).sum();
+                let rescore = move || {
+                    keys.into_iter()
+                        .zip(parts)
+                        .try_for_each(|(key, part)| scan.rescore(key, &part))?;
+                    Ok(scan)
+                };
+                scan = self.decode_fields(bytes, rescore).await?;
+            }
+            let candidate_bytes = scan.get_candidate_count() * size_of::<DocumentKey>();
+            (keys, scan) = self
+                .decode_fields(candidate_bytes, move || Ok((scan.take_candidates(), scan)))
+                .await?;
             tokio::task::coop::consume_budget().await;
         }
+        self.memory.reserve_buffer(0).await?;
         Ok(Some(scan))
     }
 
@@ -121,20 +149,28 @@ impl Search<'_> {
         &self,
         groups: &[SearchedGroup],
         ranked: Vec<Ranked<DocumentKey>>,
-        permits: &mut ReadPermits<'_>,
     ) -> Result<Option<Vec<api::SearchHit>>> {
-        let (mut hits, mut response_bytes, reserved_bytes) =
-            (Vec::new(), 0, permits.get_reserved_bytes());
+        if self.is_keys_only() {
+            let hits =
+                Vec::from_iter(ranked.into_iter().map(|ranked| create_key_hit(groups, ranked)));
+            check_response_size(
+                hits.iter().map(|hit| prost::Message::encoded_len(hit) as u64).sum(),
+            )?;
+            return Ok(Some(hits));
+        }
+        let (mut hits, mut response_bytes, mut metadata_bytes) = (Vec::new(), 0, 0);
         let mut remaining = ranked.into_iter().peekable();
         while remaining.peek().is_some() {
             // The fields of a hit may be much larger than what it returns, so they are fetched in batches.
-            let (mut batch, mut slices, mut field_bytes) = (Vec::new(), Vec::new(), 0);
+            let (mut batch, mut slices, mut payload_bytes, mut field_bytes) =
+                (Vec::new(), Vec::new(), 0, 0);
             while let Some(ranked) =
-                remaining.next_if(|_| field_bytes < BATCH_BYTES && batch.len() < BATCH_LENGTH)
+                remaining.next_if(|_| payload_bytes < BATCH_BYTES && batch.len() < BATCH_LENGTH)
             {
                 let group_index = ranked.item.group_index;
                 let fields = groups[group_index].select_document(&ranked.item)?;
                 field_bytes += fields.range.len() as u64;
+                payload_bytes += measure_payloads([&fields]);
                 slices.push((group_index, fields));
                 batch.push(ranked);
             }
@@ -145,31 +181,65 @@ impl Search<'_> {
             let (mut responses, mut batch_bytes) = (BTreeMap::new(), field_bytes);
             for (group_index, keys) in keys_by_group {
                 let group = &groups[group_index];
-                let plan = group.plan_objects(&keys, self.request.metadata_only, permits).await?;
+                let mut reservations = self.memory.lock_reservations().await;
+                let plan = group
+                    .plan_objects(&keys, self.request.metadata_only, &mut reservations.permits)
+                    .await?;
+                drop(reservations);
                 let data_bytes = measure_slices(&plan.slices);
+                let encoded_bytes = prost::Message::encoded_len(&plan.response) as u64;
+                let entry_count: usize =
+                    plan.response.objects.iter().map(|o| o.metadata.len()).sum();
+                let entry_bytes = entry_count as u64 * METADATA_ENTRY_BYTES;
                 batch_bytes += data_bytes;
-                response_bytes += data_bytes + prost::Message::encoded_len(&plan.response) as u64;
+                response_bytes += data_bytes + encoded_bytes;
+                metadata_bytes += entry_bytes;
                 check_response_size(response_bytes)?;
+                let quantity =
+                    "the hits have too many metadata keys; lower limit. Their memory in bytes";
+                check_limit(quantity, response_bytes + metadata_bytes, MAX_READ_PLAN_BYTES)?;
+                self.memory.retain_bytes(data_bytes + encoded_bytes + entry_bytes).await?;
                 let [_, _, name] = group.reader.group.decode_names();
                 let (response, slice_count) = (plan.response, plan.slices.len());
                 responses.insert(group_index, GroupResponse { name, response, slice_count });
                 slices.extend(plan.slices.into_iter().map(|slice| (group_index, slice)));
             }
-            permits.reserve_memory(reserved_bytes + response_bytes + batch_bytes).await?;
-            let Some(parts) = fetch_from_groups(groups, slices).await? else { return Ok(None) };
+            // The payloads, and the fields that are decoded from them.
+            self.memory.reserve_buffer(payload_bytes + field_bytes).await?;
+            let Some(parts) = fetch_from_groups(groups, slices, &self.memory).await? else {
+                return Ok(None);
+            };
             let create = move || create_hits(batch, responses, parts);
             let batch = self.decode_fields(batch_bytes as usize, create).await?;
-            response_bytes += batch
+            let text_bytes = batch
                 .iter()
                 .map(|hit| (hit.attributes_json.len() + hit.text.len()) as u64)
                 .sum::<u64>();
+            response_bytes += text_bytes;
             check_response_size(response_bytes)?;
+            self.memory.retain_bytes(text_bytes).await?;
             hits.extend(batch);
             if remaining.peek().is_some() {
                 tokio::task::yield_now().await;
             }
         }
         Ok(Some(hits))
+    }
+}
+
+/// Creates a hit for `ShardSearch::keys_only`.
+fn create_key_hit(groups: &[SearchedGroup], ranked: Ranked<DocumentKey>) -> api::SearchHit {
+    let Ranked { item: DocumentKey { group_index, name, slot }, score, vector_score, text_score } =
+        ranked;
+    let [_, _, group] = groups[group_index].reader.group.decode_names();
+    api::SearchHit {
+        group,
+        group_version: groups[group_index].record.version,
+        object: Some(api::Object { name, version: slot.version, ..Default::default() }),
+        score,
+        vector_score,
+        text_score,
+        ..Default::default()
     }
 }
 

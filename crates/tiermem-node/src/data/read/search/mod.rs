@@ -4,40 +4,44 @@
 mod fields;
 mod group;
 mod hits;
+mod memory;
+mod page_scan;
 mod page_writer;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_admission::{FlowId, Resource, SEARCH_STEP_COST};
 use tiermem_proto::search_limits::encode_search_start;
-use tiermem_proto::{Error, GroupKey, Result, api};
-use tiermem_replica::Shard;
-use tiermem_search::{PageInput, Query, Scan, check_response_size, count_terms};
+use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
+use tiermem_replica::{AttachedCopies, Shard};
+use tiermem_search::{Query, Scan, check_response_size, count_terms, create_term_mismatch_error};
 use tiermem_shard::search::{find_next_shard_cursor, has_other_objects};
 use tiermem_shard::{GroupRecord, query};
 use tiermem_storage::index::Keyspace;
-use tiermem_transport::split_by_size;
+use tokio::sync::oneshot;
 
 pub(in crate::data) use self::fields::encode_search_fields;
 use self::group::SearchedGroup;
+use self::memory::SearchMemory;
+use self::page_scan::PageVisitor;
 pub use self::page_writer::PageWriter;
-use super::permits::ReadPermits;
 use super::{MAX_RESTARTS, Reader, create_overwritten_error};
 use crate::data::subtask::Subtask;
 use crate::node::Node;
 
-/// The pages that a search holds at a time, and scans in one step.
-const WINDOW_BYTES: u64 = 48 << 20;
 /// The groups that a search opens at a time, and the pages that it loads.
 const CONCURRENCY: usize = 48;
 /// The group rows that are read without yielding.
 const LISTING_LENGTH: usize = 256;
 /// The memory of one document in a ranking, with its candidates.
 const RANKED_DOCUMENT_BYTES: u64 = 1 << 10;
-/// The memory of the fields that a small search fetches.
-const MIN_SEARCH_BYTES: u64 = 1 << 20;
+/// The memory of one open group without its key, with its cache and one span.
+const OPEN_GROUP_BYTES: u64 = 2 << 10;
+/// The first attempt of a search keeps the locations of at most this many attached payloads.
+const MAX_INITIAL_ATTACHMENT_COUNT: usize = 256;
 
 /// Passes a request to the shard that its `shard` field selects, on any node.
 pub type SendToShard =
@@ -68,6 +72,7 @@ struct Search<'a> {
     query: Arc<Query>,
     flow: FlowId,
     send_to_shard: Option<&'a SendToShard>,
+    memory: SearchMemory<'a>,
 }
 
 /// A response with `shard` to a request without it means that the namespace spans shards.
@@ -81,12 +86,16 @@ pub(crate) async fn search(
     let (key, flow) = (encode_search_start(tenant, request), FlowId::of_tenant(tenant));
     let shard = node.replicas.find_key_leader(&key)?;
     node.store.admission.check_delay(Resource::SearchSteps, flow)?;
-    let mut permits = ReadPermits::admit(&node.store.admission, flow).await?;
-    let search = Search { node, shard, tenant, request, query, flow, send_to_shard };
-    permits.reserve_memory(search.estimate_ranking_bytes()).await?;
-    for _ in 0..MAX_RESTARTS {
+    let memory = SearchMemory::admit(&node.store.admission, flow).await?;
+    let search = Search { node, shard, tenant, request, query, flow, send_to_shard, memory };
+    for attempt_index in 0..MAX_RESTARTS {
+        search
+            .memory
+            .begin_attempt(search.query.get_depth() as u64 * RANKED_DOCUMENT_BYTES)
+            .await?;
         let rows = search.shard.take_owning_snapshot(&key).await?.rows;
-        if let Some(response) = search.run_attempt(&rows, &mut permits).await? {
+        let attached_copies = search.copy_attached_locations(attempt_index > 0);
+        if let Some(response) = search.run_attempt(&rows, attached_copies).await? {
             return Ok(response);
         }
     }
@@ -94,46 +103,62 @@ pub(crate) async fn search(
 }
 
 impl Search<'_> {
+    /// The replica forgets the location of an attached payload soon after its overwrite. Copying many
+    /// locations would delay the commits of a busy shard, so only a search that `has_restarted` does that.
+    fn copy_attached_locations(&self, has_restarted: bool) -> Arc<AttachedCopies> {
+        let copies = self.shard.attachments.copies.lock();
+        match has_restarted || copies.0.len() <= MAX_INITIAL_ATTACHMENT_COUNT {
+            true => Arc::new(copies.clone()),
+            false => Arc::default(),
+        }
+    }
+
     /// Returns `None` if a version that the attempt needs has been collected.
     async fn run_attempt(
         &self,
         rows: &Keyspace,
-        permits: &mut ReadPermits<'_>,
+        attached_copies: Arc<AttachedCopies>,
     ) -> Result<Option<api::SearchResponse>> {
         let Self { node, request, query, .. } = self;
         let mut response = api::SearchResponse::default();
         if request.group.is_none() {
             let cursor =
                 node.member.check_index(find_next_shard_cursor(rows, &self.encode_prefix()))?;
-            response.shard = (request.shard.is_some() || !cursor.is_empty())
-                .then_some(api::ShardSearch { cursor, statistics: None });
+            response.shard =
+                (request.shard.is_some() || !cursor.is_empty()).then_some(api::ShardSearch {
+                    cursor,
+                    statistics: None,
+                    keys_only: self.is_keys_only(),
+                });
             if request.shard.is_none() && response.shard.is_some() {
                 return Ok(Some(response));
             }
         }
         let records = self.list_groups(rows, &mut response.partial_groups).await?;
-        let groups = self.open_groups(rows, records).await?;
+        let groups = self.open_groups(rows, records, attached_copies).await?;
+        let _touch_guard = self.touch_after_archive_wait(&groups);
         let mut statistics = (request.shard.as_ref())
             .and_then(|shard| shard.statistics.clone())
             .unwrap_or_else(|| query.create_statistics());
         if query.has_text() {
-            let counted_query = query.clone();
-            let count = self.visit_pages(&groups, statistics, move |sums, pages| {
-                count_terms(&counted_query, pages, sums)
-            });
-            let Some(sums) = count.await? else { return Ok(None) };
-            statistics = self.search_later_shards(sums, &mut response, permits).await?;
+            let visitor = PageVisitor::<(Arc<Query>, _)> {
+                visit: |(query, sums), pages| count_terms(query, pages, sums),
+                uses_filter: false,
+            };
+            let count = self.visit_pages(&groups, (query.clone(), statistics), visitor);
+            let Some((_, sums)) = count.await? else { return Ok(None) };
+            statistics = self.search_later_shards(sums, &mut response).await?;
         }
         let scan = Scan::new(query.clone(), &statistics);
-        let Some(scan) = self.visit_pages(&groups, scan, Scan::add_pages).await? else {
-            return Ok(None);
-        };
+        let visitor = PageVisitor { visit: Scan::add_pages, uses_filter: true };
+        let Some(scan) = self.visit_pages(&groups, scan, visitor).await? else { return Ok(None) };
+        self.memory.retain_bytes(scan.measure_candidates()).await?;
         let Some(scan) = self.rescore_candidates(&groups, scan).await? else { return Ok(None) };
         let ranked = match request.shard {
             Some(_) => scan.into_rankings(),
             None => query.select_hits(scan.into_rankings()),
         };
-        let Some(hits) = self.fetch_hits(&groups, ranked, permits).await? else { return Ok(None) };
+        let Some(hits) = self.fetch_hits(&groups, ranked).await? else { return Ok(None) };
         groups.iter().for_each(SearchedGroup::record_touch);
         if request.group.is_some() {
             response.version = groups.first().map_or(0, |group| group.record.version);
@@ -147,8 +172,28 @@ impl Search<'_> {
         Ok(Some(response))
     }
 
-    fn estimate_ranking_bytes(&self) -> u64 {
-        MIN_SEARCH_BYTES + self.query.get_depth() as u64 * RANKED_DOCUMENT_BYTES
+    fn is_keys_only(&self) -> bool {
+        self.request.shard.as_ref().is_some_and(|shard| shard.keys_only)
+    }
+
+    /// Touches `groups` when the result is dropped, if the search has waited for the archive. A retry
+    /// after a timeout then finds them promoted. An earlier promotion would repeat the GETs of the search.
+    fn touch_after_archive_wait(
+        &self,
+        groups: &Arc<[SearchedGroup]>,
+    ) -> Option<oneshot::Sender<()>> {
+        if self.request.no_touch || groups.iter().all(|group| group.record.usage.cold_bytes == 0) {
+            return None;
+        }
+        let (sender, receiver) = oneshot::channel();
+        let (groups, has_waited) = (groups.clone(), self.memory.has_archive_permit.clone());
+        self.node.member.tasks.spawn(async move {
+            let _ = receiver.await;
+            if has_waited.load(Ordering::Relaxed) {
+                groups.iter().for_each(SearchedGroup::record_touch);
+            }
+        });
+        Some(sender)
     }
 
     /// `statistics` cover this shard and the earlier ones. Returns those of the whole search, and adds
@@ -157,7 +202,6 @@ impl Search<'_> {
         &self,
         statistics: api::TextStatistics,
         response: &mut api::SearchResponse,
-        permits: &mut ReadPermits<'_>,
     ) -> Result<api::TextStatistics> {
         let Some(shard) = &mut response.shard else { return Ok(statistics) };
         shard.statistics = Some(statistics);
@@ -167,11 +211,16 @@ impl Search<'_> {
             let call =
                 send(api::SearchRequest { shard: Some(shard.clone()), ..self.request.clone() });
             // The next shard may need the same memory, so waiting searches must not hold it.
-            permits.release_memory();
+            self.memory.release_permits().await;
             // In a task, so that the depth of the stack does not grow with the shards of this node.
-            let later = Subtask::spawn(&self.node.member.tasks, call).join().await??;
-            let later_bytes = prost::Message::encoded_len(&later) as u64;
-            permits.reserve_memory(self.estimate_ranking_bytes() + later_bytes).await?;
+            let later = Subtask::spawn(&self.node.member.tasks, call).join().await?;
+            // A node of cluster version 6 refuses the statistics if it splits the text into other terms.
+            let later = later.map_err(|error| {
+                let is_mismatch = error.kind() == ErrorKind::InvalidArgument
+                    && error.message.contains("shard.statistics do not belong");
+                if is_mismatch { create_term_mismatch_error() } else { error }
+            })?;
+            self.memory.retain_bytes(prost::Message::encoded_len(&later) as u64).await?;
             (*shard, response.hits) = (later.shard.unwrap_or_default(), later.hits);
             response.partial_groups.extend(later.partial_groups);
         }
@@ -213,8 +262,14 @@ impl Search<'_> {
             let page = node.member.check_index(page)?;
             add_partial_groups(&page)?;
             cursor = page.get(LISTING_LENGTH - 1).map(|(group, _)| group.clone());
-            groups
-                .extend(page.into_iter().filter(|(_, r)| r.get_search_state().document_count > 0));
+            let mut bytes = 0;
+            for (group, record) in page {
+                if record.get_search_state().document_count > 0 {
+                    bytes += OPEN_GROUP_BYTES + group.as_bytes().len() as u64;
+                    groups.push((group, record));
+                }
+            }
+            self.memory.retain_bytes(bytes).await?;
             if cursor.is_none() {
                 return Ok(groups);
             }
@@ -227,65 +282,17 @@ impl Search<'_> {
         &self,
         rows: &Keyspace,
         records: Vec<(GroupKey, GroupRecord)>,
-    ) -> Result<Vec<SearchedGroup>> {
+        attached_copies: Arc<AttachedCopies>,
+    ) -> Result<Arc<[SearchedGroup]>> {
         let touch_time = (!self.request.no_touch).then(|| self.node.member.get_access_time());
-        let open = |(group, record)| {
-            let (node, shard) = (self.node.clone(), self.shard.clone());
-            let reader = Reader { node, shard, group, touch_time, flow: self.flow };
-            SearchedGroup::open(reader, rows.clone(), record)
+        let (node, shard, flow, rows) =
+            (self.node.clone(), self.shard.clone(), self.flow, rows.clone());
+        let open = move |(group, record)| {
+            let reader =
+                Reader { node: node.clone(), shard: shard.clone(), group, touch_time, flow };
+            SearchedGroup::open(reader, rows.clone(), record, attached_copies.clone())
         };
         let groups = stream::iter(records).map(open).buffered(CONCURRENCY);
         Ok(groups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
-    }
-
-    /// Calls `visit` for each window of the pages of `groups`, outside the request workers.
-    async fn visit_pages<State: Send + 'static>(
-        &self,
-        groups: &[SearchedGroup],
-        mut state: State,
-        visit: impl Fn(&mut State, &mut dyn Iterator<Item = &PageInput>) -> Result<()>
-        + Send
-        + Sync
-        + 'static,
-    ) -> Result<Option<State>> {
-        let (visit, caller, mut spans) = (Arc::new(visit), Arc::new(()), Vec::new());
-        for (group_index, group) in groups.iter().enumerate() {
-            let (scope, sizes) = (group.create_scope(group_index), group.list_load_sizes());
-            spans.extend(sizes.enumerate().map(|(index, size)| (scope.clone(), index, size)));
-        }
-        for window in split_by_size(spans, WINDOW_BYTES, |(.., size)| *size) {
-            let (mut pages, mut missing) = (Vec::new(), Vec::new());
-            for (scope, index, size) in window {
-                match groups[scope.index].get_cached_page(&scope, index) {
-                    Some(page) => pages.push(page),
-                    None => missing.push((scope, index, size)),
-                }
-            }
-            let mut memory = None;
-            if !missing.is_empty() {
-                let bytes = missing.iter().map(|(.., size)| u64::from(*size)).sum();
-                let admission = &self.node.store.admission;
-                memory = Some(admission.admit_step(Resource::SearchMemory, self.flow, bytes).await);
-                let mut loads = stream::iter(0..missing.len())
-                    .map(|index| {
-                        let (scope, span_index, _) = &missing[index];
-                        groups[scope.index].load_page(scope, *span_index)
-                    })
-                    .buffered(CONCURRENCY);
-                while let Some(page) = loads.try_next().await? {
-                    let Some(page) = page else { return Ok(None) };
-                    pages.push(page);
-                }
-            }
-            // If this future is dropped, the step ends at the next page, and nothing reads its result.
-            let (visit, caller) = (visit.clone(), Arc::downgrade(&caller));
-            let step = move || {
-                let _memory = memory;
-                let mut pages = pages.iter().take_while(|_| caller.strong_count() > 0);
-                visit(&mut state, &mut pages).map(|()| state)
-            };
-            state = run_step(self.node, self.flow, step).await?;
-        }
-        Ok(Some(state))
     }
 }

@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count, is_only_in_archive};
 use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{GroupKey, Result};
 use tiermem_replica::Shard;
-use tiermem_search::{PageBuilder, plan_stored_page};
+use tiermem_search::{PageBuilder, PagePlan, plan_stored_page};
 use tiermem_shard::search::{NewPage, PageWrite};
 use tiermem_shard::{Command, DurableTier, GroupRecord, NewPayload, Slot, query};
 use tiermem_storage::Payload;
@@ -35,22 +36,30 @@ const WRITE_DELAY: Duration = Duration::from_secs(2);
 /// The same in a group with removals, each of which drops a page. It bounds their write amplification.
 const REWRITE_DELAY: Duration = Duration::from_secs(300);
 const EAGER_DELAY: Duration = Duration::from_millis(50);
-/// The pages of one entry, which fences a running migration of the group.
+/// The most pages that are built for one entry. An erasure waits for them.
 const ENTRY_PAGE_COUNT: usize = 16;
+const MIGRATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
 const CONCURRENT_GROUP_COUNT: usize = 4;
 
 /// Schedules and writes the pages of the groups that a node leads.
 pub struct PageWriter {
     scheduled: Mutex<BTreeSet<GroupKey>>,
+    /// The stored pages of another format that are being dropped.
+    outdated_pages: Mutex<BTreeSet<(GroupKey, Slot)>>,
     running: Semaphore,
     is_eager: AtomicBool,
 }
 
 impl Default for PageWriter {
     fn default() -> Self {
-        let (scheduled, is_eager) = Default::default();
-        Self { scheduled, running: Semaphore::new(CONCURRENT_GROUP_COUNT), is_eager }
+        let (scheduled, outdated_pages, is_eager) = Default::default();
+        Self {
+            scheduled,
+            outdated_pages,
+            running: Semaphore::new(CONCURRENT_GROUP_COUNT),
+            is_eager,
+        }
     }
 }
 
@@ -95,6 +104,27 @@ impl PageWriter {
             });
         }
     }
+
+    /// Drops the stored page in `slot`, which has another format, and schedules its documents.
+    pub(super) fn replace_page(&self, reader: &Reader, slot: Slot) {
+        let (key, mut pages) = ((reader.group.clone(), slot), self.outdated_pages.lock());
+        if reader.can_store_pages()
+            && pages.len() < MAX_SCHEDULED_COUNT
+            && pages.insert(key.clone())
+        {
+            let (tasks, reader) = (&reader.node.member.tasks, reader.clone());
+            tasks.spawn_background(async move {
+                let Reader { node, shard, group, .. } = &reader;
+                let _permit = node.page_writer.running.acquire().await;
+                let command = Command::DropSearchPages { group: group.clone(), slots: vec![slot] };
+                // After an error, the next load of the page repeats this.
+                if shard.propose(&command).await.is_ok() {
+                    node.page_writer.record_commit(node, shard, group);
+                }
+                node.page_writer.outdated_pages.lock().remove(&key);
+            });
+        }
+    }
 }
 
 /// Returns the version that the group had at the start.
@@ -103,8 +133,11 @@ async fn write_group(node: &Arc<Node>, group: &GroupKey) -> Result<(Reader, Opti
     let flow = FlowId::of_tenant(&group.decode_names()[0]).to_stream_flow();
     let reader = Reader { node: node.clone(), shard, group: group.clone(), touch_time: None, flow };
     let version = reader.read_current_state()?.map(|(_, record)| record.version);
-    let mut cursor = Some(Slot::default());
+    let mut cursor = reader.can_store_pages().then(Slot::default);
     while cursor.is_some() {
+        while reader.is_migrating()? {
+            tokio::time::sleep(MIGRATION_POLL_INTERVAL).await;
+        }
         let _permit = node.page_writer.running.acquire().await;
         // Erasure waits for the attempt, so it finds the copies of pages that the shard refuses.
         let _attempt = node.migrator.get_leadership(&reader.shard)?.begin_payload_write().await?;
@@ -114,6 +147,16 @@ async fn write_group(node: &Arc<Node>, group: &GroupKey) -> Result<(Reader, Opti
 }
 
 impl Reader {
+    fn can_store_pages(&self) -> bool {
+        let version = self.node.member.check_index(self.shard.get_cluster_version());
+        version.is_ok_and(|version| version.supports(Feature::SEARCH_PAGE_FORMAT_4))
+    }
+
+    /// An entry with pages would fence the migration, so frequent ones would starve it.
+    fn is_migrating(&self) -> Result<bool> {
+        Ok(self.node.migrator.get_leadership(&self.shard)?.is_migrating(&self.group))
+    }
+
     fn read_current_state(&self) -> Result<Option<(Keyspace, GroupRecord)>> {
         let rows = self.shard.take_snapshot().rows;
         let record = self.node.member.check_index(query::get_group(&rows, &self.group))?;
@@ -140,7 +183,9 @@ impl Reader {
         };
         let quota = CommitQuota::find(node, &group.decode_names()[0]);
         let (pin, mut pages, mut bytes) = (Pin::new(&node.store, []), Vec::new(), 0);
-        while let Some(start) = cursor.filter(|_| pages.len() < ENTRY_PAGE_COUNT) {
+        let initial_cursor = *cursor;
+        for _ in 0..ENTRY_PAGE_COUNT {
+            let Some(start) = *cursor else { break };
             let (data, slots);
             (data, slots, *cursor) = self.build_page(&rows, &record, start).await?;
             let (Some(&first_slot), Some(&last_slot)) = (slots.first(), slots.last()) else {
@@ -162,6 +207,10 @@ impl Reader {
             return Ok(());
         }
         reach_failpoint(node.member.id, "SearchPages.after_copies").await;
+        if self.is_migrating()? {
+            *cursor = initial_cursor;
+            return Ok(());
+        }
         let command = Command::StoreSearchPages(PageWrite {
             group: group.clone(),
             created_version: record.created_version,
@@ -179,7 +228,8 @@ impl Reader {
     }
 
     /// Returns the next page from `start`, the slots of its documents, and the start of the page after
-    /// it. It skips documents that are only in the archive, or too large for a page.
+    /// it. It skips documents that are only in the archive, or too large for a page. The result passes at
+    /// least one document without a page, so the caller ends.
     async fn build_page(
         &self,
         rows: &Keyspace,
@@ -194,15 +244,26 @@ impl Reader {
                 start,
             ))
         };
-        let mut slices = run_step(&self.node, self.flow, plan).await?;
+        let Some(PagePlan { merged_documents: mut slices, documents }) =
+            run_step(&self.node, self.flow, plan).await?
+        else {
+            return Ok(Default::default());
+        };
+        let first_new_slot = documents[0].slot;
+        slices.extend(documents);
         let end = slices.last().map(|slice| slice.slot.get_successor());
         let cold_index = slices.iter().rposition(|slice| is_only_in_archive(&slice.payload));
         slices.drain(..cold_index.map_or(0, |index| index + 1));
-        let documents = self.fetch_documents(rows, record, slices).await?.unwrap_or_default();
+        let mut documents = self.fetch_documents(rows, record, slices).await?.unwrap_or_default();
         let build = move || {
-            let (data, count) = PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
-            let next =
-                documents.get(count.max(1)).map(|(slot, _)| start.get_successor().max(*slot));
+            let (mut data, mut count) =
+                PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
+            let merged_count = documents.partition_point(|(slot, _)| *slot < first_new_slot);
+            if merged_count >= count.max(1) {
+                documents.drain(..merged_count);
+                (data, count) = PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
+            }
+            let next = documents.get(count.max(1)).map(|(slot, _)| *slot);
             Ok((data, documents[..count].iter().map(|(slot, _)| *slot).collect(), next.or(end)))
         };
         run_step(&self.node, self.flow, build).await

@@ -1,0 +1,141 @@
+//! Splits texts into tokens. A change of the tokens needs a new `page::FORMAT_VERSION`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use icu_properties::props::{
+    DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup, LineBreak, Script,
+};
+use icu_properties::{CodePointMapData, CodePointSetData};
+use unicase::UniCase;
+use unicode_normalization::UnicodeNormalization;
+use unicode_segmentation::UnicodeSegmentation;
+
+const ZERO_WIDTH_SPACE: char = '\u{200B}';
+const ARABIC_TATWEEL: char = '\u{640}';
+
+fn get_category(character: char) -> GeneralCategory {
+    CodePointMapData::<GeneralCategory>::new().get(character)
+}
+
+fn is_separator(character: char) -> bool {
+    let categories = GeneralCategoryGroup::Punctuation.union(GeneralCategoryGroup::Symbol);
+    // Circled letters are symbols, and two apostrophes are letters.
+    categories.contains(get_category(character)) && !character.is_alphabetic()
+        || matches!(character, ZERO_WIDTH_SPACE | '\u{2BB}' | '\u{2BC}')
+}
+
+/// Whether `character` is a superscript, a fraction or a similar number. A subscript stays in its word.
+fn is_detached_number(character: char) -> bool {
+    get_category(character) == GeneralCategory::OtherNumber && !('₀'..='₉').contains(&character)
+}
+
+/// Whether `character` is invisible, an accent, or an optional mark of Hebrew, Arabic or Syriac.
+fn is_ignored(character: char) -> bool {
+    match character {
+        '\u{300}'..='\u{74F}'
+        | '\u{870}'..='\u{8FF}'
+        | '\u{1AB0}'..='\u{1AFF}'
+        | '\u{1DC0}'..='\u{1DFF}'
+        | '\u{20D0}'..='\u{20FF}'
+        | '\u{FB1E}'
+        | '\u{FE20}'..='\u{FE2F}'
+            if GeneralCategoryGroup::Mark.contains(get_category(character)) =>
+        {
+            true
+        }
+        ARABIC_TATWEEL => true,
+        _ => CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character),
+    }
+}
+
+/// Maps the lowercase Latin letters that Unicode does not decompose to their base letters.
+fn fold_letter(character: char) -> char {
+    match character {
+        'đ' => 'd',
+        'ħ' => 'h',
+        'ı' => 'i',
+        'ł' => 'l',
+        'ø' => 'o',
+        'ŧ' => 't',
+        _ => character,
+    }
+}
+
+/// Whether `word` is one letter of a script that has no spaces between its words.
+fn is_unspaced_letter(word: &str) -> bool {
+    word.starts_with(|character| {
+        CodePointMapData::<LineBreak>::new().get(character) == LineBreak::ComplexContext
+            || CodePointMapData::<Script>::new().get(character) == Script::Hiragana
+    })
+}
+
+/// A case-folded text without accents, in which spaces replace punctuation and symbols.
+pub struct NormalizedText(String);
+
+impl NormalizedText {
+    pub fn new(text: &str) -> Self {
+        let separate = |character| if is_separator(character) { ' ' } else { character };
+        // The decomposition would join "™" and "¹" with the preceding word.
+        let mut is_in_number = false;
+        let separated = text.chars().flat_map(|character| {
+            let was_in_number = std::mem::replace(&mut is_in_number, is_detached_number(character));
+            (was_in_number != is_in_number).then_some(' ').into_iter().chain([separate(character)])
+        });
+        let characters = separated.nfkd().filter(|character| !is_ignored(*character));
+        let text: String = characters.map(separate).nfc().collect();
+        Self(UniCase::new(text).to_folded_case().chars().map(fold_letter).collect())
+    }
+
+    /// The byte range of each word, and the bigram that it ends, if any.
+    fn list_words(&self) -> impl Iterator<Item = (Range<usize>, Option<Range<usize>>)> {
+        let mut previous_letter: Option<Range<usize>> = None;
+        self.0.unicode_word_indices().map(move |(start, word)| {
+            let range = start..start + word.len();
+            let letter = is_unspaced_letter(word).then(|| range.clone());
+            let pair = std::mem::replace(&mut previous_letter, letter.clone()).zip(letter);
+            let adjacent_pair = pair.filter(|(first, second)| first.end == second.start);
+            (range, adjacent_pair.map(|(first, second)| first.start..second.end))
+        })
+    }
+
+    /// The frequency of each token of a document. A script without spaces has its letters and its bigrams.
+    pub fn count_document_tokens(&self) -> BTreeMap<&str, u32> {
+        let mut frequencies = BTreeMap::new();
+        for range in self.list_words().flat_map(|(word, bigram)| bigram.into_iter().chain([word])) {
+            *frequencies.entry(&self.0[range]).or_default() += 1;
+        }
+        frequencies
+    }
+
+    /// The distinct tokens of a query in ascending order. A bigram replaces its letters.
+    pub fn list_query_terms(&self) -> Vec<String> {
+        let (mut terms, mut words) = (BTreeSet::new(), self.list_words().peekable());
+        while let Some((word, bigram)) = words.next() {
+            let starts_bigram = words.peek().is_some_and(|(_, next)| next.is_some());
+            terms.extend(bigram.or((!starts_bigram).then_some(word)).map(|range| &self.0[range]));
+        }
+        terms.into_iter().map(String::from).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_ignore_case_accents_and_punctuation() {
+        let cases = [
+            ("Bela’s CAFÉ, in São_Paulo!", "bela cafe in paulo s sao"),
+            ("v1.2 ﬁle", "2 file v1"),
+            ("里斯本 서울", "斯 本 里 서울"),
+            ("Straße STRASSE ΟΔΟΣ οδος", "strasse οδοσ"),
+            ("?! 🧠", ""),
+            ("CO₂ x¹⁰ ⓗⓘ", "10 co2 hi x"),
+            ("さくら ดี", "ดี くら さく"),
+        ];
+        for (text, expected) in cases {
+            assert_eq!(NormalizedText::new(text).list_query_terms().join(" "), expected);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The memory and the steps that searches and the parsing of attributes take.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tiermem_admission::{QueueStatus, Resource};
+
+use super::*;
+use crate::fixture::wait_until;
+
+fn get_status(scenario: &Scenario, resource: Resource) -> Result<QueueStatus> {
+    Ok(scenario.get_service(scenario.find_leader()?)?.get_admission()?.get_status(resource))
+}
+
+fn build_namespace_search() -> api::SearchRequest {
+    let (namespace, vector) = (NAMESPACE.into(), vec![1.0, 0.0]);
+    api::SearchRequest { namespace, vector, limit: 100, metadata_only: true, ..Default::default() }
+}
+
+#[test]
+fn search_reserves_the_payloads_of_its_candidates_and_hits() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        for index in 0..8 {
+            let mut request = build_commit(&create_model(1));
+            (request.group, request.puts[0].data) = (index.to_string(), vec![0; 1_000_000].into());
+            client.commit(request).await?;
+        }
+        client.search(build_namespace_search()).await?;
+        // The pages are in DRAM now, so only the two fetches of the fields need buffers.
+        let initial_count = get_status(scenario, Resource::SearchMemory)?.admitted_count;
+        ensure!(client.search(build_namespace_search()).await?.hits.len() == 8);
+        let count = get_status(scenario, Resource::SearchMemory)?.admitted_count - initial_count;
+        ensure!(count == 2, "reservation_count={count}");
+        Ok(())
+    })
+}
+
+#[test]
+fn expensive_filter_and_large_attributes_run_in_many_steps() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        let count_steps = || get_status(scenario, Resource::SearchSteps).map(|s| s.admitted_count);
+        let mut request = build_commit(&create_model(60));
+        for (put, start) in request.puts.iter_mut().zip(0..) {
+            let attributes = serde_json::json!({"readers": Vec::from_iter(start..start + 1500)});
+            put.search.as_mut().unwrap().attributes_json = attributes.to_string();
+        }
+        client.commit(request).await?;
+        let commit_step_count = count_steps()?;
+        client.search(build_namespace_search()).await?;
+        let conditions = (1550..2000).map(|id| serde_json::json!({"readers": {"$contains": id}}));
+        let filter_json = serde_json::json!({"$or": Vec::from_iter(conditions)}).to_string();
+        let initial_count = count_steps()?;
+        let request = api::SearchRequest { filter_json, ..build_namespace_search() };
+        let hits = client.search(request).await?.hits.into_iter();
+        let names = Vec::from_iter(hits.map(|hit| hit.object.unwrap().name));
+        ensure!(names.iter().eq(create_model(60).keys().skip(51).rev()), "names={names:?}");
+        let search_step_count = count_steps()? - initial_count;
+        ensure!(
+            commit_step_count >= 2 && search_step_count >= 6,
+            "commit_step_count={commit_step_count}, search_step_count={search_step_count}"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn searches_that_wait_for_the_archive_hold_no_memory_of_local_ones() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        let mut request = build_commit(&create_model(3));
+        request.puts.iter_mut().for_each(|put| put.data = vec![0; 1_000_000].into());
+        client.commit(request).await?;
+        move_group(scenario, Tier::Archive).await?;
+        scenario.cluster.archive.set_latency(1500..1501);
+        let request = api::SearchRequest { no_touch: true, ..build_namespace_search() };
+        let searches = join_all((0..4).map(|_| client.search(request.clone())));
+        let check_memory = async {
+            sleep_seconds(1).await;
+            for resource in [Resource::CallMemory, Resource::SearchMemory] {
+                let used_bytes = get_status(scenario, resource)?.used_cost;
+                ensure!(used_bytes == 0, "{resource:?} has used_bytes={used_bytes}");
+            }
+            Ok(())
+        };
+        let (responses, result) = tokio::join!(searches, check_memory);
+        scenario.cluster.archive.set_latency(10..20);
+        ensure!(responses.into_iter().all(|r| r.is_ok_and(|response| response.hits.len() == 3)));
+        result
+    })
+}
+
+#[test]
+fn search_that_times_out_promotes_its_group() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (model, client) =
+            (create_model(20), scenario.connect_directly(scenario.find_leader()?)?);
+        client.commit(build_commit(&model)).await?;
+        move_group(scenario, Tier::Archive).await?;
+        sleep_seconds(2).await;
+        scenario.cluster.archive.set_latency(600..700);
+        let search = check_search(&client, &model, 1);
+        ensure!(tokio::time::timeout(Duration::from_millis(500), search).await.is_err());
+        let is_promoted =
+            async || !scenario.cluster.list_live_payloads().iter().any(|(_, p)| p.is_cold());
+        wait_until("the group is promoted", 20, is_promoted).await
+    })
+}
+
+#[test]
+fn slow_search_returns_a_document_that_is_overwritten_meanwhile() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        client.commit(build_commit(&create_model(1))).await?;
+        move_group(scenario, Tier::Archive).await?;
+        scenario.cluster.archive.set_latency(1000..1100);
+        let commit = api::CommitRequest { group: "today".into(), ..build_commit(&create_model(1)) };
+        client.commit(commit.clone()).await?;
+        let overwrite_document = async {
+            while client.commit(commit.clone()).await.is_ok() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let request = api::SearchRequest { no_touch: true, ..build_namespace_search() };
+        let response = tokio::select! {
+            biased;
+            response = client.search(request) => response?,
+            () = overwrite_document => anyhow::bail!("a commit has failed"),
+        };
+        ensure!(response.hits.len() == 2);
+        Ok(())
+    })
+}

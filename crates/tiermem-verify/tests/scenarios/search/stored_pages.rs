@@ -1,0 +1,139 @@
+//! A stored page is a cache: neither its write nor its loss may block other work.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use tiermem_proto::GroupKey;
+use tiermem_proto::codec::compute_checksum;
+use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_shard::search::{NewPage, PageWrite, scan_documents};
+use tiermem_shard::{Command, NewPayload, PayloadRecord, query};
+use tiermem_storage::Payload;
+use tiermem_storage::segment::{Lifetime, SegmentWrite};
+
+use super::*;
+use crate::fixture::wait_until;
+
+fn list_pages(scenario: &Scenario) -> Vec<PayloadRecord> {
+    let payloads = scenario.cluster.list_live_payloads().into_iter().map(|(_, payload)| payload);
+    payloads.filter(|payload| payload.extension.search_field_size == 0).collect()
+}
+
+async fn put_range(scenario: &Scenario, numbers: std::ops::Range<u32>) -> Result<()> {
+    let objects = numbers.map(|number| (format!("{number:04}"), number)).collect();
+    Ok(scenario.client.commit(build_commit(&objects)).await.map(drop)?)
+}
+
+#[test]
+fn text_that_exceeds_a_page_does_not_block_the_page_writer() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        put_range(scenario, 0..2).await?;
+        let mut request = build_commit(&[("report".into(), 0)].into());
+        let words = Vec::from_iter((100_000..211_000).map(|number| number.to_string()));
+        request.puts[0].search =
+            Some(api::SearchFields { text: words.join(","), ..Default::default() });
+        scenario.client.commit(request).await?;
+        for numbers in [2..64, 64..128] {
+            put_range(scenario, numbers).await?;
+            sleep_seconds(5).await;
+        }
+        ensure!(count_pages(scenario) == 2, "page_count={}", count_pages(scenario));
+        let mut model = create_model(128);
+        delete_object(scenario, &mut model, "0127").await?;
+        wait_for_erasure(scenario).await?;
+        check_search(&*scenario.client, &model, 200).await.map(drop)
+    })
+}
+
+/// Stores one page of format 3 for all documents of the group.
+async fn store_outdated_page(scenario: &Scenario) -> Result<()> {
+    let service = scenario.get_service(scenario.find_leader()?)?;
+    let (node, group) = (service.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, GROUP));
+    let shard = node.replicas.find_led_shard(&group)?;
+    let rows = shard.take_snapshot().rows;
+    let record = query::get_group(&rows, &group)?.context("the group is absent")?;
+    let documents = scan_documents(&rows, &group, record.get_document_slots());
+    let slots: Vec<_> = documents.map(|document| Ok(document?.slot)).collect::<Result<_>>()?;
+    let data = bytes::Bytes::from_static(&[3]);
+    let (id, checksum) = (node.store.allocate_payload_id(), compute_checksum(&data));
+    let payload = Payload { id, checksum, data };
+    let writes = [SegmentWrite { group: group.clone(), lifetime: Lifetime::Long, payload }];
+    let locations = node.store.replicate(&shard, &writes, 3, &[]).await?.remove(0);
+    let payload =
+        NewPayload { id, size: 1, checksum, locations, inline_data: None, uncompressed_size: None };
+    let (first_slot, last_slot) = (slots[0], slots[slots.len() - 1]);
+    let write = PageWrite {
+        group,
+        created_version: record.created_version,
+        removal_count: 0,
+        pages: vec![NewPage { first_slot, last_slot, document_count: slots.len() as u32, payload }],
+        time: node.member.get_aging_time(),
+    };
+    Ok(shard.propose(&Command::StoreSearchPages(write)).await.map(drop)?)
+}
+
+#[test]
+fn page_of_an_earlier_format_is_replaced_only_after_the_upgrade_is_finalized() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.initial_version = ClusterVersion::V6;
+    run_script_once(options, async |scenario| {
+        let list_sizes = || Vec::from_iter(list_pages(scenario).iter().map(|page| page.size));
+        let (model, client) =
+            (create_model(100), scenario.connect_directly(scenario.find_leader()?)?);
+        client.commit(build_commit(&model)).await?;
+        sleep_seconds(5).await;
+        ensure!(list_sizes().is_empty(), "cluster version 6 has stored a page of a later format");
+        store_outdated_page(scenario).await?;
+        check_search(&client, &model, 100).await?;
+        sleep_seconds(5).await;
+        ensure!(list_sizes() == [1], "sizes={:?}", list_sizes());
+
+        scenario.get_service(0)?.finalize_upgrade().await?;
+        sleep_seconds(5).await;
+        // This evicts the page that the first search has built in DRAM.
+        move_group(scenario, Tier::Nvme).await?;
+        check_search(&client, &model, 100).await?;
+        sleep_seconds(5).await;
+        ensure!(matches!(list_sizes()[..], [2..=u32::MAX]), "sizes={:?}", list_sizes());
+        check_search(&client, &model, 100).await.map(drop)
+    })
+}
+
+#[test]
+fn damaged_archived_page_blocks_no_move_erasure_or_backup() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let mut model = create_model(100);
+        scenario.client.commit(build_commit(&model)).await?;
+        sleep_seconds(5).await;
+        move_group(scenario, Tier::Archive).await?;
+        scenario.cluster.accept_payload_loss();
+        scenario.cluster.flip_pack_bit(list_pages(scenario)[0].locations[0])?;
+        tokio::time::timeout(Duration::from_secs(60), move_group(scenario, Tier::Nvme)).await??;
+        ensure!(count_pages(scenario) == 0);
+        scenario.wait_until_healthy().await?;
+        scenario.cluster.create_backup().await?;
+        delete_object(scenario, &mut model, "0007").await?;
+        wait_for_erasure(scenario).await?;
+        let kinds = find_bytes(scenario, b"secret7x").await?;
+        ensure!(kinds.is_empty(), "the dropped page remains in {kinds:?}");
+        check_search(&*scenario.client, &model, 100).await.map(drop)
+    })
+}
+
+#[test]
+fn page_writes_wait_for_a_running_migration() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        put_range(scenario, 0..10).await?;
+        let breakpoint = scenario.breakpoints.set("Move.after_begin");
+        let write_documents = async {
+            let hit = breakpoint.wait_for_hit().await?;
+            put_range(scenario, 10..100).await?;
+            sleep_seconds(4).await;
+            ensure!(count_pages(scenario) == 0, "a page write has fenced the migration");
+            drop(hit);
+            Ok(())
+        };
+        tokio::try_join!(move_group(scenario, Tier::Nvme), write_documents)?;
+        wait_until("the page is stored", 10, async || count_pages(scenario) == 1).await
+    })
+}

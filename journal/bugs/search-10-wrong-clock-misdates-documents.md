@@ -1,0 +1,15 @@
+# SEARCH-10: one wrong clock misdated documents for good
+
+Two model testers found it in 95fe88a6. After the jump of one follower, or a restart with a wrong clock while two nodes were down, write times were off by half of the error, and time filters missed the documents.
+
+**Cause.** The write time was the midpoint of `estimate_bounds`, which one message or one disputing clock extends.
+
+**Fix.** `fetch_agreed_time_us` takes the time of a round under 1 s old. In a dispute, that is the time of at least two machines, and of more than any other time. Without one the commit is `UNAVAILABLE`, before any effect.
+Two agreeing nodes suffice while no third answers, so the two voters of a core still commit documents.
+
+**Test.** `one_wrong_clock_does_not_change_write_times`, `two_voters_of_a_core_commit_documents` and `agreed_offset_is_that_of_a_plurality`.
+
+**Cost.** A commit with search fields waits for a round of clock samples if the last one is over 1 s old. It is refused if two of three or four reachable machines have wrong clocks and no time has a plurality.
+
+**Limits.** Two of three machines with the same wrong time look like one wrong machine, as in BACKUP-58. A leader whose clocks both stop in a pause, and that keeps its term, uses its last round until the
+first message of a peer. Stored times are not repaired. The median of the round, which backups use, was not enough: with two confirmed times it selects the higher one.
