@@ -1,0 +1,72 @@
+"""The runbook for five lost members silently rolls back shards that have survivors.
+
+Promises: "All five members of a shard are gone" (docs/operations/runbooks.md), whose result is "the
+other shards are complete".
+
+Trigger: in a cluster of 10 nodes, the five members of one shard lose their disks. Several other
+shards then have one or two members left, so `backup` skips them. The script follows the runbook:
+`backup`, which is expected to fail, and `restore` on empty nodes.
+--control  The cluster has two shards, and the other one keeps its quorum.
+
+Expected: only the groups of the shards without a surviving member return to the earlier backup.
+"""
+
+import time
+
+from harness import SetupError, run_main, start_deployment
+from harness.membership import get_voters
+from harness.servers import stop_servers
+
+NODE_COUNT = 10
+NAMESPACES = [f"user-{index}" for index in range(400)]
+
+
+def write_values(cluster, value):
+    for namespace in NAMESPACES:
+        cluster.client.group(namespace, "group").commit(puts={"state": value})
+
+
+def check_runbook(is_control):
+    with start_deployment() as deployment:
+        init_options = ["--shards", "2"] if is_control else []
+        source = deployment.create_cluster(*init_options, node_count=NODE_COUNT)
+        write_values(source, b"old")
+        source.run_checked_command("backup")
+        write_values(source, b"new")
+        time.sleep(3)
+
+        voters = {shard_id: set(nodes) for shard_id, nodes in get_voters(source).items()}
+        control_voters = voters.pop(0)
+        lost_nodes = min(voters.values(), key=lambda nodes: len(nodes & control_voters))
+        survivor_counts = {shard_id: len(nodes - lost_nodes) for shard_id, nodes in voters.items()}
+        print(f"surviving members by shard: {dict(sorted(survivor_counts.items()))}")
+        if is_control and any(count in (1, 2) for count in survivor_counts.values()):
+            raise SetupError("the other shard would lose its quorum")
+        expected_count = sum(
+            shard["group_count"]
+            for shard in source.list_shards()
+            if survivor_counts[shard["shard_id"]] == 0
+        )
+        stop_servers(list(lost_nodes))
+        for node in lost_nodes:
+            node.erase_directory()
+        time.sleep(8)
+
+        result = source.run_command("backup")
+        print(f"backup exited with {result.returncode}: {result.stderr.strip()[-400:]}")
+        source.stop_nodes()
+        restored = deployment.start_empty_nodes(NODE_COUNT)
+        result = restored.run_command("restore")
+        print(f"restore exited with {result.returncode}: {result.stderr.strip()[-200:]}")
+        if result.returncode != 0:
+            raise SetupError("the restore has failed")
+        stale_count = sum(
+            restored.client.group(namespace, "group").get("state") != b"new"
+            for namespace in NAMESPACES
+        )
+        print(f"expected: at most {expected_count} of {len(NAMESPACES)} groups have an old value")
+        print(f"actual:   {stale_count}")
+        return stale_count > expected_count
+
+
+run_main(check_runbook)
