@@ -1,5 +1,6 @@
 """The HTTP API stores and returns the same data as the Python client."""
 
+import json
 import os
 import random
 import re
@@ -8,11 +9,15 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import timedelta
+from http.client import HTTPException
+from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 import pytest
-from cluster import REPOSITORY
+from cluster import REPOSITORY, run_cluster, run_command
 from http_client import encode_base64, open_connection, send_request
+
+import tiermem
 
 MIB = 1 << 20
 
@@ -158,6 +163,44 @@ def test_attributes_keep_every_bit_of_a_float(urls):
     assert hit["attributes"] == attributes
 
 
+def test_attributes_keep_every_digit_of_an_integer(cluster, urls, group, namespace):
+    attributes = {"user": [2**127 + 1, -(2**64) - 1]}
+    commit = {"puts": [{"name": "a", "data": "", "attributes": attributes}]}
+    send_request("POST", f"{urls[0]}/commit", commit).decode_json()
+    assert group.get_search_fields("a").attributes == attributes
+    output = run_command("search", namespace, "--json", "--endpoints", cluster.endpoints)
+    for result in send_request("POST", f"{urls[0]}/search", {}).decode_json(), json.loads(output):
+        assert [hit["attributes"] for hit in result["hits"]] == [attributes]
+
+
+def test_search_takes_memory_in_proportion_to_its_response():
+    def read_peak_bytes(pid):
+        status = Path(f"/proc/{pid}/status").read_text()
+        return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10
+
+    put = tiermem.Put(b"", attributes={"points": [{"x": 0}] * 1000})
+    with run_cluster() as cluster:
+        group = tiermem.Client(cluster.endpoints, timeout=60).group("n", "g")
+        for start in range(0, 1000, 100):
+            group.commit({str(index): put for index in range(start, start + 100)})
+        assert len(group.search(limit=1000).hits) == 1000
+        previous_bytes = read_peak_bytes(cluster.node_pids[0])
+        url = f"{cluster.http_endpoints[0]}/v1/namespaces/n/groups/g/search"
+        response = send_request("POST", url, {"limit": 1000})
+        assert len(response.decode_json()["hits"]) == 1000
+        # Decoded attributes would take 90 times the bytes of their text.
+        assert read_peak_bytes(cluster.node_pids[0]) - previous_bytes < 40 * len(response.content)
+
+
+def test_connection_is_closed_when_it_stops_serving(urls):
+    """The node discards input for 10 s after its idle timeout, and a full close would reset it."""
+    with closing(open_connection(urls[0])) as connection:
+        connection.request("GET", "/v1/request-id")
+        connection.getresponse().read()
+        assert connection.sock.recv(1) == b""
+        connection.sock.sendall(bytes(32 * MIB))
+
+
 def test_listings_and_deletions(cluster, client, namespace):
     base_url = f"{cluster.http_endpoints[0]}/v1/namespaces"
     url = f"{base_url}/{namespace}"
@@ -237,6 +280,12 @@ def test_truncated_upload_has_no_effect(urls, group, size, is_chunked):
         ("POST /commit", {}, {"Tiermem-Cluster-Identity": "1"}, 503, "cluster"),
         ("DELETE ", None, {"If-Match": '"1"'}, 400, "only to objects"),
         ("DELETE ?if_version=1", None, {}, 400, "unknown field `if_version`"),
+        ("DELETE ", {"if_version": 1}, {}, 400, "takes no body"),
+        ("DELETE /objects/a", {"if_version": 1}, {}, 400, "takes no body"),
+        ("DELETE /objects/a", [b'{"if_version": 1}'], {}, 400, "takes no body"),
+        ("GET /objects/a", {"touch": False}, {}, 400, "takes no body"),
+        ("PUT /objects/a", "0\r\n\r\n", {"Transfer-Encoding": "gzip, chunked"}, 400, "`chunked`"),
+        ("POST /search", {"filter": []}, {}, 400, "filter: expected an object"),
         ("DELETE /", None, {}, 404, "/v1/openapi.json"),
         ("DELETE /objects/", None, {}, 404, "/v1/openapi.json"),
         ("GET /commit", None, {}, 405, "method GET"),
@@ -291,6 +340,34 @@ def test_tokens_and_quotas_apply_over_tls(secure):
     assert {secure.send_request(other_token, "GET", path).status for _ in range(20)} == {404, 429}
     secure.run_command("token", "revoke", token.split(".")[2])
     secure.send_request(token, "GET", path).decode_json(401)
+
+
+def test_valid_token_that_does_not_cover_a_request_is_identified(secure):
+    url, ca_path = f"{secure.cluster.http_endpoints[0]}/v1/namespaces", secure.directory / "ca.pem"
+    token = secure.create_tenant("selecting")
+    headers = {"Authorization": f"bearer {token}"}
+    send_request("GET", url, None, headers, ca_path).decode_json()
+    headers["Tiermem-Tenant"] = "default"
+    send_request("GET", url, None, headers, ca_path).decode_json(403)
+    metrics_token = secure.run_command("token", "create", "--metrics")
+    secure.send_request(metrics_token, "GET", "/v1/namespaces").decode_json(403)
+    log = (secure.cluster.directory / "data/logs/node-1.log").read_text()
+    for denied_token in token, metrics_token:
+        assert re.search(rf"denied a call.* token_id={denied_token.split('.')[2]} ", log)
+
+
+def test_revocation_interrupts_a_large_json_response(secure):
+    token = secure.create_tenant("revoked")
+    secure.connect(token).group("n", "g").commit({"a": bytes(48 * MIB)})
+    url = secure.cluster.http_endpoints[0]
+    with closing(open_connection(url, secure.directory / "ca.pem")) as connection:
+        body, headers = '{"objects": [{"name": "a"}]}', {"Authorization": f"Bearer {token}"}
+        connection.request("POST", "/v1/namespaces/n/groups/g/read", body, headers)
+        response = connection.getresponse()
+        assert response.status == 200
+        secure.run_command("token", "revoke", token.split(".")[2])
+        with pytest.raises((HTTPException, OSError)):
+            response.read()
 
 
 def test_examples_of_the_manual_run(cluster, client, namespace):

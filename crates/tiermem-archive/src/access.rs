@@ -94,7 +94,7 @@ impl AccessControl {
         }
         let Some(verifier) = &self.0 else { return Ok(None) };
         if head.uri.path().starts_with(ADMINISTRATION_PREFIX) {
-            let token = get_header(AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
+            let token = get_header(AUTHORIZATION).and_then(tiermem_security::strip_bearer_scheme);
             return match token.and_then(TokenParts::parse) {
                 Some(token) if Some(token.secret_hash) == verifier.admin_token_hash => Ok(None),
                 _ => refuse("the request requires `Authorization: Bearer` with admin.token"),

@@ -32,5 +32,5 @@ pub use listener::{
 };
 pub use socket::Socket;
 pub use tls::{Acceptor, Connector, Stream};
-pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256};
+pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256, strip_bearer_scheme};
 pub use trust::{SERVER_NAME, TrustStore};

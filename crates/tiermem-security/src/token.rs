@@ -122,6 +122,12 @@ impl Token {
     }
 }
 
+/// Returns the token in the value of an `Authorization` header, whose scheme has any case.
+pub fn strip_bearer_scheme(authorization: &str) -> Option<&str> {
+    let (scheme, token) = authorization.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("Bearer").then(|| token.trim_start())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -16,7 +16,7 @@ use tiermem_proto::{
     DEFAULT_TENANT, Error, ErrorKind, FORWARDED_MAP_VERSION_METADATA_KEY,
     FORWARDED_TOKEN_METADATA_KEY, GroupKey, Result, TENANT_METADATA_KEY, TimeBounds, api, limits,
 };
-use tiermem_security::{Credentials, SecretHash, TokenParts};
+use tiermem_security::{Credentials, SecretHash, TokenParts, strip_bearer_scheme};
 
 use crate::gateway::confirm_map;
 use crate::hidden_boundaries::{CursorAliases, hide_boundaries};
@@ -42,9 +42,30 @@ pub(crate) struct Principal {
 enum Role {
     Tenant,
     Admin,
+    /// Only an [`AuthenticationError`] has a principal with this role.
+    Metrics,
+}
+
+/// A failure of [`AccessControl::authenticate`].
+#[derive(Debug)]
+pub(crate) struct AuthenticationError {
+    pub error: Error,
+    /// Present if the token is valid, but does not cover the call.
+    pub principal: Option<Box<Principal>>,
+}
+
+impl From<Error> for AuthenticationError {
+    fn from(error: Error) -> Self {
+        Self { error, principal: None }
+    }
 }
 
 impl Principal {
+    fn deny_call(&self, message: String) -> AuthenticationError {
+        let principal = Some(Box::new(self.clone()));
+        AuthenticationError { error: create_denial(message), principal }
+    }
+
     /// The tenant whose data the caller addresses.
     pub fn get_tenant(&self) -> &str {
         self.tenant.as_deref().unwrap_or(DEFAULT_TENANT)
@@ -75,7 +96,7 @@ impl Principal {
     pub fn require_admin(&self) -> Result<()> {
         match self.role {
             Role::Admin => Ok(()),
-            Role::Tenant => Err(create_denial(format!(
+            Role::Tenant | Role::Metrics => Err(create_denial(format!(
                 "the call requires an admin token, but the token belongs to tenant {:?}",
                 self.get_tenant()
             ))),
@@ -94,7 +115,7 @@ impl Principal {
         request: &api::ListGroupsRequest,
     ) -> CursorAliases {
         match self.role {
-            Role::Tenant => CursorAliases::new(map, self.get_tenant(), request),
+            Role::Tenant | Role::Metrics => CursorAliases::new(map, self.get_tenant(), request),
             Role::Admin => CursorAliases::default(),
         }
     }
@@ -170,15 +191,18 @@ impl AccessControl {
         service: &NodeService,
         headers: &HeaderMap,
         client_address: SocketAddr,
-    ) -> Result<Principal> {
+    ) -> std::result::Result<Principal, AuthenticationError> {
         let mut principal =
             self.verify_token(service, extract_bearer_token(headers)?, client_address)?;
+        if let (Role::Metrics, Some(id)) = (principal.role, principal.token_id) {
+            return Err(principal.deny_call(format!("token {id} can only read /metrics")));
+        }
         if let Some(selection) = headers.get(TENANT_METADATA_KEY) {
             let selection = selection.to_str().unwrap_or_default();
             limits::validate_tenant(selection)?;
             if principal.role == Role::Tenant && selection != principal.get_tenant() {
                 let tenant = principal.get_tenant();
-                return Err(create_denial(format!(
+                return Err(principal.deny_call(format!(
                     "the token of tenant {tenant:?} gives no access to tenant {selection:?}"
                 )));
             }
@@ -291,7 +315,7 @@ fn is_metrics_token(table: &AccessTable, token: &TokenParts<'_>) -> bool {
 
 fn extract_bearer_token(headers: &HeaderMap) -> Result<Option<&str>> {
     let Some(value) = headers.get(AUTHORIZATION) else { return Ok(None) };
-    let token = value.to_str().ok().and_then(|value| value.strip_prefix("Bearer "));
+    let token = value.to_str().ok().and_then(strip_bearer_scheme);
     token.map(Some).ok_or_else(|| create_denial("the authorization entry is not `Bearer TOKEN`"))
 }
 
@@ -315,15 +339,18 @@ fn verify_stored_token(
     parts: TokenParts<'_>,
     client_address: SocketAddr,
 ) -> Result<Principal> {
-    if is_metrics_token(table, &parts) {
-        return Err(create_denial(format!("token {} can only read /metrics", parts.id)));
-    }
+    let is_for_metrics = is_metrics_token(table, &parts);
     let TokenParts { tenant, id, secret_hash } = parts;
     check_token_is_known(table, id)?;
     let record = (table.tokens.get(&id))
-        .filter(|record| record.secret_hash == secret_hash && record.tenant.as_deref() == tenant)
+        .filter(|record| record.secret_hash == secret_hash)
+        .filter(|record| is_for_metrics || record.tenant.as_deref() == tenant)
         .ok_or_else(|| create_token_denial(id))?;
-    let role = if tenant.is_some() { Role::Tenant } else { Role::Admin };
+    let role = match tenant {
+        _ if is_for_metrics => Role::Metrics,
+        Some(_) => Role::Tenant,
+        None => Role::Admin,
+    };
     Ok(Principal {
         role,
         tenant: record.tenant.clone(),

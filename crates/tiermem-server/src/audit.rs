@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tiermem_proto::{Error, ErrorKind};
 use tonic::Status;
 
-use crate::access::Principal;
+use crate::access::{AuthenticationError, Principal};
 
 /// Monitoring repeats these calls, which change nothing.
 const UNLOGGED_CALLS: [&str; 2] = ["GetStatus", "GetNodeStatus"];
@@ -83,6 +83,17 @@ impl AuditLog {
             omitted_count = (omitted_count > 0).then_some(omitted_count),
             "denied a call"
         );
+    }
+
+    /// Logs the `failure` of an authentication, and returns its error.
+    pub fn log_failure(
+        &self,
+        call: &str,
+        client: SocketAddr,
+        failure: AuthenticationError,
+    ) -> Error {
+        self.log_denial(call, client, failure.principal.as_deref(), &failure.error);
+        failure.error
     }
 
     /// Starts the record of an operator call, unless `call` is one that is not logged.

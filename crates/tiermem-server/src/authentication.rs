@@ -19,9 +19,10 @@ use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
 use tower::Service;
 
-use crate::access::{Principal, check_no_origin};
+use crate::access::{AuthenticationError, Principal, check_no_origin};
 use crate::account::StreamAccount;
 use crate::audit::AuditedCall;
+use crate::data_service::DataService;
 use crate::flow_control::connections::{begin_data_call, get_connection};
 use crate::flow_control::response_body::ResponseBody;
 use crate::gateway::Gateway;
@@ -41,6 +42,8 @@ struct AcceptedCall {
     /// `None` for an operator call.
     accounting: Option<(DataMethod, Arc<StreamAccount>)>,
     audited_call: Option<Arc<AuditedCall>>,
+    /// Present if the token can be revoked.
+    data_service: Option<DataService>,
 }
 
 fn identify_caller(
@@ -48,7 +51,7 @@ fn identify_caller(
     request: &Request<Body>,
     call: &str,
     client_address: SocketAddr,
-) -> Result<(Arc<NodeService>, Principal)> {
+) -> std::result::Result<(Arc<NodeService>, Principal), AuthenticationError> {
     check_no_origin(request.headers())?;
     let service = gateway.get_service()?;
     // A caller learns the identity from these two calls.
@@ -59,12 +62,12 @@ fn identify_caller(
     Ok((service, principal))
 }
 
-fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<AcceptedCall> {
+fn accept_call(gateway: &Arc<Gateway>, request: &mut Request<Body>) -> Result<AcceptedCall> {
     let connection = get_connection(request.extensions())?.clone();
     let (audit_log, client_address) = (&gateway.audit_log, connection.get_client_address());
     let call = request.uri().path().rsplit('/').next().unwrap_or_default();
     let (service, principal) = identify_caller(gateway, request, call, client_address)
-        .inspect_err(|error| audit_log.log_denial(call, client_address, None, error))?;
+        .map_err(|failure| audit_log.log_failure(call, client_address, failure))?;
     let (method, mut audited_call) = (DataMethod::parse_path(request.uri().path()), None);
     if method.is_none() {
         principal.require_admin().inspect_err(|error| {
@@ -83,8 +86,12 @@ fn accept_call(gateway: &Gateway, request: &mut Request<Body>) -> Result<Accepte
         request.extensions_mut().insert(account.clone());
         (method, account)
     });
+    let data_service = principal
+        .token_id
+        .map(|_| DataService::new(gateway.clone(), principal.clone()))
+        .transpose()?;
     request.extensions_mut().insert::<Principal>(principal);
-    Ok(AcceptedCall { guard, accounting, audited_call })
+    Ok(AcceptedCall { guard, accounting, audited_call, data_service })
 }
 
 /// Protects the connection from eviction during the call. Operator calls, and the request for the
@@ -113,9 +120,10 @@ impl AcceptedCall {
     }
 
     fn wrap_response_body(self, mut body: Body) -> Body {
-        let Self { guard, accounting, .. } = self;
+        let Self { guard, accounting, data_service, .. } = self;
         if let Some((method, account)) = accounting {
             let mut charged_body = ResponseBody::new(body, account);
+            data_service.into_iter().for_each(|service| charged_body.require_access(service));
             // The other writes have empty responses, which are never refused.
             if matches!(method, DataMethod::Read | DataMethod::Other) {
                 charged_body.allow_refusal();

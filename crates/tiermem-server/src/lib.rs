@@ -10,6 +10,7 @@ mod access;
 mod access_service;
 mod account;
 mod admin_service;
+mod attributes;
 mod audit;
 mod authentication;
 mod boot;
@@ -51,6 +52,7 @@ use self::security::Security;
 
 pub use tiermem_storage::{Workers, is_catching_panics};
 
+pub use self::attributes::Attributes;
 pub use self::error::ServerError;
 pub use self::options::ServerOptions;
 pub use self::status::{describe_cluster, merge_node_status};

@@ -90,6 +90,11 @@ impl DataService {
         self.principal.require_admin().inspect_err(|error| self.log_denial(call, error))
     }
 
+    /// [`Self::check_access`] for a further part of a request or a response.
+    pub fn check_stream_access(&self) -> Result<()> {
+        self.check_access("stream_part", Metering::Exempt)
+    }
+
     fn log_denial(&self, call: &str, error: &Error) {
         let principal = &self.principal;
         self.gateway.audit_log.log_denial(call, principal.client_address, Some(principal), error);

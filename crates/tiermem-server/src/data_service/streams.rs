@@ -116,7 +116,7 @@ impl DataService {
         parts: Parts,
     ) -> impl Stream<Item = Result<T>> + use<T, Parts> {
         let data_service = self.clone();
-        parts.map(move |part| data_service.check_access("stream_part", Metering::Exempt).and(part))
+        parts.map(move |part| data_service.check_stream_access().and(part))
     }
 }
 

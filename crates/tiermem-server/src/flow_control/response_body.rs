@@ -18,6 +18,7 @@ use tonic::codegen::http::HeaderMap;
 
 use super::stall::StallTimer;
 use crate::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
+use crate::data_service::DataService;
 
 /// hyper queues a whole frame as soon as the client accepts one byte of it. Only small frames
 /// therefore show whether the client reads.
@@ -25,6 +26,9 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// The end of each message is an uncharged copy. hyper takes it once the client has accepted all
 /// charged bytes, so the task of the stream, which alone can reset it, lasts until then.
 const TAIL_BYTES: usize = 1 << 10;
+/// The end of a message is sent without a check of the token. A stream checks between its parts,
+/// which are smaller, and so ends with a status instead of a reset.
+const UNCHECKED_BYTES: usize = 2 << 20;
 
 tokio::task_local! {
     /// Set while hyper holds a frame of the response. It does not poll the body meanwhile.
@@ -65,6 +69,8 @@ pub(crate) struct ResponseBody {
     account: Arc<StreamAccount>,
     /// Whether the call has changed no data, and nothing has been sent.
     may_refuse: bool,
+    /// Checks the access of the caller during a large message.
+    service: Option<DataService>,
     sent_bytes: u64,
     unsent: Bytes,
     tail: Option<Bytes>,
@@ -72,12 +78,25 @@ pub(crate) struct ResponseBody {
 
 impl ResponseBody {
     pub fn new(inner: Body, account: Arc<StreamAccount>) -> Self {
-        Self { inner, account, may_refuse: false, sent_bytes: 0, unsent: Bytes::new(), tail: None }
+        Self {
+            inner,
+            account,
+            may_refuse: false,
+            service: None,
+            sent_bytes: 0,
+            unsent: Bytes::new(),
+            tail: None,
+        }
     }
 
     /// Replaces a first message above the share of the tenant with the gRPC trailers of a refusal.
     pub fn allow_refusal(&mut self) {
         self.may_refuse = true;
+    }
+
+    /// Interrupts a large message when the principal of `service` loses its access.
+    pub fn require_access(&mut self, service: DataService) {
+        self.service = Some(service);
     }
 
     fn charge_data(&mut self, mut data: Bytes) -> Result<()> {
@@ -120,6 +139,10 @@ impl HttpBody for ResponseBody {
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
         let this = self.get_mut();
         let running_timer = SEND_TIMER.with(|slot| slot.lock().take());
+        if let Some(service) = this.service.as_ref().filter(|_| this.unsent.len() > UNCHECKED_BYTES)
+        {
+            service.check_stream_access()?;
+        }
         loop {
             if let Some(chunk) = this.take_chunk() {
                 let mut timer = running_timer.map_or_else(StallTimer::new, |(timer, ..)| timer);

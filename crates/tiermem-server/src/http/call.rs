@@ -101,9 +101,12 @@ pub(super) async fn authenticate_request(
     gateway.check_cluster_identity(headers)?;
     let connection = get_connection(request.extensions())?.clone();
     let client_address = connection.get_client_address();
-    let principal = (gateway.access.authenticate(&service, headers, client_address))
-        .inspect_err(|error| gateway.log_http_denial(request.extensions(), error))
-        .map_err(convert_token_error)?;
+    let principal =
+        (gateway.access.authenticate(&service, headers, client_address)).map_err(|failure| {
+            let is_token_valid = failure.principal.is_some();
+            let error = gateway.audit_log.log_failure("http", client_address, failure);
+            if is_token_valid { error.into() } else { convert_token_error(error) }
+        })?;
     let guard = begin_data_call(&connection)?;
     let account = StreamAccount::open(&service, principal.get_tenant(), connection);
     let request_id = get_header(headers, REQUEST_ID_METADATA_KEY)?;
@@ -114,12 +117,15 @@ pub(super) async fn authenticate_request(
         request_id: request_id.map(parse_request_id).transpose()?,
     };
     call.service.confirm_lifetime("http").await.map_err(convert_token_error)?;
+    let data_service = call.service.clone();
     request.extensions_mut().insert(call);
     let (mut head, body) = next.run(request).await.into_parts();
     if let Some(length @ 1..) = body.size_hint().exact() {
         head.headers.insert(CONTENT_LENGTH, length.into());
     }
-    let body = ResponseBody::new(tonic::body::Body::new(body), account).map_err(move |status| {
+    let mut body = ResponseBody::new(tonic::body::Body::new(body), account);
+    body.require_access(data_service);
+    let body = body.map_err(move |status| {
         let _held_until_the_body_ends = &guard;
         status
     });

@@ -11,9 +11,9 @@ use super::call::{Call, Parameters};
 use super::error::HttpResult;
 use super::json::Json;
 use super::types::{
-    Attributes, Base64, Fields, GroupPath, Name, NameRange, ValueKind, Vector, convert_items,
-    encode_attributes,
+    Base64, Fields, GroupPath, Name, NameRange, ValueKind, Vector, convert_items, encode_attributes,
 };
+use crate::Attributes;
 
 /// The conditions are checked first. Then come `delete_group`, `delete_ranges`, `deletes`, `puts`,
 /// `appends` and `trims`. A name appears at most once in `deletes`, `puts` and `appends` together.

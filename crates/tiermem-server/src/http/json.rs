@@ -1,6 +1,8 @@
 //! Decodes and encodes JSON bodies, with bounded memory and without blocking other requests.
 
+use std::io;
 use std::marker::PhantomData;
+use std::sync::Arc;
 
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
@@ -15,15 +17,17 @@ use super::call::Call;
 use super::error::{HttpError, HttpResult};
 use super::request_body::RequestBody;
 use super::types::Fields;
-use crate::account::UNCOUNTED_MESSAGE_BYTES;
+use crate::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 
 pub(super) const JSON_TYPE: &str = "application/json";
 /// A larger body is converted on a blocking thread, because the thread of requests also runs Raft.
 const MAX_INLINE_BYTES: usize = 256 << 10;
 /// An empty string or object has 2 bytes in JSON, and about 100 once decoded.
 const MAX_ELEMENT_COUNT: u64 = 1_000_000;
-/// A number has at least 2 bytes in JSON, and 32 in decoded attributes.
+/// A number has at least 2 bytes in JSON, and up to 32 while it is decoded.
 const MAX_VALUE_COUNT: u64 = 4_000_000;
+/// It fits the largest read, unless control characters in metadata take six bytes each.
+const MAX_RESPONSE_BYTES: u64 = 384 << 20;
 
 /// A response that is small, or that reports a write. It is never refused for its size.
 pub(super) struct Json<T>(pub T);
@@ -33,9 +37,12 @@ pub(super) struct EncodedJson<T>(Response, PhantomData<T>);
 
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
-        let body = serde_json::to_vec(&self.0).expect("all keys are strings");
-        ([(CONTENT_TYPE, HeaderValue::from_static(JSON_TYPE))], body).into_response()
+        create_response(serde_json::to_vec(&self.0).expect("all keys are strings"))
     }
+}
+
+fn create_response(body: Vec<u8>) -> Response {
+    ([(CONTENT_TYPE, HeaderValue::from_static(JSON_TYPE))], body).into_response()
 }
 
 impl<T> IntoResponse for EncodedJson<T> {
@@ -74,14 +81,52 @@ impl Call {
         message: Message,
     ) -> HttpResult<EncodedJson<T>> {
         let estimated_bytes = message.encoded_len() / 3 * 4;
-        let charge = (estimated_bytes > UNCOUNTED_MESSAGE_BYTES)
-            .then(|| self.account.try_charge(Resource::ResponseMemory, estimated_bytes))
-            .transpose()?;
+        let mut buffer =
+            ResponseBuffer { body: Vec::new(), account: self.account.clone(), charge: None };
+        buffer.reserve_bytes(estimated_bytes)?;
         let conversion = run_conversion(estimated_bytes, move || {
-            let _held_during_the_conversion = charge;
-            Json(T::from(message)).into_response()
+            serde_json::to_writer(&mut buffer, &T::from(message)).map_err(|error| {
+                io::Error::from(error).downcast::<Error>().expect("only the buffer can fail")
+            })?;
+            Result::<_>::Ok(create_response(buffer.body))
         });
-        Ok(EncodedJson(conversion.await?, PhantomData))
+        Ok(EncodedJson(conversion.await??, PhantomData))
+    }
+}
+
+/// A response that is being encoded, and the charge of its capacity.
+struct ResponseBuffer {
+    body: Vec<u8>,
+    account: Arc<StreamAccount>,
+    charge: Option<Charge>,
+}
+
+impl ResponseBuffer {
+    fn reserve_bytes(&mut self, total_bytes: usize) -> Result<()> {
+        let total_bytes = total_bytes.min(MAX_RESPONSE_BYTES as usize);
+        if total_bytes > UNCOUNTED_MESSAGE_BYTES {
+            self.charge = None;
+            self.charge = Some(self.account.try_charge(Resource::ResponseMemory, total_bytes)?);
+        }
+        self.body.reserve_exact(total_bytes - self.body.len());
+        Ok(())
+    }
+}
+
+impl io::Write for ResponseBuffer {
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let total_bytes = self.body.len() + data.len();
+        if total_bytes > self.body.capacity() {
+            let quantity = "the size of the JSON response in bytes (select fewer objects)";
+            check_limit(quantity, total_bytes as u64, MAX_RESPONSE_BYTES)
+                .and_then(|()| self.reserve_bytes(total_bytes + total_bytes / 4))
+                .map_err(io::Error::other)?;
+        }
+        self.body.write(data)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

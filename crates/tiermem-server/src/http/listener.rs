@@ -17,6 +17,7 @@ use tiermem_admission::TaskGroup;
 use tiermem_security::{Acceptor, ConnectionHandle, LimitedListener};
 use tiermem_storage::Workers;
 use tiermem_transport::compute_connection_limits;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -107,10 +108,12 @@ impl HttpServer {
         })
         .await;
         // Closing a socket with unread bytes resets it, and a client that is still sending would then
-        // never read its error.
-        let mut sink = tokio::io::sink();
-        stop.run_until_cancelled(timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink)))
-            .await;
+        // never read its error. The shutdown tells it at once that no further response follows.
+        let drain = async {
+            stream.shutdown().await?;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        };
+        stop.run_until_cancelled(timeout(LINGER_TIMEOUT, drain)).await;
     }
 
     async fn serve_request(

@@ -46,7 +46,7 @@ pub(super) const READ_CONDITION_HEADERS: [Header; 4] = [
 
 type CreateSchema = fn(&mut SchemaGenerator) -> Schema;
 
-enum Content {
+pub(super) enum Content {
     Json(CreateSchema),
     Bytes,
 }
@@ -59,7 +59,7 @@ pub(super) struct Operation {
     id: String,
     summary: &'static str,
     parameters: Vec<Value>,
-    body: Option<Content>,
+    pub body: Option<Content>,
     response: Content,
 }
 

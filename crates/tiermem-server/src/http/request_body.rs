@@ -9,7 +9,7 @@ use axum::extract::Request;
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use hyper::body::Body as _;
-use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE};
+use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE, TRANSFER_ENCODING};
 use tiermem_admission::Resource;
 use tiermem_proto::limits::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, check_limit};
 use tiermem_proto::{Error, Result};
@@ -34,6 +34,10 @@ impl RequestBody {
             if request.headers().get(&name).is_some_and(|value| value != "identity") {
                 return Err(Error::invalid_argument(format!("the header {name} is not supported")));
             }
+        }
+        let mut codings = request.headers().get_all(TRANSFER_ENCODING).iter();
+        if codings.any(|value| !value.as_bytes().eq_ignore_ascii_case(b"chunked")) {
+            return Err(Error::invalid_argument("the header transfer-encoding must be `chunked`"));
         }
         let declared_bytes = request.body().size_hint().exact();
         let frames = request.into_body().into_data_stream();

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::Request;
+use axum::body::Body;
+use axum::extract::{Extension, Request};
 use axum::handler::Handler;
 use axum::middleware::{from_fn_with_state, map_request};
 use axum::routing::{MethodFilter, get, on};
@@ -12,13 +13,14 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Method, StatusCode, Uri};
 use tiermem_proto::{Error, ErrorKind};
 
-use super::call::{authenticate_request, exclude_browsers};
+use super::call::{Call, authenticate_request, exclude_browsers};
 use super::error::{HttpError, HttpResult};
 use super::json::JSON_TYPE;
 use super::openapi::{
     DocumentBuilder, Operation, READ_CONDITION_HEADERS, REQUEST_ID_HEADER, WRITE_CONDITION_HEADERS,
 };
 use super::preconditions::check_no_precondition;
+use super::request_body::RequestBody;
 use super::types::Empty;
 use super::{commit, groups, objects, placement, read, search};
 use crate::gateway::Gateway;
@@ -57,6 +59,17 @@ async fn refuse_preconditions(request: Request) -> HttpResult<Request> {
     Ok(request)
 }
 
+/// A route that ignored a body would also ignore a condition in it. `{}` has none.
+async fn refuse_body(Extension(call): Extension<Call>, request: Request) -> HttpResult<Request> {
+    let (head, body) = request.into_parts();
+    let content = RequestBody::new(Request::new(body), call.account)?.read_to_end().await;
+    if !matches!(content.map_err(HttpError::from_body_error)?.trim_ascii(), b"" | b"{}") {
+        let message = "the route takes no body; for a condition, use If-Match on an object, or POST .../commit";
+        return Err(Error::invalid_argument(message).into());
+    }
+    Ok(Request::from_parts(head, Body::empty()))
+}
+
 async fn refuse_method(method: Method, uri: Uri) -> HttpError {
     let message = format!("the path {:?} does not support the method {method}", uri.path());
     HttpError::new(StatusCode::METHOD_NOT_ALLOWED, Error::invalid_argument(message))
@@ -71,7 +84,11 @@ impl Routes {
     fn add_route<T: 'static>(&mut self, handler: impl Handler<T, ()>, operation: Operation) {
         self.document.add_operation(&operation);
         let filter = MethodFilter::try_from(operation.method).expect("the method is standard");
-        self.router = std::mem::take(&mut self.router).route(&operation.path, on(filter, handler));
+        let route = match operation.body {
+            Some(_) => on(filter, handler),
+            None => on(filter, handler.layer(map_request(refuse_body))),
+        };
+        self.router = std::mem::take(&mut self.router).route(&operation.path, route);
     }
 
     fn add_namespace_routes(&mut self) {

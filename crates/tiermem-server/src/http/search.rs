@@ -9,7 +9,8 @@ use super::call::{Call, Parameters};
 use super::error::HttpResult;
 use super::json::EncodedJson;
 use super::read::Object;
-use super::types::{Attributes, ScopePath, Vector, encode_attributes};
+use super::types::{ScopePath, Vector, encode_attributes};
+use crate::Attributes;
 
 /// Each of `vector`, `text` and `filter` is optional. All conditions apply before `offset` and `limit`.
 #[derive(Default, Deserialize, JsonSchema)]

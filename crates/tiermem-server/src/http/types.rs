@@ -12,6 +12,8 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tiermem_proto::api;
 
+use crate::Attributes;
+
 const BASE64_PATTERN: &str =
     "^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$";
 
@@ -97,21 +99,9 @@ impl<'de> Deserialize<'de> for Vector {
     }
 }
 
-/// A JSON object, which may be nested.
-#[derive(Default, Serialize, Deserialize, JsonSchema)]
-pub(super) struct Attributes(serde_json::Map<String, serde_json::Value>);
-
-impl Attributes {
-    /// Decodes the `json` that a commit has validated. It is empty for an object without attributes.
-    pub fn from_stored_json(json: String) -> Self {
-        serde_json::from_str(&json).unwrap_or_default()
-    }
-}
-
 /// The gRPC form of optional attributes or of a filter.
 pub(super) fn encode_attributes(attributes: Option<Attributes>) -> String {
-    attributes
-        .map_or_else(String::new, |Attributes(map)| serde_json::Value::Object(map).to_string())
+    attributes.map_or_else(String::new, Attributes::into_json)
 }
 
 /// Bytes in standard Base64, with padding.

@@ -163,7 +163,7 @@ fn authenticate_admin(gateway: &Gateway, request: &Parts) -> Result<Principal> {
     let service = gateway.get_service()?;
     let client_address = get_connection(&request.extensions)?.get_client_address();
     let principal = (gateway.access.authenticate(&service, &request.headers, client_address))
-        .inspect_err(|error| gateway.log_http_denial(&request.extensions, error))?;
+        .map_err(|failure| gateway.audit_log.log_failure("http", client_address, failure))?;
     principal.require_admin().inspect_err(|error| {
         gateway.audit_log.log_denial("http", client_address, Some(&principal), error);
     })?;
