@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 from collections.abc import AsyncIterator
+from contextlib import closing, suppress
 from typing import Any
 
 import mcp
@@ -95,6 +96,51 @@ async def test_repeated_save_without_a_name_stores_one_memory(server: mcp.Client
     assert len(await find_names(server, "list_memories")) == 2
 
 
+async def test_attributes_keep_every_digit_of_an_integer(
+    server: mcp.Client, client: tiermem.Client, namespace: str
+) -> None:
+    attributes = [{"user": 2**127 + offset} for offset in (1, 2)]
+    for expected in attributes:
+        name = (await call_tool(server, "save_memory", text="note", attributes=expected))["name"]
+        fields: Any = client.group(namespace, "memories").get_search_fields(name)
+        result: Any = await server.call_tool("read_memory", {"name": name})
+        memories = result.structured_content, json.loads(result.content[0].text)
+        assert [fields.attributes, *(memory["attributes"] for memory in memories)] == [expected] * 3
+    hits = (await call_tool(server, "search_memories"))["memories"]
+    assert sorted((hit["attributes"] for hit in hits), key=str) == attributes
+
+
+@pytest.mark.parametrize("tool_name", ["save_memory", "delete_memory"])
+async def test_cancelled_change_spares_a_later_save(
+    cluster: Cluster, client: tiermem.Client, namespace: str, tool_name: str
+) -> None:
+    is_released = asyncio.Event()
+
+    async def copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError):
+            while data := await reader.read(1 << 16):
+                writer.write(data)
+
+    async def forward_later(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await is_released.wait()
+        node = await asyncio.open_connection(*cluster.endpoints.split(",")[0].split(":"))
+        await asyncio.gather(copy_bytes(reader, node[1]), copy_bytes(node[0], writer))
+
+    group = client.group(namespace, "memories")
+    with closing(await asyncio.start_server(forward_later, "127.0.0.1")) as proxy:
+        endpoint = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        async with start_server(endpoint, "--namespace", namespace, "--timeout=60") as server:
+            arguments = {"name": "a"} | ({"text": "old"} if tool_name == "save_memory" else {})
+            with pytest.raises(mcp.MCPError):
+                await server.call_tool(tool_name, arguments, read_timeout_seconds=0.3)
+            await server.list_tools()  # Its reply follows the cancellation.
+            group.commit({"a": b"later"})
+            is_released.set()
+            for index in range(10):
+                await call_tool(server, "save_memory", text=f"other {index}")
+    assert group.get("a") == b"later"
+
+
 async def test_one_of_concurrent_conditional_saves_succeeds(server: mcp.Client) -> None:
     async def count_saves(**options: Any) -> int:
         arguments = [{"name": "a", "text": str(index), **options} for index in range(10)]
@@ -163,6 +209,7 @@ def test_request_that_cannot_be_decoded_gets_an_error(
         {"id": 1, "method": "initialize", "params": host | {"capabilities": {}}},
         {"method": "notifications/initialized"},
         {"id": 2, "method": "tools/call", "params": call},
+        {"method": "tools/call", "params": call, "id": 3},
         {"method": "notifications/cancelled", "params": {"reason": "\ud83d"}},
         {"method": "tools/call", "params": {"name": "\ud83d"}, "id": "last field"},
         {"id": 4, "method": "ping"},
@@ -172,6 +219,6 @@ def test_request_that_cannot_be_decoded_gets_an_error(
     command += [f"--endpoints={cluster.endpoints}"]
     output = subprocess.check_output(command, input=lines, text=True, timeout=60)
     replies = [json.loads(line) for line in output.splitlines()]
-    assert [reply.get("id") for reply in replies] == [1, 2, "last field", 4]
+    assert [reply.get("id") for reply in replies] == [1, 2, 3, "last field", 4]
     assert replies[1]["error"]["code"] == expected_code
     assert expected_message in replies[1]["error"]["message"]

@@ -3,6 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
+use tiermem_server::Attributes;
 
 pub type JsonObject = Map<String, Value>;
 
@@ -19,6 +20,7 @@ pub struct SaveArguments {
     pub name: Option<String>,
     /// JSON fields for the filter of a search, such as {"topic": "travel"}.
     #[serde(default)]
+    #[expect(dead_code, reason = "the tool takes the exact value from `ExactArguments`")]
     pub attributes: JsonObject,
     /// A vector from an embedding model. Omit it unless you have one.
     pub embedding: Option<Vec<f32>>,
@@ -43,6 +45,7 @@ pub struct SearchArguments {
     pub query: String,
     /// Conditions on the attributes, such as {"topic": "travel", "rank": {"$gte": 2}}. The operators
     /// are $eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $contains, $exists, $and, $or and $not.
+    #[expect(dead_code, reason = "the tool takes the exact value from `ExactArguments`")]
     pub filter: Option<JsonObject>,
     /// Ranks by the cosine similarity with this embedding. Omit it unless you have one.
     pub vector: Option<Vec<f32>>,
@@ -81,7 +84,8 @@ pub struct ReadArguments {
 pub struct Memory {
     pub name: String,
     pub text: String,
-    pub attributes: JsonObject,
+    #[schemars(with = "JsonObject")]
+    pub attributes: Attributes,
     pub version: u64,
     /// In the format of RFC 3339.
     pub saved_at: Option<String>,

@@ -1,5 +1,7 @@
 //! `mcp`: a Model Context Protocol server, whose memories are the objects of one group.
 
+mod exact_json;
+mod input;
 mod messages;
 mod tools;
 mod transport;

@@ -2,16 +2,19 @@
 
 use chrono::{DateTime, SecondsFormat};
 use prost::Message;
+use rmcp::handler::server::common::Extension;
 use rmcp::handler::server::router::tool::ToolRouter;
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{ContentBlock, IntoContents};
-use rmcp::{Json, ServerHandler, tool, tool_handler, tool_router};
-use serde_json::Value;
+use rmcp::{ServerHandler, tool, tool_handler, tool_router};
 use tiermem_client::api::{ObjectRead, ReadRequest, SearchFields};
 use tiermem_client::{
     Client, Error, ErrorKind, Group, Kind, NameRange, Object, Put, RangeRead, SearchBuilder,
 };
+use tiermem_server::Attributes;
+use tokio_util::sync::CancellationToken;
 
+use super::exact_json::{ExactArguments, Json};
 use super::messages::{
     DeleteArguments, DeleteResult, Hit, ListArguments, ListEntry, ListResult, MAX_LIST_LIMIT,
     MAX_SEARCH_LIMIT, Memory, ReadArguments, SaveArguments, SaveResult, SearchArguments,
@@ -54,7 +57,7 @@ fn create_memory(object: Object, text: String, attributes_json: &str, time_us: u
     Memory {
         name: object.name,
         text,
-        attributes: serde_json::from_str(attributes_json).unwrap_or_default(),
+        attributes: Attributes::from_stored_json(attributes_json.into()),
         version: object.version,
         saved_at: saved_at.map(|time| time.to_rfc3339_opts(SecondsFormat::Secs, true)),
     }
@@ -105,6 +108,21 @@ impl MemoryTools {
     }
 }
 
+/// Drops `change` when the host cancels its call. It could otherwise read the version of a later
+/// save, and replace that.
+async fn run_until_cancelled<T>(
+    cancellation: CancellationToken,
+    change: impl Future<Output = Result<T, ToolError>>,
+) -> Result<T, ToolError> {
+    tokio::select! {
+        biased;
+        () = cancellation.cancelled() => {
+            Err(ToolError("the call was cancelled; the change may have been applied".into()))
+        }
+        result = change => result,
+    }
+}
+
 fn check_kind(object: &Object) -> Result<(), ToolError> {
     match object.kind() {
         Kind::Trace => Err(ToolError(format!("{:?} is a trace, not a memory", object.name))),
@@ -119,12 +137,14 @@ impl MemoryTools {
     async fn save_memory(
         &self,
         Parameters(arguments): Parameters<SaveArguments>,
+        Extension(exact): Extension<Result<ExactArguments, String>>,
+        cancellation: CancellationToken,
     ) -> Result<Json<SaveResult>, ToolError> {
-        let SaveArguments { text, name, attributes, embedding, if_version } = arguments;
+        let SaveArguments { text, name, embedding, if_version, .. } = arguments;
         if text.is_empty() {
             return Err(ToolError("text is empty; use delete_memory to remove a memory".into()));
         }
-        let attributes = Value::Object(attributes).to_string();
+        let attributes = exact.map_err(ToolError)?.attributes.unwrap_or_default().into_json();
         let name = name.unwrap_or_else(|| {
             let digest =
                 tiermem_security::compute_sha256(&[attributes.as_bytes(), text.as_bytes()]);
@@ -134,7 +154,8 @@ impl MemoryTools {
             let put = Put::new(text.clone()).text(&text).attributes(&attributes);
             Some(embedding.iter().cloned().fold(put, Put::embedding))
         };
-        let (previous_version, version) = self.change_memory(&name, if_version, create_put).await?;
+        let change = self.change_memory(&name, if_version, create_put);
+        let (previous_version, version) = run_until_cancelled(cancellation, change).await?;
         Ok(Json(SaveResult { name, version, replaced: previous_version > 0 }))
     }
 
@@ -143,12 +164,14 @@ impl MemoryTools {
     async fn search_memories(
         &self,
         Parameters(arguments): Parameters<SearchArguments>,
+        Extension(exact): Extension<Result<ExactArguments, String>>,
     ) -> Result<Json<SearchResult>, ToolError> {
-        let SearchArguments { query, filter, vector, limit, offset } = arguments;
+        let SearchArguments { query, vector, limit, offset, .. } = arguments;
+        let filter = exact.map_err(ToolError)?.filter.map(Attributes::into_json);
         let limit = check_limit(limit.unwrap_or(10), MAX_SEARCH_LIMIT)?;
         let search = self.group.search().vector(vector.unwrap_or_default());
         let search = if query.is_empty() { search } else { search.text(query) };
-        let search = filter.map(Value::Object).into_iter().fold(search, SearchBuilder::filter);
+        let search = filter.into_iter().fold(search, SearchBuilder::filter);
         let hits = search.limit(limit).offset(offset).metadata_only().await?.hits;
         let memories = hits.into_iter().map(|hit| {
             let excerpt = hit.text[..hit.text.floor_char_boundary(EXCERPT_BYTES)].to_owned();
@@ -221,8 +244,10 @@ impl MemoryTools {
     async fn delete_memory(
         &self,
         Parameters(DeleteArguments { name, if_version }): Parameters<DeleteArguments>,
+        cancellation: CancellationToken,
     ) -> Result<Json<DeleteResult>, ToolError> {
-        let (previous_version, _) = self.change_memory(&name, if_version, || None).await?;
+        let change = self.change_memory(&name, if_version, || None);
+        let (previous_version, _) = run_until_cancelled(cancellation, change).await?;
         Ok(Json(DeleteResult { deleted: previous_version > 0 }))
     }
 }
