@@ -144,9 +144,11 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// The data of an object that was selected by name, or `None` if it is absent.
+    /// The data of a value that was selected by name, or `None` if no value has that name. A trace
+    /// has [`Self::records`] instead.
     pub fn data(&self, name: &str) -> Option<&Bytes> {
-        self.objects.get(name).map(|object| &object.data)
+        let value = self.objects.get(name).filter(|object| object.kind() != crate::Kind::Trace);
+        value.map(|object| &object.data)
     }
 
     /// The selected records of a trace, oldest first; empty if it is absent.
@@ -164,5 +166,21 @@ impl From<ReadResponse> for Snapshot {
             ranges: response.ranges,
             traces: response.traces.into_iter().map(|trace| (trace.name.clone(), trace)).collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trace_is_not_an_empty_value() {
+        let objects =
+            [("trace", crate::Kind::Trace), ("empty", crate::Kind::State)].map(|(name, kind)| {
+                Object { name: name.into(), kind: kind.into(), ..Default::default() }
+            });
+        let snapshot =
+            Snapshot::from(ReadResponse { objects: objects.into(), ..Default::default() });
+        assert_eq!([snapshot.data("trace"), snapshot.data("empty")], [None, Some(&Bytes::new())]);
     }
 }
