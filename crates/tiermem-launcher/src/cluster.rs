@@ -34,6 +34,10 @@ pub struct LocalCluster {
     options: ClusterOptions,
     config: Config,
     credentials: ClientCredentials,
+    /// The text of the configuration file before `prepare`.
+    previous_config: Option<String>,
+    /// The nodes that the latest healthy status has shown as lost.
+    lost_names: Vec<String>,
 }
 
 impl LocalCluster {
@@ -58,8 +62,9 @@ impl LocalCluster {
         options.binary = resolve_path("find the tiermem executable", &options.binary)?;
         options.credentials_directory.as_deref().map(Credentials::load).transpose()?;
         let directory = Directory::open(options.data_directory.as_deref())?;
-        directory.remove_manifest()?;
         let mut layout = directory.read_layout()?;
+        directory.remove_manifest()?;
+        let previous_config = std::fs::read_to_string(directory.path().join(CONFIG_FILE)).ok();
         let mut config = match options.config.take() {
             Some(config) => config,
             None if layout.phase == Phase::Created => Config::default(),
@@ -94,6 +99,8 @@ impl LocalCluster {
             options,
             config,
             credentials,
+            previous_config,
+            lost_names: Vec::new(),
         };
         cluster.assign_ports(node_count)?;
         let config_text = match cluster.options.omits_default_settings {
@@ -126,6 +133,13 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Undoes the change of the stored configuration by `prepare`, after a failure of `launch`.
+    pub fn restore_previous_config(&self) -> Result<()> {
+        self.previous_config
+            .iter()
+            .try_for_each(|text| self.directory.write_file(CONFIG_FILE, text))
+    }
+
     /// Waits until the cluster reports that it is healthy and every running node has rejoined.
     /// Fails at once if a process has exited unexpectedly.
     pub async fn wait_until_healthy(&mut self) -> Result<ClusterStatus> {
@@ -141,7 +155,11 @@ impl LocalCluster {
                 Ok(status) if !status.healthy => status.problems.join("; "),
                 Ok(status) => match self.find_recovering_node(&status) {
                     Some(node) => format!("{} has not rejoined", node.name()),
-                    None => return Ok(status),
+                    None => {
+                        let lost_nodes = status.nodes.iter().filter(|node| node.state == "lost");
+                        self.lost_names = lost_nodes.map(|node| node.name.clone()).collect();
+                        return Ok(status);
+                    }
                 },
                 Err(error) => error.to_string(),
             };
@@ -170,10 +188,11 @@ impl LocalCluster {
             description["dashboard_url"] = self.get_dashboard_url(node).into();
             description
         };
+        let members = self.list_members();
         let manifest = json!({
-            "dashboard_url": self.get_dashboard_url(&self.nodes[0]),
-            "endpoints": self.endpoints(),
-            "http_endpoints": Vec::from_iter(self.nodes.iter().map(|node| self.get_http_url(node))),
+            "dashboard_url": self.get_dashboard_url(members[0]),
+            "endpoints": Vec::from_iter(members.iter().map(|node| node.endpoint())),
+            "http_endpoints": Vec::from_iter(members.iter().map(|node| self.get_http_url(node))),
             "nodes": self.nodes.iter().map(describe_node).collect::<Vec<_>>(),
             "archive": self.archive.as_ref().map(describe),
         });
@@ -256,6 +275,14 @@ impl LocalCluster {
         &self.nodes
     }
 
+    /// The nodes that had not been declared lost when the cluster was last found healthy. If other
+    /// processes have replaced all of them, it returns all.
+    pub fn list_members(&self) -> Vec<&Process> {
+        let is_lost = |node: &Process| self.lost_names.iter().any(|name| name == node.name());
+        let has_member = !self.nodes.iter().all(is_lost);
+        self.nodes.iter().filter(|node| !has_member || !is_lost(node)).collect()
+    }
+
     /// The node with `index`. Panics if there is none.
     pub fn node(&self, index: usize) -> &Process {
         &self.nodes[index]
@@ -301,6 +328,10 @@ impl LocalCluster {
     fn assign_ports(&mut self, node_count: usize) -> Result<()> {
         for index in self.layout.node_ports.len()..node_count {
             let port = match self.layout.base_port {
+                // An existing cluster would keep a node that has never started.
+                Some(base_port) if self.layout.phase != Phase::Created => {
+                    ports::require_free_block(ports::get_block(base_port, index)?)?
+                }
                 Some(base_port) => ports::get_block(base_port, index)?,
                 None => {
                     let (port, reservation) = ports::reserve_random_block()?;

@@ -69,11 +69,13 @@ impl Directory {
                 (directory.path().to_owned(), Some(directory))
             }
         };
+        refuse_foreign_files(&path)?;
         durable_fs::create_directory(&path.join(LOG_DIRECTORY), 0o777)
             .map_err(describe_io("create the data directory", &path))?;
         let path = resolve_path("resolve the data directory", &path)?;
         let lock_path = path.join("lock");
-        let lock = File::create(&lock_path).map_err(describe_io("create", &lock_path))?;
+        let lock = File::options().create(true).append(true).open(&lock_path);
+        let lock = lock.map_err(describe_io("create", &lock_path))?;
         match lock.try_lock() {
             Ok(()) => Ok(Self { path, lock, _temporary: temporary }),
             Err(TryLockError::WouldBlock) => Err(LaunchError::DirectoryInUse(path)),
@@ -134,6 +136,21 @@ impl Directory {
             )));
         }
         serde_json::from_value(content).map_err(|error| reject(error.to_string()))
+    }
+}
+
+/// The launcher writes its layout first. Without that, a file that it would replace is not its own.
+fn refuse_foreign_files(directory: &Path) -> Result<()> {
+    let paths = [MANIFEST_FILE, CONFIG_FILE].map(|name| directory.join(name));
+    match paths.into_iter().find(|path| path.symlink_metadata().is_ok()) {
+        Some(path) if !directory.join(LAYOUT_FILE).exists() => Err(LaunchError::InvalidLayout {
+            path,
+            reason: format!(
+                "a start would replace it, but {LAYOUT_FILE} is missing, so it belongs to no local \
+                 cluster; select another data directory"
+            ),
+        }),
+        _ => Ok(()),
     }
 }
 

@@ -34,6 +34,17 @@ pub(crate) fn get_block(base_port: u16, index: usize) -> Result<u16> {
     }
 }
 
+/// Returns `first_port`, unless a node could not bind its ports in that block.
+pub(crate) fn require_free_block(first_port: u16) -> Result<u16> {
+    match (first_port..=first_port + HTTP_OFFSET).find(|port| bind_port(*port).is_none()) {
+        Some(port) => Err(LaunchError::InvalidOptions(format!(
+            "a new node needs {}, which is in use",
+            format_address(port)
+        ))),
+        None => Ok(first_port),
+    }
+}
+
 /// Finds a free block. While the returned UDP socket holds its first port number, no other launcher
 /// selects the block, even if its node is stopped.
 pub(crate) fn reserve_random_block() -> Result<(u16, UdpSocket)> {

@@ -6,16 +6,18 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tiermem_client::Client;
 use tiermem_client::api::{CreateTokenRequest, LimitedToken, PutTenantRequest, Tenant, TokenInfo};
+use tiermem_client::{Client, limits};
 use tiermem_proto::round_up_to_microseconds;
 
 use crate::connection::{Connection, ReportArguments};
-use crate::output::{format_bytes, print_diagnostic, print_json, print_line, print_table};
+use crate::output::{
+    UsageError, format_bytes, print_diagnostic, print_json, print_table, write_stdout,
+};
 
 /// The subcommands of `tenant`.
 #[derive(Subcommand)]
@@ -136,13 +138,15 @@ impl TenantCommand {
 impl QuotaArguments {
     async fn put_tenant(self, create: bool) -> Result<()> {
         let Self { name, max_bytes, max_requests_per_second, connection } = self;
+        limits::validate_tenant(&name).map_err(UsageError::from)?;
         let client = connection.create_client()?;
         if create {
             let exists = client.list_tenants().await?.iter().any(|tenant| tenant.name == name);
             ensure!(!exists, "tenant {name:?} already exists; `tiermem tenant set` changes it");
         } else {
             let has_quota = max_bytes.or(max_requests_per_second).is_some();
-            ensure!(has_quota, "`tenant set` needs --max-bytes or --max-requests-per-second");
+            let usage = "`tenant set` needs --max-bytes or --max-requests-per-second";
+            ensure!(has_quota, UsageError(usage.into()));
         }
         let request = PutTenantRequest { name, create, max_bytes, max_requests_per_second };
         Ok(client.put_tenant(request).await?)
@@ -205,7 +209,8 @@ impl TokenCommand {
                 print_tokens(&connection.create_client()?.list_tokens().await?, json)
             }
             Self::Revoke { id, connection } => {
-                let id = id.parse().ok().context("the ID must be a number from `token list`")?;
+                let usage = UsageError("the ID must be a number from `token list`".into());
+                let id = id.parse().map_err(|_| usage)?;
                 let names = connection.create_client()?.revoke_token_with_report(id).await?;
                 if !names.is_empty() {
                     print_diagnostic(format_args!(
@@ -224,7 +229,10 @@ async fn create_token(
     output_path: Option<PathBuf>,
 ) -> Result<()> {
     let Some(path) = output_path else {
-        return print_line(client.create_token(request).await?.expose());
+        let token = client.create_token(request).await?;
+        let id = token.get_parts().id;
+        return write_stdout(format!("{}\n", token.expose()).as_bytes())
+            .map_err(|error| anyhow!("cannot print token {id}, so revoke it: {error:#}"));
     };
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
     let mut file = file.with_context(|| format!("cannot create {path:?}"))?;

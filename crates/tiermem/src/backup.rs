@@ -3,7 +3,6 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use chrono::DateTime;
 use clap::Args;
 use tiermem_client::ErrorKind;
 use tiermem_client::api::{BackupStatus, RestoreRequest};
@@ -11,6 +10,7 @@ use tiermem_launcher::MIN_NODE_COUNT;
 
 use crate::connection::Connection;
 use crate::output::{print_diagnostic, print_line};
+use crate::timestamp::parse_unix_time_us;
 
 /// The first call of a restore reads a manifest of each shard.
 const MIN_RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -50,13 +50,13 @@ pub struct RestoreArguments {
 }
 
 fn parse_time_us(text: &str) -> Result<u64> {
-    let time = DateTime::parse_from_rfc3339(&format!("{text}Z"))
-        .or_else(|_| DateTime::parse_from_rfc3339(text))?;
+    let time_us = parse_unix_time_us(text)?;
     ensure!(
-        SystemTime::from(time) <= SystemTime::now() + MAX_CLOCK_SKEW,
+        SystemTime::UNIX_EPOCH + Duration::from_micros(time_us)
+            <= SystemTime::now() + MAX_CLOCK_SKEW,
         "the time is in the future; check its UTC offset"
     );
-    Ok(u64::try_from(time.timestamp_micros())?.max(1))
+    Ok(time_us.max(1))
 }
 
 /// Prints each message that differs from the previous one.

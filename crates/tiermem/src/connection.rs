@@ -7,6 +7,8 @@ use clap::Args;
 use tiermem_client::{Client, ClientOptions};
 use tiermem_security::CredentialArguments;
 
+use crate::output::UsageError;
+
 /// Where a node listens, and where a client looks for one, unless an option says otherwise.
 pub const DEFAULT_NODE_ADDRESS: &str = "127.0.0.1:7400";
 
@@ -54,9 +56,9 @@ impl Connection {
         let credentials = Some(self.access.resolve()?);
         let options =
             ClientOptions { timeout: self.timeout, credentials, ..ClientOptions::default() };
-        let client = Client::new(&self.endpoints, options)?;
+        let client = Client::new(&self.endpoints, options).map_err(UsageError::from)?;
         Ok(match &self.selected_tenant {
-            Some(tenant) => client.with_tenant(tenant)?,
+            Some(tenant) => client.with_tenant(tenant).map_err(UsageError::from)?,
             None => client,
         })
     }

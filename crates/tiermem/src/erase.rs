@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use tiermem_client::Client;
 use tiermem_proto::GroupKey;
 use tiermem_proto::boundary::{decode_group_name, resolve_in_namespace};
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 
 use crate::address::Address;
 use crate::connection::Connection;
@@ -36,6 +37,7 @@ impl EraseArguments {
         let client = self.connection.create_client()?;
         let mut is_absent = false;
         if let Some(address) = &self.address {
+            check_erasure_is_allowed(&client).await.context("nothing was deleted")?;
             is_absent = !has_data(&client, address).await?;
             crate::data::delete_address(&client, address, self.recursive).await?;
         }
@@ -49,7 +51,11 @@ impl EraseArguments {
         };
         let result =
             client.erase_within(self.max_wait.unwrap_or(Duration::MAX), report_progress).await;
-        for name in result.context("cannot confirm the erasure")?.lost_nodes {
+        let result = result.with_context(|| match &self.address {
+            Some(address) => format!("'{address}' is deleted, but cannot confirm the erasure"),
+            None => "cannot confirm the erasure".into(),
+        });
+        for name in result?.lost_nodes {
             print_diagnostic(format_args!("warning: node {name:?} is lost; destroy its disk"));
         }
         // A repeated command finds no data either, so this is not a failure.
@@ -71,6 +77,16 @@ impl EraseArguments {
         }
         print_line("erased")
     }
+}
+
+/// Fails if the cluster would refuse the erasure, which only an admin can request.
+async fn check_erasure_is_allowed(client: &Client) -> Result<()> {
+    let version = ClusterVersion(client.get_versions().await?.active_version);
+    ensure!(
+        version.supports(Feature::FOREIGN_WRITE_ERASURE),
+        "cluster version {version} cannot confirm an erasure; run `tiermem upgrade finalize`"
+    );
+    Ok(())
 }
 
 /// Whether the object, group or namespace at `address` exists.

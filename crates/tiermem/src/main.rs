@@ -22,6 +22,7 @@ mod server;
 mod shard;
 mod signal;
 mod status;
+mod timestamp;
 mod transfer;
 mod up;
 mod upgrade;

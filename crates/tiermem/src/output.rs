@@ -4,11 +4,13 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tiermem_client::{Kind, Tier};
 
-/// The reader of standard output has exited, as `head` does. The command ends with success.
+/// The reader of standard output has exited, as `head` does. A command that only reads then ends
+/// with success.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub struct StdoutClosed;
@@ -18,7 +20,14 @@ pub struct StdoutClosed;
 #[error("{0}")]
 pub struct UsageError(pub String);
 
-/// Writes `data` to standard output and flushes it.
+/// The error of a check of the arguments that needs no server.
+impl From<tiermem_client::Error> for UsageError {
+    fn from(error: tiermem_client::Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
+/// Writes `data` to standard output and flushes it. Fails with [`StdoutClosed`] without a reader.
 pub fn write_stdout(data: &[u8]) -> Result<()> {
     let mut stdout = io::stdout().lock();
     stdout.write_all(data).and_then(|()| stdout.flush()).map_err(|error| match error.kind() {
@@ -27,9 +36,23 @@ pub fn write_stdout(data: &[u8]) -> Result<()> {
     })
 }
 
-/// Writes `text` and a newline to standard output.
+/// Writes `text` and a newline to standard output. Without a reader it drops them, so that the
+/// command still does all its work.
 pub fn print_line(text: impl Display) -> Result<()> {
-    write_stdout(format!("{text}\n").as_bytes())
+    match write_stdout(format!("{text}\n").as_bytes()) {
+        Err(error) if error.is::<StdoutClosed>() => Ok(()),
+        result => result,
+    }
+}
+
+/// Fails with [`StdoutClosed`] if standard output has no reader, without writing to it.
+pub fn check_stdout() -> Result<()> {
+    let stdout = io::stdout();
+    let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];
+    // An interrupted poll reports no event.
+    let _ = poll(&mut descriptors, Some(&Timespec::default()));
+    ensure!(!descriptors[0].revents().intersects(PollFlags::ERR | PollFlags::HUP), StdoutClosed);
+    Ok(())
 }
 
 /// Writes `text` and a newline to standard error, if that is possible.

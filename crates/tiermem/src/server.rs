@@ -233,7 +233,11 @@ fn announce_readiness(address: SocketAddr) -> Result<impl Future<Output = ()> + 
     let interrupted = listen_for_signals()?;
     // A server keeps running without a reader of its standard output.
     let _ = print_line(format_args!("listening on {address}"));
-    Ok(async { tracing::info!("stopping: {}", interrupted.await) })
+    Ok(async {
+        // A disabled event does not evaluate its arguments.
+        let signal = interrupted.await;
+        tracing::info!("stopping: {signal}");
+    })
 }
 
 /// A panic is a violated invariant. The cluster tolerates a crashed server, but not one that

@@ -1,4 +1,4 @@
-//! SIGINT and SIGTERM.
+//! SIGINT, SIGTERM and SIGHUP.
 
 use std::process::ExitCode;
 
@@ -17,14 +17,28 @@ impl Interrupted {
     }
 }
 
+/// Whether the process was started with SIGHUP ignored, as by `nohup`.
+#[allow(unsafe_code, reason = "no safe wrapper reads the action of a signal")]
+fn is_hangup_ignored() -> bool {
+    // SAFETY: zero bytes are a valid `sigaction`, and without a new action the call only writes it.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 /// Installs the handlers at once, and returns a future that completes at the first signal.
 pub fn listen_for_signals() -> Result<impl Future<Output = Interrupted> + Send + 'static> {
-    let mut interrupt = signal(SignalKind::interrupt()).context("cannot handle SIGINT")?;
-    let mut terminate = signal(SignalKind::terminate()).context("cannot handle SIGTERM")?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => Interrupted(SignalKind::interrupt()),
-            _ = terminate.recv() => Interrupted(SignalKind::terminate()),
-        }
-    })
+    let hangup = (!is_hangup_ignored()).then(SignalKind::hangup);
+    let mut arrivals = Vec::new();
+    for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup) {
+        let mut listener = signal(kind)
+            .with_context(|| format!("cannot handle signal {}", kind.as_raw_value()))?;
+        arrivals.push(Box::pin(async move {
+            listener.recv().await;
+            Interrupted(kind)
+        }));
+    }
+    Ok(async { futures::future::select_all(arrivals).await.0 })
 }

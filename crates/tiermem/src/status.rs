@@ -77,7 +77,8 @@ pub fn print_costs(status: &ClusterStatus) -> Result<()> {
 fn print_summary(status: &ClusterStatus) -> Result<()> {
     let MigrationStatus { pending, completed, abandoned, replica_moves, relocated_bytes, .. } =
         status.migrations.clone().unwrap_or_default();
-    let reachable_count = status.nodes.iter().filter(|node| node.reachable).count();
+    let members = status.nodes.iter().filter(|node| node.state != "lost");
+    let reachable_count = members.clone().filter(|node| node.reachable).count();
     let [fresh, warm, cold] =
         [status.fresh_bytes, status.warm_bytes, status.cold_bytes].map(format_bytes);
     let [logical, stored] = [status.logical_bytes, status.stored_bytes].map(format_bytes);
@@ -93,7 +94,7 @@ fn print_summary(status: &ClusterStatus) -> Result<()> {
     let rows = [
         ("cluster", status.cluster_id.clone()),
         ("health", health.into()),
-        ("nodes", format!("{reachable_count} of {} reachable", status.nodes.len())),
+        ("nodes", format!("{reachable_count} of {} reachable", members.count())),
         ("survives", status.tolerance.as_ref().map_or("unknown".into(), format_tolerance)),
         ("shards", format!("{} ({} splitting)", status.shard_count, status.pending_split_count)),
         ("groups", if_complete(status.group_count.to_string())),

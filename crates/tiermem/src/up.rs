@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use tiermem_config::Config;
-use tiermem_launcher::{ClusterOptions, LaunchError, LocalCluster};
+use tiermem_launcher::{ClusterOptions, LaunchError, LocalCluster, MIN_NODE_COUNT};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::logging::{FORMAT_VARIABLE, LogFormat};
@@ -21,7 +21,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Args)]
 pub struct UpArguments {
     /// Number of nodes [default: 5, or that of the reopened cluster]
-    #[arg(long, value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT", value_parser = parse_node_count)]
     nodes: Option<usize>,
     /// Directory for all data and logs
     #[arg(long, value_name = "DIR", default_value = "tiermem-data")]
@@ -43,13 +43,19 @@ pub struct UpArguments {
     log_format: LogFormat,
 }
 
+fn parse_node_count(text: &str) -> Result<usize> {
+    let count = text.parse()?;
+    ensure!(count >= MIN_NODE_COUNT, "a cluster needs at least {MIN_NODE_COUNT} nodes");
+    Ok(count)
+}
+
 /// Returns the options of a temporary cluster that runs this executable.
 pub fn create_cluster_options() -> Result<ClusterOptions> {
     Ok(ClusterOptions::new(std::env::current_exe().context("cannot find this executable")?))
 }
 
 impl UpArguments {
-    /// Runs the cluster until SIGINT or SIGTERM.
+    /// Runs the cluster until a signal stops it.
     pub async fn run(self) -> Result<()> {
         let interrupted = listen_for_signals()?;
         let log_format = self.log_format.to_possible_value().expect("no variant is skipped");
@@ -81,7 +87,10 @@ async fn is_declared_lost(cluster: &LocalCluster, name: &str) -> bool {
 /// Returns only if the cluster fails to start.
 async fn supervise_cluster(cluster: &mut LocalCluster) -> Result<()> {
     let mut child_exits = signal(SignalKind::child()).context("cannot handle SIGCHLD")?;
-    cluster.launch().await?;
+    if let Err(error) = cluster.launch().await {
+        cluster.restore_previous_config()?;
+        return Err(error.into());
+    }
     while let Err(error) = cluster.wait_until_healthy_within(REPORT_INTERVAL).await {
         match error {
             LaunchError::Timeout { detail, .. } => {
@@ -94,15 +103,16 @@ async fn supervise_cluster(cluster: &mut LocalCluster) -> Result<()> {
         }
     }
     cluster.write_manifest()?;
+    let members = cluster.list_members();
     print_diagnostic(format_args!(
         "{} nodes are healthy; data and logs are in {}\n\
          Dashboard: {}\n\
          export TIERMEM_ENDPOINTS={}\n\
          Press Ctrl-C to stop.",
-        cluster.nodes().len(),
+        members.len(),
         cluster.data_directory().display(),
-        cluster.get_dashboard_url(cluster.node(0)),
-        cluster.endpoints().join(","),
+        cluster.get_dashboard_url(members[0]),
+        Vec::from_iter(members.iter().map(|node| node.endpoint())).join(","),
     ));
     while child_exits.recv().await.is_some() {
         while let Err(error) = cluster.check_alive() {

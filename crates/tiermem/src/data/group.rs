@@ -12,9 +12,7 @@ use tiermem_client::{Group, Kind, NameRange, NameStream, RangeRead, Tier, limits
 
 use crate::address::{Address, escape_name};
 use crate::connection::Connection;
-use crate::output::{
-    UsageError, format_kind, format_tier, print_json, print_line, print_table, write_stdout,
-};
+use crate::output::{UsageError, format_kind, format_tier, print_json, print_table, write_stdout};
 
 /// A migration takes time in proportion to the size of its group.
 const MIN_MOVE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -76,7 +74,7 @@ impl ListArguments {
 
 async fn print_names(mut names: NameStream, depth: usize) -> Result<()> {
     while let Some(name) = names.try_next().await? {
-        print_line(escape_name(&name, depth))?;
+        write_stdout(format!("{}\n", escape_name(&name, depth)).as_bytes())?;
     }
     Ok(())
 }

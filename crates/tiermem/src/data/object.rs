@@ -2,7 +2,7 @@
 
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, Seek, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -17,7 +17,7 @@ use tiermem_client::{
 use super::search::parse_embedding;
 use crate::address::Address;
 use crate::connection::Connection;
-use crate::output::{StdoutClosed, print_diagnostic, print_line, write_stdout};
+use crate::output::{print_diagnostic, print_line, write_stdout};
 use crate::signal::listen_for_signals;
 
 const MAX_UPLOAD_ATTEMPTS: usize = 5;
@@ -184,7 +184,8 @@ impl GetArguments {
             download.object.kind() != Kind::Trace,
             "'{address}' is a trace; use `tiermem tail`"
         );
-        let Some(path) = select_file(output.as_deref()) else {
+        let Some(path) = select_file(output.as_deref()).filter(|path| !is_standard_output(path))
+        else {
             while let Some(chunk) = download.try_next().await.context("the output is incomplete")? {
                 write_stdout(&chunk)?;
             }
@@ -194,19 +195,16 @@ impl GetArguments {
     }
 }
 
-fn is_standard_output(file: &File) -> bool {
-    let get_id = |metadata: Metadata| (metadata.dev(), metadata.ino());
-    file.metadata().ok().map(get_id) == Path::new("/dev/stdout").metadata().ok().map(get_id)
+/// Whether `path` names the inherited standard output, whose file must keep its offset.
+fn is_standard_output(path: &Path) -> bool {
+    let get_id = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
+    matches!(resolve_regular_file(path), Ok(None))
+        && get_id(path).is_some_and(|id| Some(id) == get_id(Path::new("/dev/stdout")))
 }
 
 async fn write_download(mut download: Download, mut file: &File) -> Result<()> {
     while let Some(chunk) = download.try_next().await? {
-        file.write_all(&chunk).map_err(|error| match error.kind() {
-            io::ErrorKind::BrokenPipe if is_standard_output(file) => {
-                anyhow::Error::new(StdoutClosed)
-            }
-            _ => error.into(),
-        })?;
+        file.write_all(&chunk)?;
     }
     Ok(())
 }
@@ -229,11 +227,25 @@ fn resolve_regular_file(path: &Path) -> io::Result<Option<PathBuf>> {
     Ok(Some(path))
 }
 
+fn copy_ownership(source: &Metadata, file: &File) -> Result<()> {
+    let (owner, group, current) = (source.uid(), source.gid(), file.metadata()?);
+    if (owner, group) == (current.uid(), current.gid()) {
+        return Ok(());
+    }
+    fchown(file, Some(owner), Some(group)).with_context(|| {
+        format!(
+            "a new file cannot keep its owner {owner}:{group}; remove it, or redirect the output"
+        )
+    })
+}
+
 /// A regular file appears or changes only when the download is complete.
 async fn save_download(download: Download, path: &Path) -> Result<()> {
     let existing = path.metadata().ok();
     let Some(path) = resolve_regular_file(path)? else {
-        return write_download(download, &File::create(path)?).await;
+        // The file behind a descriptor such as /dev/stderr has the earlier output of its owner.
+        let file = File::options().write(true).append(path.is_file()).open(path)?;
+        return write_download(download, &file).await;
     };
     let interrupted = listen_for_signals()?;
     let temporary = tempfile::Builder::new()
@@ -241,6 +253,7 @@ async fn save_download(download: Download, path: &Path) -> Result<()> {
         .permissions(Permissions::from_mode(if existing.is_some() { 0o600 } else { 0o666 }))
         .tempfile_in(path.parent().unwrap_or(&path))?;
     if let Some(existing) = existing {
+        copy_ownership(&existing, temporary.as_file())?;
         temporary.as_file().set_permissions(existing.permissions())?;
     }
     tokio::select! {

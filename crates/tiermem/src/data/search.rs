@@ -1,16 +1,18 @@
 //! `search`.
 
-use std::time::SystemTime;
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use serde_json::{Value, json};
-use tiermem_client::api::{Embedding, Metric, SearchHit, SearchRequest};
+use serde::Serialize;
+use tiermem_client::api::{Embedding, Metric, Object, SearchHit, SearchRequest};
+use tiermem_server::Attributes;
 
 use crate::address::{Address, escape_name};
 use crate::connection::Connection;
-use crate::output::{print_json, print_table};
+use crate::output::{print_line, print_table};
+use crate::timestamp::parse_unix_time_us;
 
 /// The characters of the text of a hit that the table shows.
 const EXCERPT_LENGTH: usize = 60;
@@ -43,10 +45,10 @@ pub struct SearchArguments {
     #[arg(long, value_name = "PREFIX")]
     name_prefix: Option<String>,
     /// Select the objects written at or after this time, such as 2026-05-01T00:00:00Z
-    #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
+    #[arg(long, value_name = "TIME", value_parser = parse_unix_time_us)]
     written_after: Option<u64>,
     /// Select the objects written before this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
+    #[arg(long, value_name = "TIME", value_parser = parse_unix_time_us)]
     written_before: Option<u64>,
     /// Number of hits
     #[arg(long, value_name = "COUNT", default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
@@ -75,11 +77,6 @@ pub(super) fn parse_embedding(text: &str) -> Result<Embedding> {
 
 fn parse_metric(name: String) -> Metric {
     Metric::from_str_name(&format!("METRIC_{}", name.to_uppercase())).expect("clap checks the name")
-}
-
-fn parse_time_us(text: &str) -> Result<u64> {
-    let time = humantime::parse_rfc3339_weak(text)?;
-    Ok(time.duration_since(SystemTime::UNIX_EPOCH)?.as_micros().try_into()?)
 }
 
 impl SearchArguments {
@@ -112,7 +109,8 @@ impl SearchArguments {
         let response = self.connection.create_client()?.search(request).await?;
         if self.json {
             let hits = Vec::from_iter(response.hits.into_iter().map(convert_hit));
-            return print_json(&json!({"version": response.version, "hits": hits}));
+            let output = JsonResult { hits, version: response.version };
+            return print_line(serde_json::to_string_pretty(&output)?);
         }
         let rows = response.hits.into_iter().map(|hit| {
             let name = escape_name(&hit.object.unwrap_or_default().name, 2);
@@ -126,17 +124,28 @@ impl SearchArguments {
     }
 }
 
-fn convert_hit(hit: SearchHit) -> Value {
-    let object = hit.object.unwrap_or_default();
-    json!({
-        "group": hit.group,
-        "name": object.name,
-        "score": hit.score,
-        "version": object.version,
-        "size": object.size,
-        "metadata": object.metadata,
-        "text": hit.text,
-        "attributes": serde_json::from_str(&hit.attributes_json).unwrap_or(json!({})),
-        "write_time_us": hit.write_time_us,
-    })
+#[derive(Serialize)]
+struct JsonResult {
+    hits: Vec<JsonHit>,
+    version: u64,
+}
+
+#[derive(Serialize)]
+struct JsonHit {
+    attributes: Attributes,
+    group: String,
+    metadata: BTreeMap<String, String>,
+    name: String,
+    score: Option<f64>,
+    size: u64,
+    text: String,
+    version: u64,
+    write_time_us: u64,
+}
+
+fn convert_hit(hit: SearchHit) -> JsonHit {
+    let SearchHit { group, score, text, write_time_us, attributes_json, object, .. } = hit;
+    let Object { name, version, size, metadata, .. } = object.unwrap_or_default();
+    let attributes = Attributes::from_stored_json(attributes_json);
+    JsonHit { attributes, group, metadata, name, score, size, text, version, write_time_us }
 }

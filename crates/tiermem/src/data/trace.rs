@@ -16,7 +16,8 @@ use tokio_util::io::StreamReader;
 
 use crate::address::Address;
 use crate::connection::Connection;
-use crate::output::{escape_text, print_diagnostic, print_line, write_stdout};
+use crate::output::{check_stdout, escape_text, print_diagnostic, print_line, write_stdout};
+use crate::signal::listen_for_signals;
 
 /// Lines of standard input are committed once they reach this size.
 const BATCH_BYTES: usize = 1 << 20;
@@ -60,18 +61,28 @@ impl AppendArguments {
             check_record(&record)?;
             return print_line(group.commit().append(name, [record]).await?.first_offsets[name]);
         }
-        let (mut first_offset, mut line_count) = (None, 0);
-        loop {
-            let describe_failure = || format!("stopped after appending {line_count} lines");
-            let lines = read_batch(&mut input).await.with_context(describe_failure)?;
-            let batch_length = lines.len();
-            if batch_length == 0 {
-                return first_offset.map_or(Ok(()), print_line);
+        let (mut first_offset, mut line_count, mut pending_count) = (None, 0, 0);
+        let interrupted = listen_for_signals()?;
+        let append_lines = async {
+            while let lines = read_batch(&mut input).await?
+                && !lines.is_empty()
+            {
+                pending_count = lines.len();
+                let result = group.commit().append(name, lines).await?;
+                first_offset.get_or_insert(result.first_offsets[name]);
+                line_count += std::mem::take(&mut pending_count);
             }
-            let result = group.commit().append(name, lines).await.with_context(describe_failure)?;
-            first_offset.get_or_insert(result.first_offsets[name]);
-            line_count += batch_length;
-        }
+            anyhow::Ok(())
+        };
+        let result = tokio::select! {
+            result = append_lines => result,
+            signal = interrupted => match pending_count {
+                0 => Err(signal.into()),
+                _ => Err(signal).context(format!("the next {pending_count} may be appended too")),
+            },
+        };
+        result.with_context(|| format!("stopped after appending {line_count} lines"))?;
+        first_offset.map_or(Ok(()), print_line)
     }
 }
 
@@ -174,6 +185,7 @@ impl TailArguments {
                 return Ok(());
             }
             tokio::time::sleep(FOLLOW_INTERVAL).await;
+            check_stdout()?;
             end_offset = reader.open_page(0).await?.0.length;
         }
     }

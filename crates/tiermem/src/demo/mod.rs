@@ -51,7 +51,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The arguments of `demo`.
 #[derive(clap::Args)]
 pub struct DemoArguments {
-    /// Configuration file; with archive.url, the packs of the demo remain in that bucket
+    /// File with the [archive] settings; with archive.url, the packs of the demo remain in that bucket
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
 }
@@ -59,7 +59,13 @@ pub struct DemoArguments {
 /// Runs the demo. The cluster and its files are removed on every path, also after a signal.
 pub async fn run_demo(arguments: DemoArguments) -> Result<()> {
     let interrupted = listen_for_signals()?;
+    // The timeline assumes the default policy.
     let config = arguments.config.map(Config::load).transpose()?;
+    let config = config.map(|Config { archive, .. }| Config { archive, ..Config::default() });
+    ensure!(
+        config.as_ref().is_none_or(|config| config.archive.durable != Some(false)),
+        "archive.durable is false, so no memory would sink to the archive"
+    );
     let options = ClusterOptions { config, ..create_cluster_options()? };
     let mut cluster = LocalCluster::prepare(options)?;
     let result = tokio::select! {

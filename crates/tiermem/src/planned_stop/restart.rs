@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::pin::{Pin, pin};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use super::{defer_repairs, join_names, list_obstacles, wait_for_status};
 use crate::connection::Connection;
 use crate::output::{print_diagnostic, print_line};
+use crate::signal::{Interrupted, listen_for_signals};
 
 /// The arguments of `node restart`.
 #[derive(Args)]
@@ -54,10 +56,12 @@ impl RestartArguments {
                 "at cluster version {version}, repairs start after cluster.failure_timeout"
             ));
         }
+        let mut interrupted = pin!(listen_for_signals()?);
         for nodes in self.plan_batches(&status) {
             let (names, start_time) = (join_names(&nodes), Instant::now());
             print_diagnostic(format!("restarting {names}"));
-            let result = self.restart_batch(&client, &nodes, defers_repairs).await;
+            let result =
+                self.restart_batch(&client, &nodes, defers_repairs, interrupted.as_mut()).await;
             result.with_context(|| format!("cannot restart {names}"))?;
             print_line(format_args!("restarted {names} in {:.1?}", start_time.elapsed()))?;
         }
@@ -92,15 +96,20 @@ impl RestartArguments {
         client: &Client,
         nodes: &[&NodeStatus],
         defers_repairs: bool,
+        mut interrupted: Pin<&mut impl Future<Output = Interrupted>>,
     ) -> Result<()> {
         let list_causes = |status: &ClusterStatus| {
             [status.problems.clone(), list_obstacles(status, nodes)].concat()
         };
-        let previous = wait_for_status(client, self.zone_timeout, list_causes).await?;
+        let previous = tokio::select! {
+            biased;
+            signal = interrupted.as_mut() => return Err(signal.into()),
+            status = wait_for_status(client, self.zone_timeout, list_causes) => status?,
+        };
         if defers_repairs {
             defer_repairs(client, nodes, self.zone_timeout).await?;
         }
-        let result = async {
+        let restart = async {
             let results = join_all(nodes.iter().map(|node| self.run_command(node))).await;
             results.into_iter().collect::<Result<()>>()?;
             let list_causes = |status: &ClusterStatus| {
@@ -110,7 +119,11 @@ impl RestartArguments {
             };
             wait_for_status(client, self.zone_timeout, list_causes).await.map(drop)
         };
-        let result = result.await;
+        let result = tokio::select! {
+            biased;
+            signal = interrupted => Err(signal.into()),
+            result = restart => result,
+        };
         match defers_repairs {
             // A node that has failed to return needs its repair.
             true => result.and(defer_repairs(client, nodes, Duration::ZERO).await),

@@ -10,8 +10,11 @@ use crate::support::{acquire_cluster_permit, assert_contains};
 async fn demo_shows_every_tier_and_cleans_up() {
     let _permit = acquire_cluster_permit().await;
     let directory = tempfile::tempdir().unwrap();
-    let mut command = create_command(&["demo"]);
-    command.env("TMPDIR", directory.path());
+    // The demo takes only `[archive]` from the file.
+    let config = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&config, "policy.recall_window = '90d'").unwrap();
+    let mut command = create_command(&["demo", "--config"]);
+    command.arg(config.path()).env("TMPDIR", directory.path());
     let output = String::from_utf8(expect_success(run_command(command, b"").await)).unwrap();
     let expected_parts = [
         "dram    (3 NVMe copies)",
@@ -30,9 +33,11 @@ async fn demo_shows_every_tier_and_cleans_up() {
 async fn interrupted_demo_cleans_up() {
     let _permit = acquire_cluster_permit().await;
     let directory = tempfile::tempdir().unwrap();
-    let mut demo = create_command(&["demo"]).env("TMPDIR", directory.path()).spawn().unwrap();
-    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
-    while !lines.next_line().await.unwrap().expect("the demo starts").contains("Importing") {}
-    assert_eq!(stop_child(&mut demo, Signal::INT).await.code(), Some(130));
-    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    for (signal, expected_code) in [(Signal::INT, 130), (Signal::HUP, 129)] {
+        let mut demo = create_command(&["demo"]).env("TMPDIR", directory.path()).spawn().unwrap();
+        let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().expect("the demo starts").contains("Importing") {}
+        assert_eq!(stop_child(&mut demo, signal).await.code(), Some(expected_code));
+        assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+    }
 }

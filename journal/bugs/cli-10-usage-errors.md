@@ -1,0 +1,8 @@
+# CLI-10: usage errors exited with 1, and standard spellings were refused
+
+- **Found by:** A model tester of 95fe88a6.
+- **Symptom:** Five usage errors exited with 1. `bearer` and a UTC offset in `search` were refused, and `append` printed no count after SIGINT.
+- **Cause:** Separate checks and parsers.
+- **Fix:** Those checks return `UsageError`. Nodes and the archive service share the parser of the scheme, and `search` and `restore` that of times. `append` handles signals. The failure of `archive forget` after a lost reply is CLI-11.
+- **Tests:** `test_invalid_usage_exits_with_2`, `test_search_applies_the_offset_of_a_time`, `test_interrupted_append_reports_its_lines`; `user/valid_input_and_usage_errors_are_misreported`.
+- **Cost:** None.

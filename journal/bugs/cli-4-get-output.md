@@ -1,0 +1,8 @@
+# CLI-4: `get --output` truncated a redirected file, and changed an owner
+
+- **Found by:** A model tester of 95fe88a6.
+- **Symptom:** `--output /dev/stdout >> FILE` erased the earlier lines. A file that root replaced became unreadable for its owner.
+- **Cause:** The descriptor was opened again with `O_TRUNC`, and only the mode was copied.
+- **Fix:** The standard output is written through the inherited descriptor, and the file of another descriptor is appended to. A replacement gets the owner and the group.
+- **Tests:** `test_output_to_a_descriptor_keeps_the_earlier_content`, `test_replaced_output_keeps_its_owner`; `user/get_output_damages_existing_file`.
+- **Cost:** A user who may not assign that owner gets an error before the download.
