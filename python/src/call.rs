@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -48,6 +49,16 @@ impl Call {
     }
 }
 
+/// Drops the future of a task at once. The abort of the task would drop it only later, when the caller may
+/// have sent its next commit without cancelling this one.
+struct FutureOwner(Arc<Mutex<Option<CallFuture>>>);
+
+impl Drop for FutureOwner {
+    fn drop(&mut self) {
+        self.0.lock().take();
+    }
+}
+
 fn convert_result(py: Python<'_>, result: Result<Output>) -> PyResult<Py<PyAny>> {
     result.map_err(|error| convert_error(py, error))?(py)
 }
@@ -68,7 +79,12 @@ impl Call {
 
     #[pyo3(signature = (queue=None, token=0))]
     fn start(&self, py: Python<'_>, queue: Option<&CompletionQueue>, token: u64) -> PyResult<()> {
-        let future = self.take_future()?;
+        let shared = Arc::new(Mutex::new(Some(self.take_future()?)));
+        let owner = FutureOwner(shared.clone());
+        let future = futures::future::poll_fn(move |context| match &mut *shared.lock() {
+            Some(future) => future.poll_unpin(context),
+            None => Poll::Pending,
+        });
         let notifier = queue.map(|queue| Notifier { queue: queue.0.clone(), token });
         let (sender, receiver) = oneshot::channel();
         let task = AbortOnDropHandle::new(get_runtime(py)?.spawn(async move {
@@ -78,7 +94,7 @@ impl Call {
             let _ = sender.send(future.await);
         }));
         let future = async move {
-            let _task = task;
+            let _handles = (task, owner);
             receiver.await.unwrap_or_else(|_| Err(Error::internal("the client task panicked")))
         };
         *self.0.lock() = Some(ProcessLocal::new(future.boxed()));

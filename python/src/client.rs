@@ -254,6 +254,22 @@ impl Client {
         }))
     }
 
+    fn validate_commit(
+        &self,
+        py: Python<'_>,
+        address: Address,
+        puts: Vec<PutTuple<'_>>,
+        deletes: Vec<String>,
+    ) -> PyResult<()> {
+        let commit = self.get_client(py)?.group(address.0, address.1).commit();
+        let mut commit = deletes.into_iter().fold(commit, CommitBuilder::delete);
+        for put in puts {
+            let (name, put) = import_put(put)?;
+            commit = commit.put_with(name, put);
+        }
+        commit.validate().map_err(|error| convert_error(py, error))
+    }
+
     fn read(
         &self,
         py: Python<'_>,

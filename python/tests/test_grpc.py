@@ -185,3 +185,35 @@ def wait_until_stopped(pid):
         with suppress(FileNotFoundError, ProcessLookupError):
             while path.read_text().rpartition(") ")[2][0] != "T":
                 time.sleep(0.001)
+
+
+def test_late_attempts_are_refused_by_every_node(generated, cluster, client, namespace):
+    api = generated.memory_pb2
+    conflict = grpc.StatusCode.ABORTED, api.ERROR_KIND_CONFLICT
+    for endpoint in cluster.endpoints.split(","):
+        group, address = (
+            client.group(namespace, endpoint),
+            {"namespace": namespace, "group": endpoint},
+        )
+        with grpc.insecure_channel(endpoint) as channel:
+            memory = generated.memory_pb2_grpc.MemoryStub(channel)
+            time_us = memory.GetRouting(api.GetRoutingRequest()).cluster_time_us
+            request_id = api.RequestId(issue_time_us=time_us, nonce_low=secrets.randbits(64))
+            late = api.CommitRequest(
+                **address, request_id=request_id, if_version=0, puts=[api.Put(name="a")], call_id=1
+            )
+            calls = [api.CommitCall(request_id=request_id, call_id=1)]
+            cancellation = api.CommitRequest(**address, if_version=2**64 - 1, cancelled_calls=calls)
+            for request in cancellation, late:
+                assert capture_error(api, memory.Commit, request) == conflict
+
+            late.call_id, late.observed_version = 2, group.commit({"b": b""}).version
+            group.delete()
+            assert capture_error(api, memory.Commit, late) == conflict
+            assert group.stat().version == 0
+            # The client sends another attempt by itself. The fields are no part of the content.
+            text_id = f"{time_us:016x}{0:016x}{request_id.nonce_low:016x}"
+            late.observed_version = group.commit(
+                {"a": b""}, if_version=0, request_id=text_id
+            ).version
+            assert memory.Commit(late).version == late.observed_version

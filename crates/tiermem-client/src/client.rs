@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::GroupKey;
+use tokio::time::Instant;
 use tonic::codegen::http::HeaderValue;
 
 use crate::api::{
     DeleteNamespaceRequest, DeleteNamespaceResponse, GetRoutingRequest, MoveRequest, MoveResponse,
     Routing, StatRequest, StatResponse,
 };
+use crate::call::Attempt;
 use crate::channel::ChannelFactory;
 use crate::cluster_time::TimeCache;
+use crate::late_commits::CommitHistory;
 use crate::locks::Mutex;
 use crate::request_id::generate_request_id;
 use crate::retry::{RetryState, Semantics};
@@ -57,6 +60,7 @@ pub struct Client {
     /// Set by [`Client::with_forwarded_map_version`].
     pub(crate) forwarded_map_version: Option<u64>,
     pub(crate) time_cache: Arc<Mutex<TimeCache>>,
+    pub(crate) commit_history: Arc<Mutex<CommitHistory>>,
 }
 
 impl fmt::Debug for Client {
@@ -89,6 +93,7 @@ impl Client {
             forwarded_token_id: None,
             forwarded_map_version: None,
             time_cache: Arc::default(),
+            commit_history: Arc::default(),
         })
     }
 
@@ -189,11 +194,15 @@ impl Client {
         let DeleteNamespaceRequest { namespace, request_id } = request.into();
         limits::validate_name("namespace", &namespace)?;
         let key = GroupKey::encode_prefix(self.get_tenant(), &namespace, "");
-        let namespace = &namespace;
-        self.call_unary(Target::Key(&key), self.begin_write(request_id), |attempt| async move {
+        let (namespace, state) = (&namespace, self.begin_write(request_id));
+        let deadline = Instant::now() + self.options.timeout;
+        let cancellation = self.cancel_abandoned_calls_by_prefix(&key, deadline);
+        cancellation.await.map_err(|error| state.qualify_error(error))?;
+        self.call_until(Target::Key(&key), state, deadline, |attempt: Attempt| async move {
             let request_id = attempt.request_id;
             let request = DeleteNamespaceRequest { namespace: namespace.clone(), request_id };
-            attempt.create_memory_stub().delete_namespace(attempt.wrap_message(request)).await
+            let request = attempt.wrap_message(request);
+            attempt.extract_message(attempt.create_memory_stub().delete_namespace(request).await)
         })
         .await
     }

@@ -227,6 +227,11 @@ impl CommitBuilder {
         self
     }
 
+    /// Checks the names and the limits as [`Self::send`] does, without a request.
+    pub fn validate(&self) -> Result<()> {
+        crate::limits::validate_commit(&self.request)
+    }
+
     /// Sends the commit, as awaiting the builder does.
     pub async fn send(self) -> Result<CommitResult> {
         let Self { client, request, sources } = self;

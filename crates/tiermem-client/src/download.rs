@@ -137,12 +137,15 @@ impl Client {
         let requirement = Requirement::find_for_read(request);
         let state = RetryState::new(Semantics::Read, None).with_requirement(requirement);
         if !self.options.forwarding {
-            if requirement.is_none()
+            let response = if requirement.is_none()
                 && let Some(route) = self.router.open_first_route()
             {
-                return Box::pin(self.read_through_seed(route, target, request)).await;
-            }
-            return self.call(target, state, |attempt| read_whole(attempt, request)).await;
+                Box::pin(self.read_through_seed(route, target, request)).await?
+            } else {
+                self.call(target, state, |attempt| read_whole(attempt, request)).await?
+            };
+            self.commit_history.lock().observe_version(&key, response.version);
+            return Ok(response);
         }
         self.call_unary(target, state, |attempt| async move {
             attempt.create_memory_stub().read(attempt.wrap_message(request.clone())).await

@@ -33,6 +33,7 @@ mod export;
 #[cfg(test)]
 mod fuzzing;
 mod group;
+mod late_commits;
 mod listing;
 #[doc(hidden)]
 pub mod locks;

@@ -12,11 +12,11 @@ use crate::RequestId;
 use crate::api::commit_part::{AppendRecords, End, Part, PutData};
 use crate::api::{CommitPart, CommitRequest, CommitResponse};
 use crate::call::Attempt;
+use crate::late_commits::TrackedCommit;
 use crate::request_id::generate_request_id;
 use crate::requirement::Requirement;
 use crate::retry::Failure;
 use crate::router::Router;
-use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Result, limits};
 
 /// A larger commit would delay the other calls of the pipeline.
@@ -69,21 +69,24 @@ impl Client {
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
         let request_bytes = request.encoded_len();
         if request_bytes > MAX_UNARY_BYTES {
-            return self.commit_stream(request, stream::iter([Ok(Part::End(End {}))])).await;
+            let parts = stream::iter([Ok(Part::End(End {}))]);
+            return self.send_commit_stream(request, parts, |_| true, true).await;
         }
         limits::validate_commit(&request)?;
         let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, self.begin_write(request.request_id));
         let state = state.with_requirement(Requirement::find_for_commit(request));
-        self.call(Target::Key(key.as_bytes()), state, |attempt| async move {
-            let request = CommitRequest { request_id: attempt.request_id, ..request.clone() };
-            if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
-                return attempt.send_pipelined_commit(request).await;
-            }
-            let response = attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
-            attempt.extract_message(response)
-        })
-        .await
+        let commit = TrackedCommit::new(self, &key, request, true);
+        commit
+            .run_call(request, state, |attempt, request| async move {
+                if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
+                    return attempt.send_pipelined_commit(request).await;
+                }
+                let response =
+                    attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
+                attempt.extract_message(response)
+            })
+            .await
     }
 
     /// Applies a commit whose data continues in `parts`, which are the parts of `CommitStream`
@@ -102,9 +105,20 @@ impl Client {
     /// one. Once it returns false, those parts are dropped and no attempt is repeated.
     pub async fn commit_stream_with_replay_limit(
         &self,
+        header: CommitRequest,
+        parts: impl Stream<Item = Result<Part>> + Send + 'static,
+        may_retain: impl FnMut(usize) -> bool + Send + 'static,
+    ) -> Result<CommitResponse> {
+        self.send_commit_stream(header, parts, may_retain, false).await
+    }
+
+    /// `is_repeatable` states that `may_retain` never returns false.
+    async fn send_commit_stream(
+        &self,
         mut header: CommitRequest,
         parts: impl Stream<Item = Result<Part>> + Send + 'static,
         may_retain: impl FnMut(usize) -> bool + Send + 'static,
+        is_repeatable: bool,
     ) -> Result<CommitResponse> {
         limits::validate_commit(&header)?;
         let key = self.encode_group_key(&header.namespace, &header.group)?;
@@ -120,12 +134,13 @@ impl Client {
         let upload = Mutex::new(upload);
         let state = self.begin_write(header.request_id);
         let state = state.with_requirement(Requirement::find_for_commit(&header));
-        self.call(Target::Key(key.as_bytes()), state, |attempt| {
-            attempt.progress.lock().is_incomplete = true;
-            let header = CommitRequest { request_id: attempt.request_id, ..header.clone() };
-            send_upload(&self.router, attempt, header, &upload)
-        })
-        .await
+        let commit = TrackedCommit::new(self, &key, &header, is_repeatable);
+        commit
+            .run_call(&header, state, |attempt, header| {
+                attempt.progress.lock().is_incomplete = true;
+                send_upload(&self.router, attempt, header, &upload)
+            })
+            .await
     }
 }
 

@@ -16,6 +16,8 @@ pub const MAX_OBJECT_BYTES: u64 = 1 << 30;
 pub const MAX_RECORD_BYTES: u64 = 16 << 20;
 /// The most conditions, deletes, puts and appended records in a commit, or selections in a read.
 pub const MAX_OPERATION_COUNT: u64 = 10_000;
+/// The most calls that one commit cancels.
+pub const MAX_CANCELLED_CALL_COUNT: usize = 256;
 /// The most bytes in the metadata keys and values of an object.
 pub const MAX_METADATA_BYTES: u64 = 4096;
 /// The largest gRPC message. More data needs the streaming calls.
@@ -177,6 +179,11 @@ fn validate_range(range: &NameRange) -> Result<()> {
 pub fn validate_commit(request: &CommitRequest) -> Result<()> {
     validate_group(&request.namespace, &request.group)?;
     validate_operation_count(count_operations(request))?;
+    let call_count = request.cancelled_calls.len() as u64;
+    check_limit("the number of cancelled calls", call_count, MAX_CANCELLED_CALL_COUNT as u64)?;
+    if request.cancelled_calls.iter().any(|call| call.request_id.is_none() || call.call_id == 0) {
+        return Err(Error::invalid_argument("a cancelled call has no request_id or no call_id"));
+    }
     request.delete_ranges.iter().try_for_each(validate_range)?;
     for condition in &request.conditions {
         validate_name("object", &condition.name)?;

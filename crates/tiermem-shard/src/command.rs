@@ -269,6 +269,15 @@ pub struct RequestKey {
     pub nonce: [u8; 16],
 }
 
+impl RequestKey {
+    /// Returns the key under which the cancellation of one call with this ID is stored. It differs from
+    /// `self` unless `call_id` is 0, and expires together with it.
+    pub fn derive_call_key(self, call_id: u64) -> Self {
+        let nonce = u128::from_le_bytes(self.nonce) ^ u128::from(call_id);
+        Self { nonce: nonce.to_le_bytes(), ..self }
+    }
+}
+
 /// What apply checks before it executes a write of a client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -397,6 +406,12 @@ pub struct Commit {
     pub has_tags: bool,
     /// An earlier load of the group is no access to the payloads. It needs cluster version 5.
     pub is_import: bool,
+    /// As `api::CommitRequest::call_id`. This and the following fields need cluster version 7.
+    pub call_id: u64,
+    /// The results of [`RequestKey::derive_call_key`] for the calls that must not be applied any more.
+    pub cancelled_calls: Vec<RequestKey>,
+    /// As `api::CommitRequest::observed_version`.
+    pub observed_version: Option<u64>,
 }
 
 impl Commit {
@@ -414,6 +429,9 @@ impl Commit {
             map_version: 0,
             has_tags: false,
             is_import: false,
+            call_id: 0,
+            cancelled_calls: Vec::new(),
+            observed_version: None,
         }
     }
 }

@@ -9,6 +9,7 @@ use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, TtlTime, c
 use tiermem_storage::Result;
 
 use crate::copies::{LOCAL_COPY_COUNT, has_local_copy_count};
+use crate::deletion_filter::{DeletionScope, create_outdated_error, may_depend_on_later_deletion};
 use crate::keys::{self, Key};
 use crate::parts::PayloadExtension;
 use crate::range_deletion::DeletionBudget;
@@ -30,6 +31,7 @@ impl Writer<'_> {
         if !self.shard.range.contains(commit.group.as_bytes()) {
             return Ok(WriteOutcome::Refused(Error::not_leader(None)));
         }
+        commit.cancelled_calls.iter().try_for_each(|call| self.cancel_call(*call))?;
         let group = commit.group.clone();
         let Commit { request, digest, map_version, .. } = commit;
         let guard = WriteGuard { digest, map_version, ..WriteGuard::default() };
@@ -38,6 +40,9 @@ impl Writer<'_> {
 
     fn execute_commit(&mut self, commit: Commit) -> Result<Execution> {
         if let Err(error) = validate_commit(&commit, self.extension.cluster_version) {
+            return Ok(Execution::Malformed(error));
+        }
+        if let Some(error) = self.find_late_arrival(&commit)? {
             return Ok(Execution::Malformed(error));
         }
         // Replicas may have applied a commit of format 3 with a build that counts no metadata.
@@ -61,13 +66,16 @@ impl Writer<'_> {
             self.delete_group(&group, &record)?;
         }
 
+        let deletions = DeletionScope::list_for_operations(&group, &operations);
         let is_new_group = existing.is_none();
         let is_write =
             |operation| matches!(operation, &Operation::Put { .. } | &Operation::Append { .. });
         if is_new_group && !operations.is_empty() && !operations.iter().any(is_write) {
+            self.add_to_deletion_filter_at_new_version(&deletions);
             return Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false });
         }
         let version = self.advance_counter();
+        self.add_to_deletion_filter(&deletions);
         let (indexed, record) = match existing {
             Some(record) => (record.get_index_entries(), GroupRecord { version, ..record }),
             None => {
@@ -133,6 +141,19 @@ impl Writer<'_> {
         record.placement.touch(time, if is_due { due_time.min(time) } else { due_time });
         self.put_group(&group, &record, indexed);
         Ok(Execution::Applied { receipt, is_new_group })
+    }
+
+    /// Describes why this attempt of `commit` comes too late. A later call or attempt may still apply it.
+    fn find_late_arrival(&self, commit: &Commit) -> Result<Option<Error>> {
+        let Commit { request, call_id, group, conditions, observed_version, .. } = commit;
+        if *call_id != 0
+            && let Some(error) = self.find_cancellation(request.derive_call_key(*call_id))?
+        {
+            return Ok(Some(error));
+        }
+        let Some(version) = *observed_version else { return Ok(None) };
+        let is_outdated = may_depend_on_later_deletion(&self.rows, group, conditions, version)?;
+        Ok(is_outdated.then(|| create_outdated_error(version, self.shard.counter)))
     }
 
     /// Describes why `condition` does not hold.

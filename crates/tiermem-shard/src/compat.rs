@@ -94,6 +94,9 @@ impl From<Commit> for PositionalCommit {
             map_version,
             has_tags,
             is_import,
+            call_id: _,
+            cancelled_calls: _,
+            observed_version: _,
         } = commit;
         let inline_data = list_inline_payloads(&mut operations)
             .map_while(|payload| payload.inline_data.take())
@@ -138,6 +141,9 @@ impl TryFrom<PositionalCommit> for Commit {
             map_version: guard.map_version,
             has_tags,
             is_import,
+            call_id: 0,
+            cancelled_calls: Vec::new(),
+            observed_version: None,
         })
     }
 }

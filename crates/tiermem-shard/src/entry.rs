@@ -26,6 +26,14 @@ const END_TAG: u8 = 0;
 /// shard may meet a lower version than that for which it was prepared.
 pub fn check_entry_version(command: &Command, version: ClusterVersion) -> Result<(), Error> {
     let Command::Commit(commit) = command else { return Ok(()) };
+    let has_fences = commit.call_id != 0
+        || !commit.cancelled_calls.is_empty()
+        || commit.observed_version.is_some();
+    if has_fences && !version.supports(Feature::LATE_COMMIT_FENCES) {
+        return Err(Error::unavailable(format!(
+            "the commit has call IDs or an observed version, but its shard is still at cluster version {version}"
+        )));
+    }
     let is_unsupported = |operation: &Operation| {
         let mut payloads = operation.get_payloads().iter();
         !version.supports(Feature::COMPRESSION) && payloads.any(|p| p.uncompressed_size.is_some())
@@ -154,7 +162,8 @@ macro_rules! define_record {
 // These lists are the stored format: append to them, and never reorder them or reuse a tag.
 define_record!(struct Commit {
     request, group, map_version, time, due_time, ttl_start_time, operations;
-    1 => digest, 2 => conditions, 3 => has_tags, 4 => is_import
+    1 => digest, 2 => conditions, 3 => has_tags, 4 => is_import,
+    5 => call_id, 6 => cancelled_calls, 7 => observed_version
 });
 define_record!(enum Operation {
     0 => DeleteGroup { ; },

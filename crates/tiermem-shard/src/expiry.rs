@@ -6,6 +6,7 @@
 use tiermem_proto::{AgingTime, GroupKey, TtlTime};
 use tiermem_storage::Result;
 
+use crate::deletion_filter::DeletionScope;
 use crate::keys;
 use crate::writer::Writer;
 
@@ -21,6 +22,7 @@ impl Writer<'_> {
                 && record.get_expiry_time() < time
             {
                 self.delete_group(group, &record)?;
+                self.add_to_deletion_filter_at_new_version(&[DeletionScope::for_group(group)]);
             }
         }
         self.advance_expiry_cursor()

@@ -11,6 +11,7 @@ use tiermem_storage::{Result, StorageError};
 
 use crate::compression::PayloadTotals;
 use crate::counter::Counter;
+use crate::deletion_filter::DeletionScope;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::request::Execution;
 use crate::rows::{
@@ -146,6 +147,7 @@ impl Writer<'_> {
             if let Some(row) = get_row(&writer.rows, &keys::encode_namespace(&prefix))? {
                 writer.remove_namespace(&prefix, &row)?;
             }
+            writer.add_to_deletion_filter_at_new_version(&[DeletionScope::for_namespace(&prefix)]);
             Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false })
         })
     }

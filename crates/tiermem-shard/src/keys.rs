@@ -28,6 +28,7 @@
 //! | `TagMarkerCounts` | namespace | the number of groups with the empty tag |
 //! | `Backups` | | `BackupRecord` |
 //! | `TenantFences` | hash of a deleted tenant | `TenantFence` |
+//! | `DeletionFilter` | cell index in 2 bytes | the version of the latest deletion that hashes to the cell |
 //! | `UnlocatedPayloads` | version, ordinal | the group of a payload without a location, and its inline bytes |
 //!
 //! The rows of a group carry its full key, so they are neighbors in each
@@ -73,6 +74,7 @@ pub(crate) enum Table {
     Deletions = 21,
     Uploads = 22,
     TenantFences = 30,
+    DeletionFilter = 31,
     Tags = 40,
     TagMarkerCounts = 41,
     UnlocatedPayloads = 70,

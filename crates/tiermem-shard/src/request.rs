@@ -19,12 +19,32 @@ pub(crate) enum Execution {
     },
     /// The state of the shard refuses the write. The error is recorded.
     Refused(Error),
-    /// The command is invalid or came too early. Another attempt may succeed.
+    /// The command is invalid or came too early or late. Another attempt may succeed.
     Malformed(Error),
     StaleLocations(Vec<SegmentId>),
 }
 
 impl Writer<'_> {
+    /// Stores a refusal as the result of the key `call`. The result of its request ID is unchanged.
+    pub fn cancel_call(&mut self, call: RequestKey) -> Result<()> {
+        let bucket = RequestBucket::load(&self.rows, call, None)?;
+        if call.issue_time_us >= self.shard.request_floor_us
+            && bucket.find_result(&self.rows)?.is_none()
+        {
+            let error = Error::new(ErrorKind::Conflict, "the call was cancelled");
+            bucket.record_result(self, Err(&error));
+        }
+        Ok(())
+    }
+
+    /// Returns the refusal that [`Self::cancel_call`] has stored for `call`.
+    pub fn find_cancellation(&self, call: RequestKey) -> Result<Option<Error>> {
+        Ok(match RequestBucket::load(&self.rows, call, None)?.find_result(&self.rows)? {
+            Some(WriteOutcome::Refused(error)) => Some(error),
+            _ => None,
+        })
+    }
+
     /// Runs `execute` and records its result, unless `request` has a result or has expired, or the
     /// tenant of the encoded key `target` has been deleted.
     pub fn execute_once(

@@ -4,6 +4,7 @@ mod degraded_nodes;
 mod failover;
 mod first_read;
 mod identity;
+mod late_commits;
 mod mock;
 mod proxy;
 mod requirements;

@@ -63,6 +63,8 @@ pub struct State {
     pub faults: VecDeque<Fault>,
     /// For each call that reached the leader, whether it was direct.
     pub calls: Vec<bool>,
+    /// The commit attempts that reached the leader, without their puts and appends.
+    pub commits: Vec<CommitRequest>,
     /// The IDs of all commit attempts that reached the leader.
     pub attempted_ids: Vec<RequestId>,
     /// The index plus one is the version.
@@ -147,6 +149,15 @@ impl MockNode {
     }
 
     async fn apply(&self, request: CommitRequest, fault: Option<Fault>) -> Reply<CommitResponse> {
+        let header = CommitRequest { puts: vec![], appends: vec![], ..request.clone() };
+        self.cluster.state.lock().commits.push(header);
+        if !request.cancelled_calls.is_empty() {
+            let mut conflict = Error::new(tiermem_client::ErrorKind::Conflict, "wrong version");
+            conflict.detail.recorded = true;
+            return Err(
+                if let Some(Fault::Reject(error)) = fault { error } else { conflict }.into()
+            );
+        }
         let request_id = request.request_id.unwrap();
         let version = {
             let mut state = self.cluster.state.lock();

@@ -63,6 +63,9 @@ pub fn create_commit_with_all_fields() -> Command {
         map_version: 2,
         has_tags: true,
         is_import: true,
+        call_id: 0,
+        cancelled_calls: Vec::new(),
+        observed_version: None,
     })
 }
 
@@ -225,6 +228,9 @@ prop_compose! {
             map_version,
             has_tags,
             is_import,
+            call_id: 0,
+            cancelled_calls: Vec::new(),
+            observed_version: None,
         })
     }
 }

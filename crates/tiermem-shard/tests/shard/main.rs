@@ -7,6 +7,7 @@ mod files;
 mod fixture;
 mod fuzzing;
 mod garbage;
+mod late_commits;
 mod migrations;
 mod model;
 mod overrides;

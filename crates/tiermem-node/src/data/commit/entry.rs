@@ -9,6 +9,7 @@ use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Result, api};
 use tiermem_shard::{Commit, Condition, Operation, TrimBound, WriteGuard};
 
+use super::fences::Fences;
 use super::values::Value;
 use super::{CommitTarget, RequestIdentity};
 use crate::data::name_ranges::remove_overlaps;
@@ -20,6 +21,7 @@ pub(super) fn create_commit(
     version: ClusterVersion,
     header: api::CommitRequest,
     values: Vec<Value>,
+    Fences { call_id, cancelled_calls, observed_version }: Fences,
 ) -> Result<(Commit, AgingTime)> {
     // A write time in the future is repaired later, but one in the past would demote the group.
     let now_us = node.member.clock.estimate_bounds()?.latest_us;
@@ -46,11 +48,14 @@ pub(super) fn create_commit(
         digest,
         map_version,
         is_import: import_time.is_some() && version.supports(Feature::IMPORT_COMMITS),
+        call_id,
+        cancelled_calls,
+        observed_version,
     };
     Ok((commit, now))
 }
 
-fn convert_conditions(header: &api::CommitRequest) -> Vec<Condition> {
+pub(super) fn convert_conditions(header: &api::CommitRequest) -> Vec<Condition> {
     let conditions = header.conditions.iter().filter_map(|condition| {
         let name = condition.name.clone();
         Some(match condition.expected? {

@@ -10,6 +10,7 @@
 
 mod dram_update;
 mod entry;
+mod fences;
 mod operation_order;
 mod permit;
 mod proposal;
@@ -26,6 +27,7 @@ use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
 use tiermem_replica::Shard;
 use tiermem_shard::{WriteOutcome, accounting, query};
 
+use self::fences::Fences;
 use self::operation_order::{ValueOrder, sort_operations};
 use self::permit::CommitPermit;
 use self::proposal::PreparedCommit;
@@ -60,9 +62,10 @@ pub(crate) struct PendingCommit {
     target: CommitTarget,
     /// Without an ID of the client, `finish` issues one, so that it cannot expire during an upload.
     request_id: Option<api::RequestId>,
-    /// The request, without its data and its ID.
+    /// The request, without its data, its ID and its fences.
     pub(super) header: api::CommitRequest,
     pub(super) values: Values,
+    fences: Fences,
     staging: Staging,
     quota: Option<CommitQuota>,
     permit: CommitPermit,
@@ -82,6 +85,7 @@ impl PendingCommit {
         let target = CommitTarget { node, shard, group, scope };
         let mut commit = Self {
             request_id: None,
+            fences: Fences::take_from_request(&target, &mut header)?,
             values: Values::take_from_request(&target, tenant, &mut header).await?,
             header,
             staging: Staging::default(),
@@ -189,7 +193,8 @@ impl PendingCommit {
         reach_failpoint(node_id, "Commit.after_copies").await;
         let may_need_pages = self.header.puts.iter().any(|put| put.search.is_some())
             || !self.header.deletes.is_empty();
-        let commit = PreparedCommit::prepare(&self.target, identity, self.header, self.values)?;
+        let commit =
+            PreparedCommit::prepare(&self.target, identity, self.header, self.values, self.fences)?;
         let result = match counting {
             None => commit.propose().await,
             Some((quota, bytes)) => {

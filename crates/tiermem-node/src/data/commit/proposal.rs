@@ -18,6 +18,7 @@ use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
 use super::dram_update::DramUpdate;
 use super::entry::create_commit;
+use super::fences::Fences;
 use super::values::Values;
 use super::{CommitTarget, RequestIdentity, convert_receipt};
 use crate::data::ttl_start::TtlStart;
@@ -45,13 +46,14 @@ impl<'a> PreparedCommit<'a> {
         identity: RequestIdentity,
         header: api::CommitRequest,
         values: Values,
+        fences: Fences,
     ) -> Result<Self> {
         let (member, shard) = (&target.node.member, &target.shard);
         let version = member.check_index(shard.get_cluster_version())?;
         let (deletes_group, is_import) = (header.delete_group, header.imported.is_some());
         let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
         let (values, cached) = values.into_parts();
-        let (mut commit, now) = create_commit(target, identity, version, header, values)?;
+        let (mut commit, now) = create_commit(target, identity, version, header, values, fences)?;
         let needs_long_scan = has_ranges
             && member.check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
         let is_inline =

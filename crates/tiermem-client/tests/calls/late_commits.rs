@@ -1,0 +1,131 @@
+//! The client cancels its abandoned commits, and sends conditions on absence with an observed version.
+
+use std::time::Duration;
+
+use tiermem_client::api::{CommitCall, CommitRequest};
+use tiermem_client::{Client, ClientOptions, Error, ErrorKind};
+
+use crate::mock::{Fault, MockCluster};
+
+async fn start_cluster(faults: impl IntoIterator<Item = Fault>) -> (MockCluster, Client) {
+    let cluster = MockCluster::start(faults).await;
+    cluster.state.lock().cluster_version = 7;
+    let client = cluster.connect();
+    (cluster, client)
+}
+
+/// Drops a commit to the group `n/g` after the leader has received it, and returns its call.
+async fn abandon_commit(cluster: &MockCluster, client: &Client, size: usize) -> CommitCall {
+    cluster.state.lock().faults.push_front(Fault::Hang(|_| {}));
+    let wait_for_arrival = async {
+        while cluster.state.lock().commits.is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        result = client.group("n", "g").commit().put("a", vec![0; size]).send() => panic!("{result:?}"),
+        () = wait_for_arrival => {}
+    }
+    let request = cluster.state.lock().commits.remove(0);
+    assert_ne!(request.call_id, 0);
+    CommitCall { request_id: request.request_id, call_id: request.call_id }
+}
+
+fn take_cancellations(cluster: &MockCluster) -> Vec<Vec<CommitCall>> {
+    cluster.state.lock().commits.drain(..).map(|request| request.cancelled_calls).collect()
+}
+
+#[tokio::test]
+async fn next_commit_to_the_group_follows_one_cancellation() {
+    for size in [1, 3 << 20] {
+        let (cluster, client) = start_cluster([]).await;
+        let call = abandon_commit(&cluster, &client, size).await;
+        for group in ["other", "g", "g"] {
+            client.clone().group("n", group).commit().put("a", "next").await.unwrap();
+        }
+        assert_eq!(take_cancellations(&cluster), [vec![], vec![call], vec![], vec![]]);
+    }
+}
+
+#[tokio::test]
+async fn commit_with_an_unknown_outcome_is_cancelled() {
+    let faults = [Error::internal("failed"), Error::new(ErrorKind::PermissionDenied, "revoked")];
+    let (cluster, client) = start_cluster(faults.map(Fault::Reject)).await;
+    let error = client.group("n", "g").commit().put("a", "first").await.unwrap_err();
+    client.group("n", "g").commit().put("a", "second").await.unwrap();
+    let call = CommitCall { request_id: error.detail.request_id, call_id: 1 };
+    assert_eq!(take_cancellations(&cluster), [vec![], vec![], vec![call], vec![]]);
+}
+
+#[tokio::test]
+async fn commit_is_not_sent_after_a_failed_cancellation() {
+    let (cluster, client) = start_cluster([]).await;
+    let call = abandon_commit(&cluster, &client, 1).await;
+    let refusal = Error::new(ErrorKind::PermissionDenied, "revoked");
+    cluster.state.lock().faults.push_back(Fault::Reject(refusal));
+    let error = client.group("n", "g").commit().put("a", "next").await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::PermissionDenied);
+    client.group("n", "g").commit().put("a", "next").await.unwrap();
+    assert_eq!(take_cancellations(&cluster), [vec![call], vec![call], vec![]]);
+}
+
+#[tokio::test]
+async fn retry_with_the_request_id_is_another_call_and_needs_no_cancellation() {
+    let (cluster, client) = start_cluster([]).await;
+    let call = abandon_commit(&cluster, &client, 1).await;
+    let group = client.group("n", "g");
+    group.commit().put("a", vec![0]).request_id(call.request_id.unwrap()).await.unwrap();
+    group.commit().put("a", "next").await.unwrap();
+    assert!(![0, call.call_id].contains(&cluster.state.lock().commits[0].call_id));
+    assert_eq!(take_cancellations(&cluster), [vec![], vec![]]);
+}
+
+#[tokio::test]
+async fn deletion_of_the_namespace_follows_a_cancellation() {
+    let (cluster, client) = start_cluster([]).await;
+    let call = abandon_commit(&cluster, &client, 1).await;
+    for (namespace, expected) in [("other", vec![]), ("n", vec![vec![call]])] {
+        client.delete_namespace(namespace).await.expect_err("the mock does not implement it");
+        assert_eq!(take_cancellations(&cluster), expected);
+    }
+}
+
+#[tokio::test]
+async fn cluster_of_version_6_gets_no_cancellation() {
+    let cluster = MockCluster::start([]).await;
+    let client = cluster.connect();
+    abandon_commit(&cluster, &client, 1).await;
+    client.group("n", "g").commit().put("a", "next").await.unwrap();
+    assert_eq!(take_cancellations(&cluster), [vec![]]);
+}
+
+fn refuse_as_outdated() -> Fault {
+    let mut error = Error::new(ErrorKind::Conflict, "outdated");
+    error.detail.shard_version = 40;
+    Fault::Reject(error)
+}
+
+#[tokio::test]
+async fn condition_on_absence_is_sent_again_with_the_version_of_the_refusal() {
+    for size in [1, 3 << 20] {
+        let (cluster, client) = start_cluster([refuse_as_outdated()]).await;
+        let group = client.group("n", "g");
+        group.commit().put("a", vec![0; size]).if_object_version("a", 0).await.unwrap();
+        group.commit().put("a", "next").if_object_version("a", 1).await.unwrap();
+        let commits = std::mem::take(&mut cluster.state.lock().commits);
+        let versions: Vec<_> = commits.iter().map(|request| request.observed_version).collect();
+        assert_eq!(versions, [Some(0), Some(40), None]);
+    }
+}
+
+#[tokio::test]
+async fn forwarder_does_not_renew_an_observed_version() {
+    let (cluster, _) = start_cluster([refuse_as_outdated()]).await;
+    let options = ClientOptions { forwarding: true, ..ClientOptions::default() };
+    let forwarder = Client::new(&cluster.proxies[0].endpoint, options).unwrap();
+    let (namespace, group) = ("n".into(), "g".into());
+    let (if_version, observed_version) = (Some(0), Some(3));
+    let request =
+        CommitRequest { namespace, group, if_version, observed_version, ..Default::default() };
+    assert_eq!(forwarder.commit(request).await.unwrap_err().detail.shard_version, 40);
+}

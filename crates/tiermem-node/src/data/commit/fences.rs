@@ -1,0 +1,58 @@
+//! The fields of a commit that keep delayed attempts from taking effect after later writes.
+
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::{Error, Result, api};
+use tiermem_shard::{RequestKey, create_outdated_error, may_depend_on_later_deletion, query};
+
+use super::CommitTarget;
+use super::entry::convert_conditions;
+use crate::data::write::resolve_request_id;
+
+/// As the fields of [`tiermem_shard::Commit`].
+#[derive(Default)]
+pub(super) struct Fences {
+    pub call_id: u64,
+    pub cancelled_calls: Vec<RequestKey>,
+    pub observed_version: Option<u64>,
+}
+
+impl Fences {
+    /// Removes the fields from `header`, whose digest must not depend on them. An outdated
+    /// `observed_version` is refused here too, before the commit writes anything.
+    pub fn take_from_request(
+        CommitTarget { node, shard, group, scope }: &CommitTarget,
+        header: &mut api::CommitRequest,
+    ) -> Result<Self> {
+        let call_id = std::mem::take(&mut header.call_id);
+        let calls = std::mem::take(&mut header.cancelled_calls);
+        let observed_version = header.observed_version.take();
+        let version = node.member.check_index(shard.get_cluster_version())?;
+        if !version.supports(Feature::LATE_COMMIT_FENCES) {
+            return match calls.is_empty() {
+                true => Ok(Self::default()),
+                false => Err(Error::unavailable(format!(
+                    "the commit has cancelled_calls, but its shard is still at cluster version {version}"
+                ))),
+            };
+        }
+        if let Some(observed_version) = observed_version {
+            let (rows, conditions) = (shard.take_snapshot().rows, convert_conditions(header));
+            let result = may_depend_on_later_deletion(&rows, group, &conditions, observed_version);
+            if node.member.check_index(result)? {
+                let shard_version = node.member.check_index(query::get_shard(&rows))?.counter;
+                return Err(create_outdated_error(observed_version, shard_version));
+            }
+        }
+        // An ID whose issue time is far in the future is never applied, and its row would never expire.
+        let convert_call = |call: api::CommitCall| {
+            let id = match resolve_request_id(node, shard, call.request_id) {
+                Err(error) if error.detail.cluster_time_us != 0 => return None,
+                result => result,
+            };
+            let key = id.map(|id| scope.convert_request_id(id, group.as_bytes()));
+            Some(key.map(|key| key.derive_call_key(call.call_id)))
+        };
+        let cancelled_calls = calls.into_iter().filter_map(convert_call).collect::<Result<_>>()?;
+        Ok(Self { call_id, cancelled_calls, observed_version })
+    }
+}
