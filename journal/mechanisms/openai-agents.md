@@ -13,9 +13,12 @@ Through a delegating class, the SDK calls `clear_session` and then `add_items`. 
   refused. After such a refusal, so are the appends to that session. Repeat the call when the replacement has ended.
 - If the class has emptied its cache or another store before its deletion is refused, the SDK may fail to refill it. Reload it from the `TiermemSession`.
 - A delegating class may call `clear_session` only while its own `clear_session` runs, and `pop_item` only then or once for each call of its own `pop_item`. Any other call, such as a flush of deferred writes,
-  may belong to a compaction that has ended, and is refused. A first pop stays in effect if a second one is refused. Use `replace_items` there.
+  may belong to a compaction that has ended, and is refused. The refusal of a second pop undoes the first, by a commit that is conditional on the version of that pop. Use `replace_items` there.
 - Outside a session class, `clear_session` and `pop_item` delete what they are asked to. Code that replays them, for example for another process, must use `replace_items` for a compaction.
 
 ## Manual compaction
 
 The SDK skips it, even with `force`, if the items change between its two reads before the model call.
+
+After each run, the SDK reads the session to decide on a compaction. That read records the response ID, the number of items in the exchange, and the tail ID: the version and the index of the
+newest item, if no other writer came between the run's read and its appends. A compaction by response ID replaces the items up to that tail ID, if they are no more than the exchange had.

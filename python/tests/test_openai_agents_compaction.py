@@ -378,11 +378,35 @@ def test_pop_does_not_flush_the_pops_of_a_compaction(client, namespace):
     scenario = Scenario(client, namespace, "plain", is_automatic=False)
     session = RecordedPopsSession(scenario.open_session())
     asyncio.run(scenario.compact_session(session, lambda: scenario.other_writer.add_items([ITEM])))
-    # Any pop removes the newest item.
-    asyncio.run(scenario.other_writer.add_items([{"role": "user", "content": "newest"}]))
     with pytest.raises(CompactionRefusedError, match="has popped one"):
         asyncio.run(session.pop_item())
     assert scenario.read_items() == [*HISTORY, ITEM]
+
+
+@pytest.mark.parametrize("order", ["in turn", "at once", "around an append"])
+def test_refused_second_pop_loses_no_item(client, namespace, order):
+    class TurnPoppingSession(WriteBackSession):
+        async def pop_item(self):
+            tasks.append(asyncio.ensure_future(self.stored_session.pop_item()))
+            await (asyncio.sleep(0) if order == "at once" else tasks[0])
+            if order == "around an append":
+                await scenario.other_writer.add_items([ITEM])
+            return await self.stored_session.pop_item()
+
+    async def pop_turn():
+        try:
+            await TurnPoppingSession(scenario.open_session()).pop_item()
+        finally:
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    scenario, tasks = Scenario(client, namespace, "codec", is_automatic=False), []
+    with pytest.raises((CompactionRefusedError, OutcomeUnknownError)) as raised:
+        asyncio.run(pop_turn())
+    if order == "around an append":
+        assert (raised.type, raised.value.popped_item) == (OutcomeUnknownError, HISTORY[-1])
+        assert scenario.read_items() == [*HISTORY[:-1], ITEM]
+    else:
+        assert (raised.type, scenario.read_items()) == (CompactionRefusedError, HISTORY)
 
 
 def test_class_retries_a_failed_pop(client, namespace, monkeypatch):

@@ -14,8 +14,17 @@ from agents.extensions.memory import EncryptedSession
 from agents.memory import OpenAIResponsesCompactionSession
 from agents.testing import ScriptedModel, assistant_message
 from cryptography.fernet import InvalidToken
+from session_classes import DISPATCHERS, DelegatingSession
 
-from tiermem import Client, ConflictError, Group, LimitExceededError, _group, _session_items
+from tiermem import (
+    Client,
+    ConflictError,
+    Group,
+    InvalidArgumentError,
+    LimitExceededError,
+    _group,
+    _session_items,
+)
 from tiermem.openai_agents import TiermemSession
 
 SUMMARY = {"type": "compaction", "encrypted_content": "summary"}
@@ -145,6 +154,30 @@ def test_pop_with_a_wrong_key_through_nested_wrappers_deletes_nothing(session: A
         asyncio.run(EncryptedSession("chat", wrap_session(session), "second").pop_item())
     assert asyncio.run(encrypted.pop_item()) == ITEM
     assert asyncio.run(encrypted.get_items()) == [ITEM] * 4
+
+
+@pytest.mark.parametrize("dispatcher", ["shielded", "thread"])
+def test_pop_whose_key_nothing_can_check_deletes_nothing(session: Any, dispatcher: str) -> None:
+    inner: Any = DelegatingSession(lambda: session, DISPATCHERS[dispatcher])
+    encrypted = EncryptedSession("chat", inner, encryption_key="first")
+    asyncio.run(encrypted.add_items([ITEM] * 5))
+    with pytest.raises(InvalidArgumentError, match="can check its key"):
+        asyncio.run(EncryptedSession("chat", inner, encryption_key="second").pop_item())
+    assert asyncio.run(encrypted.get_items()) == [ITEM] * 5
+
+
+@pytest.mark.parametrize(("item_count", "is_wrapped"), [(0, True), (3, True), (3, False)])
+def test_replacement_stores_no_plaintext_for_an_encrypted_session(
+    session: Any, item_count: int, is_wrapped: bool
+) -> None:
+    encrypted = EncryptedSession("chat", session, encryption_key="key")
+    asyncio.run(encrypted.add_items([ITEM] * item_count))
+    snapshot = asyncio.run(encrypted.get_snapshot())
+    with pytest.raises(InvalidArgumentError, match="does not encrypt"):
+        asyncio.run((encrypted if is_wrapped else session).replace_items([SUMMARY]))
+    assert asyncio.run(session.get_snapshot()) == snapshot
+    asyncio.run(encrypted.replace_items(snapshot.items[:1], if_version=snapshot.version))
+    assert asyncio.run(encrypted.get_items()) == [ITEM] * min(item_count, 1)
 
 
 @pytest.mark.parametrize("encryption", ["none", "inner", "outer"])

@@ -12,7 +12,8 @@ import gc
 import inspect
 import itertools
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass, field
 from types import FrameType
 from typing import Any, NamedTuple, TypeAlias
 
@@ -56,11 +57,40 @@ class Compaction(NamedTuple):
 
     Attributes:
         is_due: False while the SDK only counts items to decide on an automatic compaction.
+        response_id: The response that a manual compaction summarizes in place of the stored items,
+            or that precedes an automatic one.
+        exchange_length: For an automatic one, the number of input and output items of the response.
     """
 
     wrapper: Any
     is_automatic: bool
     is_due: bool
+    is_forced: bool
+    response_id: str | None
+    exchange_length: int
+
+
+@dataclass
+class PopPermit:
+    """The one pop that a call of the `pop_item` of a delegating class may make.
+
+    Attributes:
+        refusal: The error of a second pop. It revokes the permit, because the caller gets no item.
+        undo_actions: Has one element after the pop, until a thread takes it.
+    """
+
+    refusal: CompactionRefusedError | None = None
+    undo_actions: list[Callable[[], Awaitable[None]]] = field(default_factory=list)
+
+    async def raise_refusal(self) -> None:
+        """Undo the pop and raise `refusal`, if the permit has been revoked."""
+        if self.refusal:
+            try:
+                undo_pop = self.undo_actions.pop()
+            except IndexError:
+                raise self.refusal from None
+            await undo_pop()
+            raise self.refusal
 
 
 _refused_replacements: dict[tuple[str, str], list[tuple[Any, int]]] = {}
@@ -75,13 +105,22 @@ def find_pop_validator() -> Callable[[Any], None] | None:
     return _find_callers(ENCRYPTION_MODULE).get("pop_item", {}).get("authenticate")
 
 
+def is_lookup_by_encryption() -> bool:
+    """Return whether an `EncryptedSession` is looking up an attribute that it does not have."""
+    return "__getattr__" in _find_callers(ENCRYPTION_MODULE)
+
+
 def find_compaction() -> Compaction | None:
     """Return the compaction, if any, among the callers in the current task."""
     if not (variables := _find_callers(COMPACTION_MODULE).get(_RUN_METHOD)):
         return None
     is_automatic = variables["is_automatic"]
     is_due = not is_automatic or bool(variables.get("should_compact"))
-    return Compaction(variables["self"], is_automatic, is_due)
+    wrapper, is_forced = variables["self"], bool((variables["args"] or {}).get("force"))
+    uses_response = is_automatic or variables["resolved_mode"] == "previous_response_id"
+    response_id = wrapper._response_id if uses_response else None
+    exchange_length = len(variables["model_exchange"][0])
+    return Compaction(wrapper, is_automatic, is_due, is_forced, response_id, exchange_length)
 
 
 def check_read(group: GroupBase, limit: int | None) -> None:
@@ -113,36 +152,47 @@ def check_deletion(group: GroupBase) -> None:
         raise _create_wrapper_refusal(group, wrappers[0])
 
 
-def check_deletion_call(group: GroupBase, method_name: str) -> None:
+def check_deletion_call(group: GroupBase, method_name: str) -> PopPermit | None:
     """Also refuse a call with which a session class deletes more than its own caller requested.
 
     The class may be replaying the clear of a compaction that has ended. So it may delete while its
     `clear_session` runs, and pop one item for each call of its `pop_item`.
+
+    Returns:
+        The permit of such a pop. A second pop gets the revoked permit of a completed first one.
     """
     check_deletion(group)
+    permit = None
     for session, function_name in _list_calling_sessions():
         if _find_method_frame(session, "clear_session"):
             continue
         pop_frame = _find_method_frame(session, method_name) if method_name == "pop_item" else None
+        used_permit: PopPermit | None = None
         if pop_frame is None:
             position = f"outside its own {method_name}"
-        elif pop_frame.f_locals.get(_get_pop_marker(group)):
+        elif used_permit := pop_frame.f_locals.get(_get_pop_marker(group)):
             position = "after that call of its pop_item has popped one"
         else:
-            pop_frame.f_locals[_get_pop_marker(group)] = True
+            permit = pop_frame.f_locals[_get_pop_marker(group)] = permit or PopPermit()
             continue
-        raise CompactionRefusedError(
+        refusal = CompactionRefusedError(
             f"{type(session).__name__} deletes items of session {group.name!r} in "
             f"{function_name}, {position}, which may be part of a compaction that is not atomic. "
             "Call TiermemSession.replace_items with if_version instead"
         )
+        if used_permit:
+            used_permit.refusal = refusal
+            if used_permit.undo_actions:
+                return used_permit
+        raise refusal
+    return permit
 
 
 def permit_pop_retry(group: GroupBase) -> None:
     """Let the calling session classes repeat a pop that has failed."""
     for frame in _iterate_frames():
         if _get_pop_marker(group) in frame.f_locals:
-            frame.f_locals[_get_pop_marker(group)] = False
+            frame.f_locals[_get_pop_marker(group)] = None
 
 
 def check_append(group: GroupBase) -> None:

@@ -44,6 +44,19 @@ class StoredItem(NamedTuple):
     version: int
     name: str
 
+    def compute_id(self) -> int:
+        """Return a positive number that no other item of the session has, before or later."""
+        return self.version * 10**12 + int(self.name)
+
+
+class Pop(NamedTuple):
+    """The removal of the object `name` with `value` by the commit with `version`."""
+
+    item: Any
+    name: str
+    value: Any
+    version: int
+
 
 class Tail(NamedTuple):
     """The newest items of a session at the group version `version`, oldest first.
@@ -56,6 +69,10 @@ class Tail(NamedTuple):
     objects: list[StoredItem]
     items: list[Any]
     is_complete: bool
+
+    def compute_id(self) -> int:
+        """Identify the history by its newest item. Items are replaced only from the end."""
+        return self.objects[-1].compute_id() if self.objects else 0
 
 
 def encode_items(items: Iterable[object]) -> list[bytes]:
@@ -113,42 +130,50 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
             return None
 
 
-def append_values(group: GroupBase, values: list[bytes]) -> Operation[None]:
+def append_values(group: GroupBase, values: list[bytes]) -> Operation[tuple[int, int]]:
+    """Return the results of `Tail.compute_id` directly before and after the commit."""
     backoff = Backoff(group)
     while True:
-        version, next_index = yield from _read_next_index(group)
+        version, newest = yield from _read_newest_object(group)
         with suppress(ConflictError):
-            puts = _assign_names(values, next_index)
-            yield from _group.commit(group, puts, if_version=version)
-            return
+            puts = _assign_names(values, int(newest.name) + 1 if newest else 0)
+            result = yield from _group.commit(group, puts, if_version=version)
+            appended = StoredItem(result.version, max(puts))
+            return newest.compute_id() if newest else 0, appended.compute_id()
         yield from backoff.wait()
 
 
-def _read_next_index(group: GroupBase) -> Operation[tuple[int, int]]:
-    """Return the group version of the first read, and the index after the newest item."""
+def _read_newest_object(group: GroupBase) -> Operation[tuple[int, StoredItem | None]]:
+    """Return the group version of the first read, and the object with the highest index."""
     selection, version = replace(_ITEM_RANGE, reverse=True, limit=1, metadata_only=True), 0
     while True:
         snapshot = yield from _group.read(group, ranges=[selection])
         version, (page,) = version or snapshot.version, snapshot.ranges
         for stored in page.objects:
             if _INDEX_PATTERN.fullmatch(stored.name):
-                return version, int(stored.name) + 1
+                return version, StoredItem(stored.version, stored.name)
         if not page.next_cursor:
-            return version, 0
+            return version, None
         selection = replace(selection, cursor=page.next_cursor, limit=_SCAN_PAGE_LENGTH)
 
 
-def pop_item(group: GroupBase, decode: Callable[[Any], Any]) -> Operation[Any | None]:
-    """Remove the newest item and return the result of `decode`, which runs before the commit."""
+def pop_item(group: GroupBase, decode: Callable[[Any], Any]) -> Operation[Pop | None]:
+    """Remove the newest item. `decode` converts its value before the commit."""
     backoff = Backoff(group)
     while True:
         tail = yield from read_tail(group, 1)
         if not tail.items:
             return None
         item = decode(tail.items[0])
-        if (yield from replace_suffix(group, tail, 0, [], None)):
-            return item
+        if version := (yield from replace_suffix(group, tail, 0, [], None)):
+            return Pop(item, tail.objects[0].name, tail.items[0], version)
         yield from backoff.wait()
+
+
+def undo_pop(group: GroupBase, pop: Pop) -> Operation[None]:
+    """Store the item of `pop` again, or raise `ConflictError` if the group has changed since."""
+    puts = _assign_names(encode_items([pop.value]), int(pop.name))
+    yield from _group.commit(group, puts, if_version=pop.version)
 
 
 def replace_suffix(
@@ -157,23 +182,25 @@ def replace_suffix(
     start: int,
     values: list[bytes],
     is_expired: Callable[[Any], bool] | None,
-) -> Operation[bool]:
+) -> Operation[int]:
     """Replace `tail.items[start:]`, and delete the oldest items as long as `is_expired` holds.
 
-    The result is false, and nothing changes, if the session has changed since `tail` was read.
+    Return the new version. It is 0, and nothing changes, if the session has changed since `tail`.
     """
     if start >= len(tail.objects):
-        return False
+        return 0
     first_name = tail.objects[start].name
     ranges = [NameRange(start=first_name, end=_ITEM_RANGE.end)]
     if is_expired and (name := (yield from _find_last_expired(group, first_name, is_expired))):
         ranges.append(NameRange(start=_ITEM_RANGE.start, end=f"{name}\0"))
     puts = _assign_names(values, int(first_name))
     try:
-        yield from _group.commit(group, puts, delete_ranges=ranges, if_version=tail.version)
+        result = yield from _group.commit(
+            group, puts, delete_ranges=ranges, if_version=tail.version
+        )
     except ConflictError:
-        return False
-    return True
+        return 0
+    return result.version
 
 
 def _find_last_expired(
@@ -210,7 +237,9 @@ def replace_all(group: GroupBase, values: list[bytes], if_version: int | None) -
     return result.version
 
 
-def replace_prefix(group: GroupBase, tail: Tail, values: list[bytes]) -> Operation[None]:
+def replace_prefix(
+    group: GroupBase, tail: list[StoredItem], values: list[bytes]
+) -> Operation[None]:
     """Replace the items up to the end of `tail`, and keep those that were added since.
 
     Raises:
@@ -218,7 +247,7 @@ def replace_prefix(group: GroupBase, tail: Tail, values: list[bytes]) -> Operati
     """
     backoff = Backoff(group)
     while True:
-        version, added_values = yield from _read_added_values(group, tail.objects)
+        version, added_values = yield from _read_added_values(group, tail)
         with suppress(ConflictError):
             yield from replace_all(group, values + added_values, version)
             return

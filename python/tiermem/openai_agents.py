@@ -8,7 +8,9 @@ from __future__ import annotations
 
 import asyncio
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from agents import SessionABC, SessionSettings, TResponseInputItem
@@ -19,9 +21,9 @@ from . import _session_callers as callers
 from . import _session_items as session_items
 from ._adapter import MAX_ATTEMPT_COUNT, Namespace
 from ._arguments import create_type_error
-from ._checked_coroutine import check_on_call
+from ._checked_coroutine import check_on_call, check_on_lookup
 from ._client import AsyncClient, Client
-from ._errors import ConflictError, TiermemError
+from ._errors import ConflictError, InvalidArgumentError, OutcomeUnknownError, TiermemError
 from ._operation import Operation, run_async
 from ._session_callers import CompactionRefusedError
 
@@ -32,11 +34,8 @@ _Result = TypeVar("_Result")
 _mutation_locks: weakref.WeakValueDictionary[tuple[object, ...], asyncio.Lock]
 _mutation_locks = weakref.WeakValueDictionary()
 
-_TAIL_ID = 1
-"""The SDK compacts automatically only if the append and the snapshot report one positive tail ID.
-
-The ID distinguishes branches. A session has one branch, and its version detects other writers.
-"""
+_UNVERIFIED_TAIL_ID = 1
+"""No item has it, so the SDK skips the compaction of a run with this ID, but after its snapshot."""
 
 _SESSION_MODULES = {__name__, callers.COMPACTION_MODULE, callers.ENCRYPTION_MODULE}
 
@@ -61,11 +60,21 @@ class SessionSnapshot(NamedTuple):
     version: int
 
 
+class _Exchange(NamedTuple):
+    """A response of the model with `item_count` input and output items, which end at `tail_id`."""
+
+    response_id: str | None
+    tail_id: int | None
+    item_count: int
+
+
 class TiermemSession(SessionABC):
     """The history of one conversation, in the group `session_id` of `namespace`."""
 
     # If this hook is a tuple, the SDK compacts only through `_get_compaction_snapshot`.
     _compaction_scope = ("tiermem",)
+    _latest_exchange: _Exchange | None = None
+    _has_encrypting_wrapper = False
 
     def __init__(
         self,
@@ -91,29 +100,34 @@ class TiermemSession(SessionABC):
         # The runner needs the applied limit to drop a tool output whose call was cut off.
         if history_window := self._take_history_window():
             history_window.limit = limit
-        _report_tail_id()
-        if limit == 0:
+        if (compaction := callers.find_compaction()) and compaction.is_automatic:
+            self._latest_exchange = _Exchange(
+                compaction.response_id, compaction.wrapper._tail_id, compaction.exchange_length
+            )
+        # The SDK compacts after a run only if its read, appends and snapshot agree on the tail ID.
+        run_tail = _compaction_tail.get()
+        if limit == 0 and not run_tail:
             return []
-        item_count = None if limit is None or limit < 0 else limit
+        item_count = None if limit is None or limit < 0 else max(limit, 1)
         tail = await run_async(session_items.read_tail(self._group, item_count))
-        return _decode_items(self._item_codec, tail.items)
+        if run_tail:
+            run_tail.row_id = tail.compute_id()
+        return [] if limit == 0 else _decode_items(self._item_codec, tail.items)
 
     @check_on_call(lambda self: callers.check_append(self._group))
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
         callers.check_append(self._group)
-        _report_tail_id()
         if values := _encode_items(self._item_codec, items):
-            await self._run_mutation(session_items.append_values(self._group, values))
+            append = session_items.append_values(self._group, values)
+            previous_id, tail_id = await self._run_mutation(append)
+            if run_tail := _compaction_tail.get():
+                run_tail.row_id = tail_id if run_tail.row_id == previous_id else _UNVERIFIED_TAIL_ID
 
-    @check_on_call(lambda self: callers.check_deletion_call(self._group, "pop_item"))
+    @check_on_call(lambda self: self._check_pop_call())
     async def pop_item(self) -> TResponseInputItem | None:
         """Remove and return the newest item. Concurrent callers get different items."""
-        try:
-            return await self._pop_item_with_validation(callers.find_pop_validator())
-        except TiermemError:
-            callers.permit_pop_retry(self._group)
-            raise
+        return await self._pop_item_with_permit(callers.PopPermit())
 
     @check_on_call(lambda self: callers.check_deletion_call(self._group, "clear_session"))
     async def clear_session(self) -> None:
@@ -127,6 +141,7 @@ class TiermemSession(SessionABC):
         tail = await run_async(session_items.read_tail(self._group, None))
         return SessionSnapshot(_decode_items(self._item_codec, tail.items), tail.version)
 
+    @check_on_lookup(lambda self: self._detect_encrypting_wrapper())
     async def replace_items(
         self, items: list[TResponseInputItem], *, if_version: int | None = None
     ) -> int:
@@ -134,19 +149,73 @@ class TiermemSession(SessionABC):
 
         Raises:
             ConflictError: The version of the session is not `if_version`. Nothing has changed.
+            InvalidArgumentError: An `EncryptedSession` would not return `items`.
         """
         if if_version is None:
             callers.check_deletion(self._group)
+        items = _check_items(items)
         values = _encode_items(self._item_codec, items)
+        if not all(map(_is_envelope, items)) and await self._is_encrypted():
+            raise InvalidArgumentError(
+                f"session {self._group.name!r} belongs to an EncryptedSession, which does not "
+                "encrypt the items of replace_items, and would never return them. Pass only "
+                "encrypted items of get_snapshot, or encrypt with TiermemSession(codec=...)"
+            )
         return await self._run_mutation(session_items.replace_all(self._group, values, if_version))
 
     # The SDK compares these with the methods of a subclass before it uses the matching hook.
     _windowed_get_items = get_items
     _validatable_pop = pop_item
 
+    def _detect_encrypting_wrapper(self) -> None:
+        self._has_encrypting_wrapper |= callers.is_lookup_by_encryption()
+
+    async def _is_encrypted(self) -> bool:
+        """Return whether an `EncryptedSession` uses this object, or has stored the newest item."""
+        if self._has_encrypting_wrapper:
+            return True
+        tail = await run_async(session_items.read_tail(self._group, 1))
+        # `replace_items` also replaces a history that the codec cannot decode.
+        with suppress(Exception):
+            return any(map(_is_envelope, _decode_items(self._item_codec, tail.items)))
+        return any(map(_is_envelope, tail.items))
+
+    def _check_pop_call(self) -> Awaitable[TResponseInputItem | None] | None:
+        permit = callers.check_deletion_call(self._group, "pop_item")
+        return self._pop_item_with_permit(permit) if permit else None
+
+    async def _pop_item_with_permit(self, permit: callers.PopPermit) -> TResponseInputItem | None:
+        await permit.raise_refusal()
+        try:
+            pop = await self._pop_validated_item(callers.find_pop_validator())
+        except TiermemError:
+            callers.permit_pop_retry(self._group)
+            raise
+        if pop:
+            permit.undo_actions.append(partial(self._undo_pop, pop))
+        await permit.raise_refusal()
+        return pop.item if pop else None
+
+    async def _undo_pop(self, pop: session_items.Pop) -> None:
+        try:
+            await self._run_mutation(session_items.undo_pop(self._group, pop))
+        except TiermemError as cause:
+            error = OutcomeUnknownError(
+                f"a second pop of session {self._group.name!r} was refused, and the first one may "
+                f"stay in effect; the attribute popped_item of this error has its item: {cause}"
+            )
+            vars(error)["popped_item"] = pop.item
+            raise error from cause
+
     async def _pop_item_with_validation(
         self, validate: Callable[[TResponseInputItem], None] | None = None
     ) -> TResponseInputItem | None:
+        pop = await self._pop_validated_item(validate)
+        return pop.item if pop else None
+
+    async def _pop_validated_item(
+        self, validate: Callable[[TResponseInputItem], None] | None
+    ) -> session_items.Pop | None:
         """Pop the newest item, unless the codec or `validate` raises an exception for it."""
         callers.check_deletion(self._group)
 
@@ -154,6 +223,13 @@ class TiermemSession(SessionABC):
             item = _decode_items(self._item_codec, [value])[0]
             if validate:
                 validate(item)
+            elif _is_envelope(item):
+                # An `EncryptedSession` with a wrong key pops until the session is empty.
+                raise InvalidArgumentError(
+                    f"the newest item of session {self._group.name!r} is encrypted, and no "
+                    "EncryptedSession can check its key, so it is not popped. Call pop_item of the "
+                    "EncryptedSession, and await it in the same task in each class in between"
+                )
             return item
 
         return await self._run_mutation(session_items.pop_item(self._group, decode_item))
@@ -176,6 +252,8 @@ class TiermemSession(SessionABC):
                 return None
             raise
         items = _decode_items(self._item_codec, tail.items)
+        if compaction and compaction.is_forced and not compaction.is_automatic and tail.is_complete:
+            self._select_summarized_items(compaction, tail)  # A refusal saves the model call.
 
         def is_expired(value: Any) -> bool:
             return prune_prefix is not None and prune_prefix(
@@ -185,15 +263,55 @@ class TiermemSession(SessionABC):
         async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
             values = _encode_items(self._item_codec, output)
             if compaction and not compaction.is_automatic:
-                await self._run_mutation(session_items.replace_prefix(self._group, tail, values))
+                prefix = self._select_summarized_items(compaction, tail)
+                await self._run_mutation(session_items.replace_prefix(self._group, prefix, values))
                 return True
-            return await self._run_mutation(
+            version = await self._run_mutation(
                 session_items.replace_suffix(
                     self._group, tail, start, values, is_expired if prune_prefix else None
                 )
             )
+            return bool(version)
 
-        return _CompactionSnapshot(items, tail.is_complete, replace_suffix, tail_id=_TAIL_ID)
+        return _CompactionSnapshot(
+            items, tail.is_complete, replace_suffix, tail_id=tail.compute_id()
+        )
+
+    def _select_summarized_items(
+        self, compaction: callers.Compaction, history: session_items.Tail
+    ) -> list[session_items.StoredItem]:
+        """Return the prefix of `history` that the summary of a manual `compaction` covers."""
+        objects, exchange = history.objects, self._latest_exchange
+        advice = "Omit response_id, and use the mode input or auto"
+        if compaction.response_id is None:
+            limit = resolve_session_limit(None, self.session_settings)
+            if limit is None or not 0 <= limit < len(objects):
+                return objects
+            reason = f"the default limit {limit} hides some of its {len(objects)} items"
+            advice = "Compact it through a TiermemSession without a limit"
+        elif (
+            exchange
+            and exchange.response_id == compaction.response_id
+            and exchange.tail_id not in (None, _UNVERIFIED_TAIL_ID)
+        ):
+            item_ids = [stored.compute_id() for stored in objects]
+            if exchange.tail_id not in item_ids:
+                raise ConflictError(
+                    f"items of response {exchange.response_id!r} have been removed from session "
+                    f"{self._group.name!r} or summarized, so the compaction is not stored. {advice}"
+                )
+            if (item_count := item_ids.index(exchange.tail_id) + 1) <= exchange.item_count:
+                return objects[:item_count]
+            reason = f"its response has only {exchange.item_count} of {item_count} items"
+        else:
+            reason = (
+                f"response {compaction.response_id!r} is not that of the latest run on this "
+                "object, or another writer has changed the session during that run"
+            )
+        raise CompactionRefusedError(
+            f"a compaction of session {self._group.name!r} could delete items without a summary, "
+            f"because {reason}. {advice}"
+        )
 
     def _check_bypassed_methods(self, session: Any) -> None:
         """Refuse a compaction whose commit would bypass a custom method of `session` or below."""
@@ -241,9 +359,9 @@ class TiermemSession(SessionABC):
         return await await_session_mutation(run_with_lock())
 
 
-def _report_tail_id() -> None:
-    if compaction_tail := _compaction_tail.get():
-        compaction_tail.row_id = _TAIL_ID
+def _is_envelope(item: object) -> bool:
+    """Return whether `item` has the form in which an `EncryptedSession` stores its items."""
+    return isinstance(item, dict) and item.get("__enc__") == 1 and "payload" in item
 
 
 def _is_custom_method(session: object, name: str) -> bool:
@@ -252,12 +370,17 @@ def _is_custom_method(session: object, name: str) -> bool:
     return module not in _SESSION_MODULES
 
 
-def _encode_items(codec: ItemCodec | None, items: list[TResponseInputItem]) -> list[bytes]:
+def _check_items(items: list[TResponseInputItem]) -> list[TResponseInputItem]:
     # These would be stored as characters or keys, and reads skip a stored `None`.
     if isinstance(items, str | bytes | Mapping):
         raise create_type_error("items", "a list of items", items)
     if None in (items := list(items)):
         raise create_type_error("each element of items", "an item", None)
+    return items
+
+
+def _encode_items(codec: ItemCodec | None, items: list[TResponseInputItem]) -> list[bytes]:
+    items = _check_items(items)
     return session_items.encode_items(items if codec is None else _apply_codec(codec.encode, items))
 
 

@@ -1,0 +1,143 @@
+"""A compaction replaces exactly the items that its summary covers, or it changes nothing."""
+
+import asyncio
+import json
+import re
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import pytest
+from agents import Agent, Model, ModelResponse, RunConfig, Runner, Usage, function_tool
+from agents.memory import OpenAIResponsesCompactionSession
+from agents.testing import assistant_message, function_call
+from session_classes import encrypt_session
+
+from tiermem import ConflictError
+from tiermem.openai_agents import CompactionRefusedError, TiermemSession
+
+
+def list_facts(items):
+    return sorted(set(re.findall(r"fact-(\w)", json.dumps(items))))
+
+
+class Chat(Model):
+    """One session, and a model whose summaries have the facts of their input or their response."""
+
+    def __init__(self, client, namespace, encryption):
+        self.client, self.namespace, self.encryption = client, namespace, encryption
+        self.facts_by_response, self.on_tool_output, self.is_compaction_due = {}, None, False
+        self.compaction_count = 0
+
+    async def get_response(self, system_instructions, input, *args, **kwargs):
+        response_id = f"response-{len(self.facts_by_response)}"
+        self.facts_by_response[response_id] = list_facts(input)
+        output = assistant_message("answer", item_id=f"message-{response_id}")
+        if self.on_tool_output and input[-1].get("role") == "user":
+            output = function_call("get_fare", {}, call_id=f"call-{response_id}")
+        elif self.on_tool_output:
+            await self.on_tool_output()
+        return ModelResponse(output=[output], usage=Usage(), response_id=response_id)
+
+    def stream_response(self, *args, **kwargs):
+        raise NotImplementedError
+
+    async def compact(self, *, input=None, previous_response_id=None, **options):
+        self.compaction_count += 1
+        facts = self.facts_by_response.get(previous_response_id) or list_facts(input)
+        summary = {"type": "compaction", "encrypted_content": " ".join(f"fact-{f}" for f in facts)}
+        return SimpleNamespace(output=[summary], usage=None)
+
+    def open_session(self, *, can_compact=False, **options):
+        session = TiermemSession("chat", self.client, namespace=self.namespace, **options)
+        if self.encryption == "inner":
+            session = encrypt_session(session)
+        if can_compact:
+            session = OpenAIResponsesCompactionSession(
+                "chat",
+                session,
+                client=SimpleNamespace(responses=self),
+                should_trigger_compaction=lambda context: self.is_compaction_due,
+            )
+        return encrypt_session(session) if self.encryption == "outer" else session
+
+    def run_turn(self, session, fact, **options):
+        @function_tool
+        def get_fare() -> str:
+            return "120"
+
+        agent = Agent(name="agent", model=self, tools=[get_fare])
+        result = asyncio.run(Runner.run(agent, f"fact-{fact}", session=session, **options))
+        return result.last_response_id
+
+    def read_history(self):
+        """Return the facts of each item that has any."""
+        items = asyncio.run(self.open_session().get_items())
+        return ["".join(facts) for facts in map(list_facts, items) if facts]
+
+
+@pytest.fixture(params=["none", "inner", "outer"])
+def chat(request, client, namespace):
+    return Chat(client, namespace, request.param)
+
+
+def compact_response(session, response_id):
+    asyncio.run(session.run_compaction({"force": True, "response_id": response_id}))
+
+
+def test_compaction_of_a_response_keeps_the_later_turns(chat):
+    chat.run_turn(chat.open_session(), "a")
+    response_id = chat.run_turn(session := chat.open_session(can_compact=True), "b")
+    chat.run_turn(chat.open_session(), "c")
+    compact_response(session, response_id)
+    assert chat.read_history() == ["ab", "c"]
+
+
+def test_compaction_of_a_response_does_not_undo_a_pop(chat):
+    response_id = chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    asyncio.run(chat.open_session().pop_item())
+    with pytest.raises(ConflictError, match="have been removed"):
+        compact_response(session, response_id)
+    assert chat.compaction_count == 0
+
+
+@pytest.mark.parametrize("case", ["earlier response", "other object", "limited run"])
+def test_compaction_of_a_response_that_may_lack_items_is_refused(chat, case):
+    first_id = chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    config = RunConfig(session_settings={"limit": 1} if case == "limited run" else None)
+    second_id = chat.run_turn(session, "b", run_config=config)
+    if case == "other object":
+        session = chat.open_session(can_compact=True)
+    with pytest.raises(CompactionRefusedError, match="Omit response_id"):
+        compact_response(session, first_id if case == "earlier response" else second_id)
+    assert (chat.read_history(), chat.compaction_count) == (["a", "b"], 0)
+
+
+@pytest.mark.parametrize("is_forced", [False, True])
+@pytest.mark.parametrize("limit", [0, 3, 4])
+def test_manual_compaction_deletes_no_item_beyond_the_default_limit(chat, limit, is_forced):
+    session = chat.open_session(can_compact=True, session_settings={"limit": limit})
+    for fact in "ab":
+        chat.run_turn(session, fact)
+    asyncio.run(session.run_compaction())
+    chat.is_compaction_due = True
+    with pytest.raises(CompactionRefusedError, match="limit") if limit < 4 else nullcontext():
+        asyncio.run(session.run_compaction({"force": is_forced}))
+    assert chat.read_history() == (["a", "b"] if limit < 4 else ["ab"])
+
+
+@pytest.mark.parametrize("change", ["none", "clear", "pop", "replacement"])
+def test_automatic_compaction_does_not_restore_items_that_are_removed_during_the_run(chat, change):
+    async def remove_items():
+        other = chat.open_session()
+        if change == "replacement":
+            await other.replace_items((await other.get_snapshot()).items[2:])
+        if change == "clear":
+            await other.clear_session()
+        while change == "pop" and await other.pop_item():
+            pass
+
+    session = chat.open_session(can_compact=True)
+    chat.run_turn(session, "a")
+    chat.on_tool_output, chat.is_compaction_due = remove_items, True
+    chat.run_turn(session, "b")
+    assert chat.read_history() == {"none": ["ab"], "replacement": ["b"]}.get(change, [])
