@@ -44,9 +44,10 @@ def test_concurrent_stores_keep_the_order_of_their_calls(client: Client, namespa
     assert summary["data"]["custom_title"] == actual[-1]
 
 
+@pytest.mark.parametrize("error_type", [OutcomeUnknownError, asyncio.CancelledError])
 @pytest.mark.parametrize("is_applied", [True, False])
 def test_retry_after_an_unknown_outcome_duplicates_no_entry(
-    store: TiermemSessionStore, monkeypatch: pytest.MonkeyPatch, is_applied: bool
+    store: TiermemSessionStore, monkeypatch: pytest.MonkeyPatch, is_applied: bool, error_type: Any
 ) -> None:
     commit, commits = _group.commit, []
 
@@ -54,17 +55,54 @@ def test_retry_after_an_unknown_outcome_duplicates_no_entry(
         commits.append(commit(*args, **kwargs))
         if is_applied:
             yield from commits.pop()
-        raise OutcomeUnknownError("injected fault")
+        raise error_type("injected fault")
 
-    entries = [create_entry("first"), create_entry("second")]
+    entries = [create_entry("first"), create_entry("second"), {"type": "last-prompt"}]
     with monkeypatch.context() as patch:
         patch.setattr(_group, "commit", fail_commit)
-        with pytest.raises(OutcomeUnknownError):
+        with pytest.raises(error_type):
             asyncio.run(store.append(KEY, entries))
     asyncio.run(store.append(KEY, entries))
     for delayed_commit in commits:
         with pytest.raises(ConflictError):
             run_blocking(delayed_commit)
+    assert asyncio.run(store.load(KEY)) == entries
+    asyncio.run(store.append(KEY, entries))
+    assert asyncio.run(store.load(KEY)) == [*entries, entries[-1]]
+
+
+def create_chain(names: str) -> list[Any]:
+    """Return entries whose parent is the preceding letter of the alphabet."""
+    return [create_entry(n) | {"parentUuid": None if n == "a" else chr(ord(n) - 1)} for n in names]
+
+
+def test_entry_after_a_dropped_batch_continues_the_chain(store: TiermemSessionStore) -> None:
+    others: Any = [{"type": "last-prompt"}, create_chain("z")[0] | {"isSidechain": True}]
+    for batch in create_chain("ab"), others, create_chain("ef"):
+        asyncio.run(store.append(KEY, batch))
+    linked = create_entry("e") | {"parentUuid": "b"}
+    assert asyncio.run(store.load(KEY)) == [
+        *create_chain("ab"),
+        *others,
+        linked,
+        *create_chain("f"),
+    ]
+
+
+@pytest.mark.parametrize("parent_key", ["parentUuid", "logicalParentUuid"])
+def test_import_of_a_dropped_batch_restores_the_order(
+    store: TiermemSessionStore, parent_key: str
+) -> None:
+    entries = create_chain("abcdef")
+    entries[4] |= {"parentUuid": None} | {parent_key: "d"}
+    for batch in entries[:2], entries[4:], entries:
+        asyncio.run(store.append(KEY, batch))
+    assert asyncio.run(store.load(KEY)) == entries
+
+
+def test_entries_with_a_cycle_of_parents_are_returned(store: TiermemSessionStore) -> None:
+    entries = [create_entry(name) | {"parentUuid": parent} for name, parent in ["ab", "ba", "cc"]]
+    asyncio.run(store.append(KEY, entries))
     assert asyncio.run(store.load(KEY)) == entries
 
 

@@ -11,6 +11,7 @@ Each change is one commit. It is conditional, so it has no effect if it arrives 
 from __future__ import annotations
 
 import asyncio
+import hashlib
 import json
 import weakref
 from collections.abc import Mapping
@@ -39,11 +40,12 @@ from ._adapter import (
     strip_format_version,
 )
 from ._arguments import check_string, create_type_error
+from ._claude_transcript import get_string_field, link_across_gaps, sort_after_parents
 from ._client import AsyncClient, Client
-from ._errors import ConflictError, InvalidArgumentError
+from ._errors import ConflictError, InvalidArgumentError, OutcomeUnknownError, TiermemError
 from ._group import GroupBase
 from ._operation import Operation, run_async
-from ._types import Object, ObjectRead, Put
+from ._types import Object, ObjectRead, Put, TraceRead
 
 __all__ = ["TiermemSessionStore"]
 
@@ -63,9 +65,15 @@ class TiermemSessionStore(SessionStore):
         self._client = client
         self._locks: weakref.WeakValueDictionary[tuple[object, str], asyncio.Lock]
         self._locks = weakref.WeakValueDictionary()
+        # By group and transcript, digest and offset of a last append with an unknown outcome.
+        self._unresolved_appends: dict[tuple[str, str], tuple[bytes, int]] = {}
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
-        """Append `entries` atomically, in the order of the calls."""
+        """Append `entries` atomically, in the order of the calls.
+
+        If the previous call for `key` had the same entries and an unknown outcome, this call is its
+        retry, and they are stored once.
+        """
         group, name = self._get_group(key), _format_transcript_name(key)
         if not isinstance(entries, list) or not all(isinstance(entry, dict) for entry in entries):
             raise create_type_error("entries", "a list of dicts", entries)
@@ -74,7 +82,10 @@ class TiermemSessionStore(SessionStore):
             await self._run_mutation(group, self._append_batch(group, name, key, data))
 
     async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
-        """Return a transcript. An entry with a repeated `uuid` replaces the earlier one."""
+        """Return a transcript. An entry with a repeated `uuid` replaces the earlier one.
+
+        An entry follows its parent. If that was never stored, the preceding entry is its parent.
+        """
         group, name = self._get_group(key), _format_transcript_name(key)
         selections = [ObjectRead(name, metadata_only=True)]
         snapshot = await run_async(_group.read(group, selections, {name: None}))
@@ -84,9 +95,10 @@ class TiermemSessionStore(SessionStore):
         for line in b"".join(snapshot.traces[name].records).splitlines():
             check_format_version(snapshot.objects[name], line[0], _FORMAT_VERSION)
             for entry in json.loads(line[1:]):
-                uuid = entry.get("uuid")
-                entries[uuid if uuid and isinstance(uuid, str) else len(entries)] = entry
-        return list(entries.values())
+                entries[get_string_field(entry, "uuid") or len(entries)] = entry
+        transcript = sort_after_parents(list(entries.values()))
+        link_across_gaps(transcript)
+        return transcript
 
     async def list_sessions(self, project_key: str) -> list[SessionStoreListEntry]:
         """List the sessions that have a main transcript. It reads no data from any tier."""
@@ -127,20 +139,35 @@ class TiermemSessionStore(SessionStore):
     ) -> Operation[None]:
         line = add_format_version(data, _FORMAT_VERSION) + b"\n"
         starts = range(0, len(line), _MAX_RECORD_BYTES)
-        appends = {name: [line[start : start + _MAX_RECORD_BYTES] for start in starts]}
-        backoff = Backoff(group)
+        records = [line[start : start + _MAX_RECORD_BYTES] for start in starts]
+        address, digest, backoff = (group.name, name), hashlib.sha256(line).digest(), Backoff(group)
+        retried_digest, retried_offset = self._unresolved_appends.get(address, (None, 0))
         while True:
             selections = [ObjectRead(name, metadata_only=True), ObjectRead(_SUMMARY)]
             objects = (yield from _group.read(group, selections)).objects
+            offset = objects[name].trace_length if name in objects else 0
+            # At an unchanged offset, both commits have one condition, so only one is applied.
+            if retried_digest == digest and offset > retried_offset:
+                selection = TraceRead(offset=retried_offset, limit=len(records))
+                trace = (yield from _group.read(group, traces={name: selection})).traces.get(name)
+                if trace and trace.records == records:
+                    break
             puts = {}
             if name == _MAIN_TRANSCRIPT:
                 now = yield from self._namespace.estimate_time()
                 puts[_SUMMARY] = _fold_summary(objects.get(_SUMMARY), key, json.loads(data), now)
             versions = {name: objects[name].version if name in objects else 0}
-            with suppress(ConflictError):
-                yield from _group.commit(group, puts, appends=appends, if_object_versions=versions)
-                return
-            yield from backoff.wait()
+            try:
+                yield from _group.commit(group, puts, {name: records}, if_object_versions=versions)
+                break
+            except ConflictError:
+                yield from backoff.wait()
+            except BaseException as error:
+                # A cancellation or an interruption leaves the outcome unknown too.
+                if isinstance(error, OutcomeUnknownError) or not isinstance(error, TiermemError):
+                    self._unresolved_appends[address] = digest, offset
+                raise
+        self._unresolved_appends.pop(address, None)
 
     async def _read_summaries(
         self, project_key: str, *, metadata_only: bool
