@@ -6,13 +6,25 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pytest
 from langgraph.store.base import PutOp
 from traffic import measure_traffic
 
-from tiermem import Client, Group, InvalidArgumentError, Put, RangeRead, _adapter, _group
+from tiermem import (
+    Client,
+    Group,
+    InvalidArgumentError,
+    LimitExceededError,
+    OutcomeUnknownError,
+    Put,
+    QuotaExceededError,
+    RangeRead,
+    _adapter,
+    _group,
+)
 from tiermem.langgraph import TiermemStore, _items, _layout
 
 LABELS = ("user",)
@@ -203,3 +215,48 @@ def test_filter_applies_to_values_that_are_too_large_for_attributes(store: Tierm
     }
     put_values(store, values)
     check_search(store, values, "query", max_rank=12)
+
+
+def test_old_item_with_too_many_embeddings_is_found(store: TiermemStore, group: Group) -> None:
+    values: Any = {key: {"texts": [key], "rank": rank} for rank, key in enumerate("acdefghijklm")}
+    values["b"] = {"texts": [f"page {index}" for index in range(1000)], "rank": 5}
+    group.commit(encode_format_2(values))
+    store.build_indexes()
+    assert len(group.search(limit=100).hits) == len(values) - 1
+    for query, max_rank in [("page 999", 100), ("a", 100), ("page 999", 4)]:
+        check_search(store, values, query, max_rank)
+    assert [item.key for item in store.search((), offset=1, limit=2)] == ["b", "c"]
+    put_values(store, {"b": None})
+    check_search(store, values | {"b": None}, "page 999")
+
+
+@pytest.mark.parametrize(
+    "invalid_op",
+    [
+        PutOp(("other",), "key", {"texts": [f"page {index}" for index in range(1000)]}),
+        PutOp(("other",), "k" * 1100, {}),
+        PutOp(("other",), "k" * 1100, None),
+        PutOp(("o" * 1100,), "key", {}),
+    ],
+    ids=["embeddings", "key", "deleted key", "namespace"],
+)
+def test_batch_over_a_limit_changes_nothing(store: TiermemStore, invalid_op: PutOp) -> None:
+    put_values(store, {"key": {}})
+    with pytest.raises(LimitExceededError):
+        store.batch([PutOp(LABELS, "key", None), invalid_op])
+    assert store.get(LABELS, "key")
+
+
+@pytest.mark.parametrize("commit_count", [0, 1])
+def test_partly_applied_batch_has_an_unknown_outcome(
+    store: TiermemStore, commit_count: int
+) -> None:
+    effects = [mock.DEFAULT] * commit_count + [QuotaExceededError("injected")]
+    with (
+        mock.patch.object(_group, "commit", wraps=_group.commit, side_effect=effects),
+        pytest.raises(
+            OutcomeUnknownError if commit_count else QuotaExceededError, match="injected"
+        ),
+    ):
+        store.batch([PutOp(LABELS, "key", {}), PutOp(("other",), "key", {})])
+    assert len(store.search(())) == commit_count

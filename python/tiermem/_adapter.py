@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 from . import _group, _native
 from ._arguments import check_string, create_type_error
 from ._client import ClientBase
-from ._errors import ConflictError, NotFoundError, TiermemError
+from ._errors import ConflictError, NotFoundError, OutcomeUnknownError, TiermemError
 from ._group import GroupBase
 from ._operation import Delay, Operation, run_call
 from ._types import NameRange, Object, Overrides, RangeRead
@@ -145,6 +145,27 @@ class Backoff:
         if max_seconds:
             yield Delay(_jitter.uniform(0, max_seconds))
         self._start_time = time.monotonic()
+
+
+class CommitSequence:
+    """The context of a call with several commits. After the first, no error claims no effect.
+
+    Attributes:
+        has_committed: The call sets it after each commit.
+    """
+
+    def __init__(self, description: str) -> None:
+        self.has_committed = False
+        self._description = description
+
+    def __enter__(self) -> CommitSequence:
+        return self
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        if self.has_committed and isinstance(error, TiermemError):
+            raise OutcomeUnknownError(
+                f"{self._description} is partly applied; repeat it once this cause is gone: {error}"
+            ) from error
 
 
 def add_format_version(data: bytes, version: int) -> bytes:

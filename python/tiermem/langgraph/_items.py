@@ -11,6 +11,7 @@ The formats 1 to 3 have no search fields. Their data is the value and the vector
 from __future__ import annotations
 
 import json
+import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, timezone
@@ -166,6 +167,11 @@ def _decode_data(data: bytes) -> Any:
     return ormsgpack.unpackb(memoryview(data)[1:])
 
 
+def decode_value(data: bytes) -> Any:
+    """Return the value in the `data` of an item of any format."""
+    return json.loads(_decode_data(data)[0])
+
+
 def has_old_format(stored: Object) -> bool:
     return stored.data[:1] < bytes([_FORMAT_VERSION])
 
@@ -174,6 +180,18 @@ def upgrade_item(stored: Object) -> Put:
     value_json, vectors = ormsgpack.unpackb(strip_format_version(stored, _FORMAT_VERSION))
     digest = compute_content_digest(stored.data, stored.metadata)
     return encode_item(value_json, vectors, stored.metadata, digest)
+
+
+def score_old_item(stored: Object, query: bytes) -> float | None:
+    """Return the best cosine similarity of an item of the formats 1 to 3, as the cluster would."""
+    vectors = _decode_data(stored.data)[1]
+    if other := next((vector for vector in vectors if len(vector) != len(query)), None):
+        raise InvalidArgumentError(
+            f"the query has {len(decode_vector(query))} dimensions, but the embeddings of "
+            f"{stored.name!r} have {len(decode_vector(other))}"
+        )
+    scores = [float(decode_vector(vector) @ decode_vector(query)) for vector in vectors]
+    return max(filter(math.isfinite, scores), default=None)
 
 
 def compute_content_digest(data: bytes, times: Mapping[str, str]) -> str:

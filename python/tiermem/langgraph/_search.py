@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+import heapq
+import math
 from collections.abc import Mapping
 from typing import Any
 
-from .. import _native, _search
+from .. import _group, _native, _search
 from .._adapter import MAX_COUNT, Backoff, Namespace, TimeBounds
 from .._arguments import convert_json
 from .._errors import LimitExceededError
 from .._group import create_object
 from .._operation import Operation, run_call
+from .._types import Object
 from . import _expiry as expiry
 from . import _item_upgrade as item_upgrade
 from . import _items as items
@@ -37,6 +40,7 @@ class ItemSearch:
         if fields and items.is_exact_json(fields, _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT):
             self._conditions["$or"] = [{items.VALUE_KEY: fields}, {items.VALUE_KEY: None}]
         self._upgraded_groups = {LEDGER_GROUP_NAME}
+        self._oversized_items: dict[str, list[Object]] = {}
         self._page_length, self._max_page_length = MAX_COUNT, _MAX_HIT_COUNT
 
     def find_items(
@@ -57,15 +61,42 @@ class ItemSearch:
         hit_count = result_count
         while True:
             hits = yield from self._fetch_hits(request, hit_count)
+            if (yield from self._reread_oversized_items()):
+                continue
             # The cluster selects every item whose value is not among its attributes.
-            matches = [
-                item
-                for item in hits
-                if self._matches_filter(item.value) and expiry.is_live(item.stored, now)
-            ]
+            matches = [item for item in hits if self._is_match(item, now)]
             if len(matches) >= result_count or len(hits) < hit_count:
-                return matches[:result_count]
+                others = self._rank_oversized_items(query, now)
+                return list(heapq.merge(matches, others, key=_get_rank))[:result_count]
             hit_count *= 4
+
+    def _is_match(self, item: StoredItem, now: TimeBounds | None) -> bool:
+        return self._matches_filter(item.value) and expiry.is_live(item.stored, now)
+
+    def _rank_oversized_items(
+        self, query: bytes | None, now: TimeBounds | None
+    ) -> list[StoredItem]:
+        """Return the matches among the items that the cluster cannot search."""
+        matches = [
+            item
+            for group_name, objects in self._oversized_items.items()
+            for stored in objects
+            if self._is_match(item := StoredItem.decode(group_name, stored), now)
+        ]
+        for item in matches:
+            item.score = items.score_old_item(item.stored, query) if query else None
+        return sorted(matches, key=_get_rank)
+
+    def _reread_oversized_items(self) -> Operation[bool]:
+        """Return whether one has been replaced or deleted, so that the hits may be outdated."""
+        has_changed = False
+        for group_name, objects in self._oversized_items.items():
+            names = [stored.name for stored in objects]
+            snapshot = yield from _group.read(self._namespace.get_group(group_name), names)
+            # Only a refresh of its TTL rewrites an item in an earlier format.
+            objects[:] = filter(items.has_old_format, snapshot.objects.values())
+            has_changed |= len(objects) < len(names)
+        return has_changed
 
     def _fetch_hits(
         self, request: _native.SearchArguments, hit_count: int
@@ -111,5 +142,12 @@ class ItemSearch:
             if self._upgraded_groups.issuperset(partial_groups):
                 return hits
             for name in sorted(set(partial_groups) - self._upgraded_groups):
-                yield from item_upgrade.upgrade_group(self._namespace.get_group(name))
+                group = self._namespace.get_group(name)
+                if oversized := (yield from item_upgrade.upgrade_group(group)):
+                    self._oversized_items[name] = oversized
                 self._upgraded_groups.add(name)
+
+
+def _get_rank(item: StoredItem) -> tuple[float, str, str]:
+    """Return the key by which the cluster orders its hits."""
+    return math.inf if item.score is None else -item.score, item.group_name, item.stored.name

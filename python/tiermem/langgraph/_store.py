@@ -31,6 +31,7 @@ from langgraph.store.base.embed import ensure_embeddings, get_text_at_path
 from .. import _group
 from .._adapter import (
     MAX_ATTEMPT_COUNT,
+    CommitSequence,
     Namespace,
     TimeBounds,
     preserve_age,
@@ -38,7 +39,7 @@ from .._adapter import (
     select_prefix,
     split_list,
 )
-from .._arguments import check_integer, create_type_error
+from .._arguments import check_integer, convert_put, create_type_error
 from .._client import AsyncClient, Client
 from .._errors import InvalidArgumentError, TiermemError
 from .._operation import (
@@ -61,6 +62,8 @@ from ._items import StoredItem
 from ._search import ItemSearch
 
 _CONCURRENT_GROUP_COUNT = 16
+_LONGEST_TIME = 2**33 / 3
+"""A Unix time with as many digits as any other, for the validation of sizes."""
 
 _logger = logging.getLogger("tiermem")
 
@@ -200,6 +203,14 @@ class TiermemStore(BaseStore):
             validate_op_namespace(op)
         put_ops = {(op.namespace, op.key): op for op in ops if isinstance(op, PutOp)}
         puts_by_group = yield from self._prepare_puts(list(put_ops.values()), embedder)
+        commits = [
+            (group_name, batch)
+            for group_name, puts in puts_by_group.items()
+            for batch in items.split_batches(puts, _Put.measure_bytes)
+        ]
+        # The first commit checks its own limits.
+        for group_name, batch in commits[1:]:
+            self._validate_puts(group_name, batch)
         results: list[Result] = []
         for op in ops:
             if isinstance(op, GetOp):
@@ -212,10 +223,22 @@ class TiermemStore(BaseStore):
                 results.append(None)
             else:
                 raise create_type_error("an item of ops", "a LangGraph store operation", op)
-        for group_name, puts in puts_by_group.items():
-            for batch in items.split_batches(puts, _Put.measure_bytes):
-                yield from self._commit_puts(group_name, batch)
+        with CommitSequence("the batch") as sequence:
+            for group_name, batch in commits:
+                if (yield from self._commit_puts(group_name, batch)):
+                    sequence.has_committed = True
         return results
+
+    def _validate_puts(self, group_name: str, puts: Sequence[_Put]) -> None:
+        """Raise the error with which the client would refuse the commit of `puts`."""
+        now = TimeBounds(_LONGEST_TIME, _LONGEST_TIME, _LONGEST_TIME, False, False)
+        changes = {put.name: put.encode(None, _LONGEST_TIME, now) for put in puts}
+        group = self._namespace.get_group(group_name)
+        group._client.validate_commit(
+            group._address,
+            [convert_put(name, put, []) for name, put in changes.items() if put],
+            [name for name, put in changes.items() if not put],
+        )
 
     def _commit_puts(self, group_name: str, puts: Sequence[_Put]) -> Operation[writes.Changes]:
         def encode_puts(old: Mapping[str, Object]) -> Operation[writes.Changes]:
