@@ -11,7 +11,6 @@ Model testers and the authors of the fixes reported these from reading the code,
 | QUORUM | An accepted loss of the control group does not wait for a `down` node that has become a member of a data shard only in entries that no answering voter has applied. That node may have an unknown split, as in QUORUM-74. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
 | CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
-| TIME | A rerun of the store migration deletes an outdated item whose source row has expired, without the bound of TIME-23. |
 | TIME | In one run with a tie of four clocks and a hung fifth node, a forwarded client made 165 store puts in 12 s, against 3,073 before the fix of TIME-16. |
 | PLACEMENT | Continuous reads may delay the placement of a group. After a split, a commit replaces stale copies on the holders of the parent. |
 | API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |

@@ -113,7 +113,7 @@ def test_rerun_follows_a_restore_of_the_source(backend, store, is_changed):
     backend.store.delete(("user",), "later")
     if is_changed:
         store.put(("user",), "key", {"n": 3})
-    assert main([*backend.arguments, "--jobs=1"]) == 0
+    assert main([*backend.arguments, "--jobs=1"]) == (1 if is_changed else 0)
     assert list_values(store) == {"key": 3 if is_changed else 1, "kept": 2}
 
 
@@ -453,7 +453,38 @@ def test_unchanged_item_with_a_future_time_replaces_no_update(backend, store, ca
         assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
         assert "warning: store namespace 'user': the item 'key'" in capsys.readouterr().err
     put_future_item(backend.store, 3)
-    assert (main(backend.arguments), list_values(store)) == (0, {"key": 3})
+    assert (main(backend.arguments), list_values(store)) == (1, {"key": 2})
+
+
+@pytest.mark.parametrize("is_source_later", [False, True])
+def test_item_that_has_changed_on_both_sides_fails(backend, store, capsys, is_source_later):
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    first, second = (store, backend.store) if is_source_later else (backend.store, store)
+    first.put(("user",), "key", {"n": 2})
+    second.put(("user",), "key", {"n": 3})
+    backend.store.put(("user",), "other", {"n": 4})
+    for _ in range(2):
+        expected = {"key": 2 if is_source_later else 3, "other": 4}
+        assert (main(backend.arguments), list_values(store)) == (1, expected)
+        assert "['key'] have changed both" in capsys.readouterr().err
+    first.put(("user",), "key", {"n": 3})
+    for _ in range(2):
+        assert (main(backend.arguments), list_values(store)) == (0, {"key": 3, "other": 4})
+
+
+@only_sqlite
+def test_first_run_does_not_order_two_items_of_one_second(backend, store):
+    backend.store.put(("user",), "key", {"n": 2})
+    source_time = backend.store.get(("user",), "key").updated_at.replace(tzinfo=timezone.utc)
+
+    def estimate_time(namespace):
+        yield from ()
+        return source_time.timestamp() + 0.25
+
+    with mock.patch("tiermem._adapter.Namespace.estimate_time", estimate_time):
+        store.put(("user",), "key", {"n": 1})
+    assert (main(backend.arguments), list_values(store)) == (1, {"key": 1})
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

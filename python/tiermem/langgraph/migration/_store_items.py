@@ -49,6 +49,10 @@ class _Version(NamedTuple):
             return self.expires > stored.expires
         return self.updated >= stored.updated
 
+    def is_unordered_with(self, stored: _Version) -> bool:
+        """Return whether the whole seconds of SQLite hide that this version may be later."""
+        return self.updated == math.floor(stored.updated) != stored.updated
+
 
 class _SkippedItems(NamedTuple):
     """The keys of the items that were not copied.
@@ -58,12 +62,14 @@ class _SkippedItems(NamedTuple):
         lost: Absent in tiermem after a restore of the cluster.
         expired: Absent in tiermem after the expiry time of their copy, so deleted or swept.
         older: Older than their unchanged copy, which may come from the same source.
+        conflicting: Changed to different values on both sides.
     """
 
     deleted: list[str]
     lost: list[str]
     expired: list[str]
     older: list[str]
+    conflicting: list[str]
 
 
 def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
@@ -73,7 +79,7 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
         return False
     group = ledger.client.group(ledger.namespace, items.format_group_name(prefix.split(".")))
     target = preserve_age(group, last_access_time=decode_time(row["time"]))
-    skipped, is_linked = _SkippedItems([], [], [], []), prefix in ledger.deferred
+    skipped, is_linked = _SkippedItems([], [], [], [], []), prefix in ledger.deferred
     pages = _read_pages(source, prefix)
     counts = [_import_page(target, ledger, page, skipped, is_linked) for page in pages]
     if skipped.older and not is_linked:
@@ -86,6 +92,8 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
         f"names them too, {RECOPY_INSTRUCTIONS}",
         f"the items {skipped.older} are older than their copies, which may come from another "
         "source; put the valid values again on either side",
+        f"the items {skipped.conflicting} have changed both in the source and in tiermem; put the "
+        "valid value on both sides",
     ]
     if any(skipped):
         raise ConflictError("; ".join(itertools.compress(messages, skipped)))
@@ -176,7 +184,28 @@ def _import_page(
                 ledger.mark_unrecorded()
             is_outdated = version.replaces(stored)
             is_older = not is_outdated and version.content != stored.content
-            if is_older and old_entry and stored.content in (old_entry.content, old_entry.pending):
+            copied = {old_entry.content, old_entry.pending} if old_entry else set()
+            if (
+                version.content != stored.content
+                and copied.isdisjoint([version.content, stored.content])
+                and (
+                    version.is_unordered_with(stored)
+                    or (
+                        old_entry
+                        and not ledger.may_have_lost_copy(
+                            entry_names[name], group.name, found[name].version
+                        )
+                    )
+                )
+            ):
+                # The clocks of the two sides may differ, so they do not tell which change is later.
+                if items.decode_value(cast(bytes, puts[name].data)) != items.decode_value(
+                    found[name].data
+                ):
+                    skipped.conflicting.append(key)
+                    continue
+                is_outdated = False
+            elif is_older and stored.content in copied and old_entry:
                 # Either the source was restored, or another source has the same key.
                 is_outdated = is_linked and ledger.is_same_source(old_entry)
                 if not is_outdated:

@@ -1,0 +1,13 @@
+# ADAPTER-139: a rerun of the migration dropped the later of two updates
+
+**Found by** a model tester. An item changed in tiermem, and later in the same second in SQLite. The rerun kept the older value, and exited with 0.
+
+**Cause.** It compared whole seconds with exact times, and trusted both clocks.
+
+**Fix.** An item that has changed to different values on both sides is a failure, as a thread is. Without a digest of its last copy, two times in one second are a failure too.
+
+**Tests.** `test_item_that_has_changed_on_both_sides_fails` and `test_first_run_does_not_order_two_items_of_one_second`. `test_rerun_follows_a_restore_of_the_source` and `test_unchanged_item_with_a_future_time_replaces_no_update` let the clock decide such a case, and now require the failure.
+
+**Cost.** The user must put the valid value on both sides.
+
+**The two other cases of the journal.** By the code, the deletion of an expired item already uses the lower bound of TIME-23 (`expiry.has_expired`). A lossy repair at cluster version 5 leaves no trace, so a rerun still only warns of it.
