@@ -8,7 +8,7 @@ Rule S4 turns the cases that the data of a thread reveals into errors. The rest 
 |---|---|
 | A run that only answered has left its ID nowhere. | It holds. `store_writes` of 86a5a7f stores neither an ID nor a tag, and `test_source_has_no_trace_of_a_run_that_only_answered` searches all rows of SQLite. |
 | A skewed thread equals one without skew. | Wrong in two cases of format 1, which has no pointer. The greatest ID may have descendants, or another leaf may have a later object version. Both silently hid a turn. A direct `put` in any order stores the same, so they are refusals. |
-| The same, for forks after an import or a rewrite | It holds: only IDs and parents remain (`test_imported_branches_of_format_1_are_ordered_by_id`). |
+| The same, for forks after an import or a rewrite | It holds: only IDs and parents remain. Such a thread is now [refused](#rewritten-branches). |
 
 ## Refusals
 
@@ -17,6 +17,12 @@ Rule S4 turns the cases that the data of a thread reveals into errors. The rest 
 - The latest read, `list` of one thread, `prune`, `copy_thread` and `delete_for_runs` name the candidates for the latest checkpoint.
 - **Tests:** `test_answers_without_a_run_id_are_reported` and `test_langgraph_legacy_order.py`, seen to fail without the fix.
 - **Cost:** Until its next write, the latest read of a thread of format 1 takes two more calls, one of them for all its records.
+
+## Rewritten branches
+
+If the record with the greatest ID of a thread without a pointer shares its object version with another, a rewrite has erased the order. Every leaf is then a candidate, and the saver asks for
+`set_latest_checkpoint`. In the sample of `tester-saver.md`, such a rule refuses 38 correct threads to catch 4 wrong ones. `test_turn_of_a_slow_clock_is_not_hidden` now has the imported fork, and
+replaces `test_imported_branches_of_format_1_are_ordered_by_id`, which asserted the wrong result.
 
 ## What failed
 

@@ -19,7 +19,7 @@ These are the internal rules and thresholds behind [the manual's page](../../doc
 - A node may change a state value in place and revert it. No checkpoint has that change after the next write to the channel, unless that is a delta or transcript channel.
 - `prune` and `delete_for_runs` delete pending writes whose checkpoint is not stored yet, unless they are from a direct `put_writes`. A live worker stores them again with the checkpoint.
 - Over a quota, a `delete_for_runs` of 10,000 objects or more is refused for a thread of format 1.
-- An interrupted copy of 10,000 objects or more leaves an older state of the source in the target, or none.
+- An interrupted copy of 10,000 objects or more leaves a mark in the fence of the target. Reads, runs and copies from it then fail; `prune`, `delete_for_runs`, `delete_thread` and a listing of all threads work. A worker of an earlier release ignores the mark.
 - A thread from another saver keeps its string channel versions.
 - The error about several latest checkpoints comes from a run, a read of the latest checkpoint, `list` of that thread, `prune`, `copy_thread` and `delete_for_runs`.
 - Groups of format 1 have no tags, so the first `delete_for_runs` or `sweep_ttl` reads and tags them. That write would extend the TTL of a group, so a group with a TTL stays untagged until its next write.

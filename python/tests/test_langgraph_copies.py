@@ -16,7 +16,7 @@ from test_langgraph_recovery import read_objects, restore_objects
 from test_langgraph_runs import create_saver, read_stored_bytes
 from test_langgraph_saver import RandomizedCipher, create_config
 
-from tiermem import ConflictError, NotFoundError, Put, UnavailableError, _group
+from tiermem import ConflictError, NotFoundError, OutcomeUnknownError, Put, UnavailableError, _group
 from tiermem.langgraph import _maintenance
 from tiermem.langgraph._layout import FENCE
 
@@ -220,9 +220,20 @@ def test_interrupted_update_of_a_copy_has_only_correct_states(
             try:
                 saver.copy_thread(source_id, target_id, overwrite=overwrite)
                 break
-            except UnavailableError:
+            except OutcomeUnknownError:
                 pass
-        assert read_history(graph, target_id).items() <= expected.items()
+        for function, *arguments in [
+            (read_history, graph, target_id),
+            (read_questions, graph, target_id),
+            (run_turn, graph, "c", create_config(target_id)),
+            (
+                lambda thread_id: list(saver.list({"configurable": {"thread_id": thread_id}})),
+                target_id,
+            ),
+            (saver.copy_thread, target_id, "second copy"),
+        ]:
+            with pytest.raises(ConflictError, match="was interrupted"):
+                function(*arguments)
         saver.copy_thread(source_id, target_id)
         assert read_history(graph, target_id) == expected
     assert commit_count > 4
@@ -279,3 +290,35 @@ def test_copy_of_a_restored_source_hides_no_turn(create_saver, client, namespace
     with pytest.raises(ConflictError, match=reason):
         saver.copy_thread("thread", "copy")
     assert read_questions(graph, "copy") == "ab"
+
+
+@pytest.mark.parametrize("target", ["absent", "continued copy", "earlier copy"])
+def test_run_does_not_hide_a_copy_after_its_read(create_saver, target):
+    def copy_source(state):
+        copier.checkpointer.copy_thread("source", "thread")
+        if target == "continued copy":
+            run_turn(copier, "d")
+
+    run_turn(copier := create_chat(create_saver()), "a", thread_id="source")
+    if target == "earlier copy":
+        copier.checkpointer.copy_thread("source", "thread")
+    run_turn(copier, "b", thread_id="source")
+    with pytest.raises(ConflictError, match="was copied"):
+        run_turn(create_chat(create_saver(), "plain", copy_source), "c", durability="exit")
+    assert read_questions(copier) == ("abd" if target == "continued copy" else "ab")
+
+
+def test_first_update_does_not_hide_a_copy_after_its_read(create_saver):
+    run_turn(copier := create_chat(create_saver()), "a", thread_id="source")
+    graph = create_chat(saver := create_saver())
+    get_tuple = saver.get_tuple
+
+    def read_before_copy(config):
+        saved = get_tuple(config)
+        copier.checkpointer.copy_thread("source", "thread")
+        return saved
+
+    saver.get_tuple = read_before_copy
+    with pytest.raises(ConflictError, match="was copied"):
+        graph.update_state(create_config(), {"messages": [HumanMessage("b")]}, as_node="node0")
+    assert read_questions(copier) == "a"

@@ -85,7 +85,8 @@ def write_skewed_thread(client, namespace, *, is_fork, is_imported):
 
 
 @pytest.mark.parametrize("chosen_index", [0, 1])
-@pytest.mark.parametrize(("is_fork", "is_imported"), [(False, False), (False, True), (True, False)])
+@pytest.mark.parametrize("is_fork", [False, True])
+@pytest.mark.parametrize("is_imported", [False, True])
 def test_turn_of_a_slow_clock_is_not_hidden(client, namespace, is_fork, is_imported, chosen_index):
     ends = write_skewed_thread(client, namespace, is_fork=is_fork, is_imported=is_imported)
     graph = create_chat(saver := TiermemSaver(client, namespace=namespace))
@@ -98,9 +99,3 @@ def test_turn_of_a_slow_clock_is_not_hidden(client, namespace, is_fork, is_impor
     run_turn(graph, "d")
     saver.prune(["thread"])
     assert read_questions(graph) == expected + "d"
-
-
-def test_imported_branches_of_format_1_are_ordered_by_id(client, namespace):
-    """A limit in docs/reference/guarantees.md: the thread equals one whose turn b came last."""
-    write_skewed_thread(client, namespace, is_fork=True, is_imported=True)
-    assert read_questions(create_chat(TiermemSaver(client, namespace=namespace))) == "ab"

@@ -11,6 +11,7 @@ from test_langgraph_saver import create_config, put_values
 from tiermem import (
     TAG_PREFIX,
     NameRange,
+    OutcomeUnknownError,
     Put,
     QuotaExceededError,
     RangeRead,
@@ -131,11 +132,12 @@ def test_deletion_of_a_run_leaves_none_of_its_data_in_a_copy(
                 run_turn(create_chat(saver, kind), text, thread_id=name)
         effects = [mock.DEFAULT] * commit_count + [UnavailableError("injected")]
         arguments = (name, copy_name) if interrupted_call == "copy_thread" else (["secret"],)
+        error_type = OutcomeUnknownError if interrupted_call == "copy_thread" else UnavailableError
         with mock.patch.object(_group, "commit", wraps=commit, side_effect=effects):
             try:
                 getattr(saver, interrupted_call)(*arguments)
                 break
-            except UnavailableError:
+            except error_type:
                 pass
         if interrupted_call == "delete_for_runs":
             saver.copy_thread(name, copy_name)

@@ -2,7 +2,8 @@
 
 The target must be empty, or its fence must prove that it has only data of the same source. Such an
 earlier copy keeps the old checkpoints that the source has pruned. `overwrite` accepts any target,
-and keeps nothing of it. The invariants of `_layout` hold after each commit of a large copy.
+and keeps nothing of it. The invariants of `_layout` hold after each commit of a large copy,
+and its fence refuses reads and runs until the last one.
 """
 
 from __future__ import annotations
@@ -11,7 +12,7 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import cast
 
-from .._adapter import Backoff
+from .._adapter import Backoff, CommitSequence
 from .._errors import ConflictError, NotFoundError
 from .._group import GroupBase
 from .._operation import Operation
@@ -30,11 +31,19 @@ def copy_thread(
     source_group: GroupBase, target_group: GroupBase, overwrite: bool
 ) -> Operation[None]:
     """Write one version of `source_group` to `target_group`."""
+    with CommitSequence(f"the copy to thread {target_group.name!r}") as sequence:
+        yield from _run_attempts(source_group, target_group, overwrite, sequence)
+
+
+def _run_attempts(
+    source_group: GroupBase, target_group: GroupBase, overwrite: bool, sequence: CommitSequence
+) -> Operation[None]:
     backoff = Backoff(target_group)
     while True:
         # In this order of reads, no older version of the source replaces a concurrent copy.
         target = yield from maintenance.read_thread(target_group, is_source=False)
         source = yield from maintenance.read_thread(source_group, is_source=True)
+        source.fence.check_complete(source_group.name)
         if not source.records and not source.batches:
             if overwrite:
                 raise NotFoundError(f"{source_group!r} is empty, so {target_group!r} is unchanged")
@@ -53,9 +62,21 @@ def copy_thread(
                 f"{reason}; copy to a new thread, or pass overwrite=True to replace the target"
             )
         fence = target.fence.create_successor(copy_source=identity)
-        changes = [*fence.encode().items(), *_plan_copy(source, target, pruned)]
+        fence = fence._replace(copy_id=layout.create_random_id(), is_incomplete=False)
+        changes = _plan_copy(source, target, pruned)
+        first_length, deletes_all = maintenance.get_batch_length() - 1, overwrite
         with suppress(ConflictError):
-            yield from maintenance.commit_changes(target_group, changes, version, overwrite)
+            if len(changes) > first_length:
+                first = [
+                    *fence._replace(is_incomplete=True).encode().items(),
+                    *changes[:first_length],
+                ]
+                version = yield from maintenance.commit_changes(
+                    target_group, first, version, overwrite
+                )
+                changes, deletes_all, sequence.has_committed = changes[first_length:], False, True
+            changes += fence.encode().items()
+            yield from maintenance.commit_changes(target_group, changes, version, deletes_all)
             return
         yield from backoff.wait()
 

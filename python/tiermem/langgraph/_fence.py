@@ -12,10 +12,12 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from .._errors import ConflictError
 from .._types import Object, Put
 from . import _layout as layout
 
 _INCARNATION_KEY, _IMPORT_KEY, _COPY_KEY = "incarnation", "import", "copy"
+_COPY_ID_KEY, _INCOMPLETE_KEY = "copy-id", "incomplete"
 
 
 class Fence(NamedTuple):
@@ -27,6 +29,9 @@ class Fence(NamedTuple):
         is_import: Only the migration has written to the thread.
         copy_source: The `compute_identity` of the thread whose copy this is. A commit of a writer
             clears it. Earlier releases stored "unchanged" or "continued", which name no source.
+        copy_id: A random ID of the latest copy to this thread. A run that has read another one, or
+            none, would hide the copied checkpoints.
+        is_incomplete: The last commit of a large copy is missing.
     """
 
     incarnation: str | None
@@ -34,6 +39,8 @@ class Fence(NamedTuple):
     group_version: int
     is_import: bool = False
     copy_source: str = ""
+    copy_id: str = ""
+    is_incomplete: bool = False
 
     @classmethod
     def decode(cls, group_version: int, objects: Iterable[Object]) -> Fence:
@@ -41,13 +48,22 @@ class Fence(NamedTuple):
             if stored.name == layout.FENCE:
                 fields = layout.decode_marker(stored)
                 origin = _IMPORT_KEY in fields, fields.get(_COPY_KEY, "")
-                return cls(fields[_INCARNATION_KEY], stored.version, group_version, *origin)
+                copy = fields.get(_COPY_ID_KEY, ""), _INCOMPLETE_KEY in fields
+                return cls(fields[_INCARNATION_KEY], stored.version, group_version, *origin, *copy)
         return cls("" if group_version else None, 0, group_version)
 
     def create_successor(self, *, is_import: bool = False, copy_source: str = "") -> Fence:
         """Return the content for a rewrite, with a new incarnation if the thread is absent."""
         incarnation = layout.create_random_id() if self.incarnation is None else self.incarnation
         return self._replace(incarnation=incarnation, is_import=is_import, copy_source=copy_source)
+
+    def check_complete(self, thread_id: str) -> None:
+        """Raise `ConflictError` if the thread has only a part of a copy."""
+        if self.is_incomplete:
+            raise ConflictError(
+                f"a copy to thread {thread_id!r} is running or was interrupted; wait for it, "
+                "repeat copy_thread, or delete the thread"
+            )
 
     def compute_identity(self, thread_id: str) -> str:
         """Return a digest that is unique to this incarnation of the thread `thread_id`."""
@@ -59,4 +75,8 @@ class Fence(NamedTuple):
             fields[_IMPORT_KEY] = "true"
         if self.copy_source:
             fields[_COPY_KEY] = self.copy_source
+        if self.copy_id:
+            fields[_COPY_ID_KEY] = self.copy_id
+        if self.is_incomplete:
+            fields[_INCOMPLETE_KEY] = "true"
         return {layout.FENCE: layout.encode_marker(fields, layout.FORMAT_VERSION)}

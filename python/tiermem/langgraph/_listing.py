@@ -95,6 +95,8 @@ class Listing:
         )
         page, hidden_page, greatest_page = snapshot.ranges
         state = ThreadState.decode(self._checkpoint_ns, snapshot)
+        if self._needs_latest:
+            state.fence.check_complete(reader.group.name)
         before = snapshot.objects.get(before_name)
         self._before_rank = Rank.decode(before) if before else None
         records = list(map(Record.decode, page.objects))

@@ -336,6 +336,11 @@ def _collect_used_indexes(channels: Sequence[Channel]) -> dict[str, list[int]]:
     return used
 
 
+def get_batch_length() -> int:
+    """Return the number of changes in one commit. It may also have a range deletion."""
+    return MAX_COUNT - 1
+
+
 def commit_changes(
     group: GroupBase, changes: Sequence[Change], version: int, deletes_all: bool = False
 ) -> Operation[int]:
@@ -343,7 +348,7 @@ def commit_changes(
 
     With `deletes_all`, the first commit deletes all earlier objects, but keeps a TTL or a target.
     """
-    batch_length = MAX_COUNT - 1
+    batch_length = get_batch_length()
     for start in range(0, len(changes), batch_length):
         batch = changes[start : start + batch_length]
         result = yield from _group.commit(

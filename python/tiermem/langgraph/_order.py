@@ -13,7 +13,6 @@ the stored data admits another one.
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -186,17 +185,15 @@ def _find_alternatives(records: Sequence[Record], pointer: Object | None) -> lis
         is_unordered = not _has_epoch(pointer) and pointer.version == greatest.object_version
         return [greatest] * (is_unordered and not _is_ancestor(records, greatest.name, latest.name))
     # A later record with a lower ID may come from a run with a slow clock, or from a direct put.
-    # A version that several records share comes from a rewrite, and gives no order.
+    # A version that several records share comes from a rewrite, after which any leaf may be later.
     parent_names = {record.get_parent_name() for record in records}
-    version_counts = Counter(record.object_version for record in records)
+    is_rewritten = any(record.object_version == latest.object_version for record in records[:-1])
     return [
         record
         for record in records[:-1]
         if record.name not in parent_names
-        if (
-            record.object_version > latest.object_version
-            and version_counts[record.object_version] == 1
-        )
+        if is_rewritten
+        or record.object_version > latest.object_version
         or (latest.name in parent_names and _is_ancestor(records, latest.name, record.name))
     ]
 

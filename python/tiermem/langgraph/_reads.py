@@ -23,6 +23,7 @@ from .._types import Object, ObjectRead, RangePage, RangeRead, Snapshot
 from . import _layout as layout
 from . import _order as order
 from ._cache import Head
+from ._fence import Fence
 from ._fingerprints import decode_items
 from ._layout import Channel, Record, Serialized, Write
 from ._lineage import History, Lineage, resolve_value
@@ -53,13 +54,14 @@ def read_sorted_records(
     ranges = [
         select_prefix(p, metadata_only=True) for p in (layout.POINTERS, layout.HIDDEN + prefix)
     ]
-    _, (markers, hidden, objects) = yield from read_ranges(
+    version, (markers, hidden, objects) = yield from read_ranges(
         group, [*ranges, select_prefix(prefix)], touch=touch
     )
     hidden_names = {stored.name.removeprefix(layout.HIDDEN) for stored in hidden}
     records = order.sort_records(list(map(Record.decode, objects)), markers)
     visible = [record for record in records if record.name not in hidden_names]
     if needs_latest:
+        Fence.decode(version, markers).check_complete(group.name)
         order.check_latest(group.name, visible, markers)
     return visible
 
@@ -124,6 +126,9 @@ class Reader:
             objects += [ObjectRead(name, metadata_only=True) for name in (marker, *conditions)]
             snapshot = yield from _group.read(
                 self.group, objects, ranges=[*select_ranges(target_id), greatest], touch=self.touch
+            )
+            Fence.decode(snapshot.version, snapshot.objects.values()).check_complete(
+                self.group.name
             )
             self.logs = {}
             if self.cached and _has_versions(snapshot, conditions):

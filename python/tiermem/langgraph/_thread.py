@@ -77,8 +77,7 @@ class ThreadAccess:
             state, result = yield from reader.read_checkpoint(
                 self.checkpoint_ns, self.checkpoint_id
             )
-            incarnation = self._context.writer.get_required_incarnation()
-            if incarnation not in (None, state.fence.incarnation) and (
+            if not self._context.writer.can_adopt(state.fence) and (
                 context := self._writers.renew_context(self._config, self._address)
             ):
                 self._context, self.lineage = context, context.lineage
@@ -164,10 +163,19 @@ class ThreadAccess:
                 f"thread {self.group.name!r} was deleted during this run, "
                 "so its state is not stored"
             )
+        state.fence.check_complete(self.group.name)
+        if writer.has_missed_copy(state.fence):
+            raise self._create_copy_conflict()
         writer.has_reread_fence = True
         writer.update_fence(state.fence)
         self._context.update_state(state)
         return snapshot.objects
+
+    def _create_copy_conflict(self) -> ConflictError:
+        return ConflictError(
+            f"another thread was copied to thread {self.group.name!r} during this run, "
+            "so its state is not stored"
+        )
 
     def _commit(
         self,
@@ -267,14 +275,19 @@ class ThreadAccess:
                 parent = loaded[0] if loaded else None
             lost_name = None if parent else parent_name
             stored: Mapping[str, Object] = {}
+            is_first_read = False
             if is_stale or lost_name or not context.pointer:
                 # A wrapper of the saver may have given the graph its parent from a cache.
                 is_graph = context.writer.origin is Origin.GRAPH
-                must_exist = bool(lost_name and is_graph and not context.writer.fence)
+                is_first_read = is_graph and not context.writer.fence
+                must_exist = bool(lost_name and is_first_read)
                 stored = yield from self._read_state(filter(None, [lost_name]), must_exist)
             fence, pointer = context.writer.fence, context.pointer
             assert fence
             assert pointer
+            # An update without a parent has read an empty thread, which leaves no context.
+            if is_first_read and not parent_id and fence.copy_source and pointer.rank.checkpoint_id:
+                raise self._create_copy_conflict()
             changes = yield from transcripts.plan_changes(
                 parent.record if parent else None,
                 is_parent_pruned=bool(lost_name) and context.writer.origin is Origin.GRAPH,

@@ -70,10 +70,20 @@ class Writer:
     def get_required_incarnation(self) -> str | None:
         return self.fence.incarnation if self.fence and self.origin is Origin.GRAPH else None
 
+    def has_missed_copy(self, fence: Fence) -> bool:
+        """Return whether `fence` is that of a copy after the first read of a graph."""
+        if self.origin is not Origin.GRAPH or self.fence is None:
+            return False
+        return fence.copy_id not in ("", self.fence.copy_id)
+
+    def can_adopt(self, fence: Fence) -> bool:
+        """Return false after a deletion or a copy, which outdate what a graph has read."""
+        is_same_incarnation = self.get_required_incarnation() in (None, fence.incarnation)
+        return is_same_incarnation and not self.has_missed_copy(fence)
+
     def update_fence(self, fence: Fence) -> None:
-        """Adopt `fence`, unless it is of another incarnation than a graph has read."""
         with self._lock:
-            if self.get_required_incarnation() in (None, fence.incarnation):
+            if self.can_adopt(fence):
                 self.fence = fence
 
     def claim_first_attempt(self) -> tuple[bool, threading.Event]:
