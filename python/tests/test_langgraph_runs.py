@@ -188,6 +188,13 @@ def test_subgraph_of_an_old_run_is_fenced_with_a_shared_run_control(create_saver
     assert stored == {"", "n", "nN"}
 
 
+def test_first_run_that_stores_only_on_exit_notices_a_deletion(create_saver, client, namespace):
+    graph = create_chat(create_saver(), "plain", lambda _: create_saver().delete_thread("thread"))
+    with pytest.raises(ConflictError, match="was deleted"):
+        run_turn(graph, "a", durability="exit")
+    assert client.group(namespace, "thread").stat().version == 0
+
+
 def test_existing_thread_is_not_reported_as_deleted(create_saver):
     saver = create_saver()
     chat = create_chat(saver)

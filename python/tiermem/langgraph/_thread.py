@@ -40,7 +40,7 @@ from ._log import Log
 from ._order import Pointer, ThreadState
 from ._reads import Reader
 from ._transcripts import TranscriptWriter, read_transcript
-from ._writers import Origin, WriterRegistry
+from ._writers import Origin, WriterRegistry, stores_only_on_exit
 
 _FIRST_COMMIT_WAIT_SECONDS = 5.0
 
@@ -83,6 +83,24 @@ class ThreadAccess:
                 self._context, self.lineage = context, context.lineage
                 return (yield from self.read_checkpoint())
             lineage, version = self.lineage, state.fence.group_version
+            if (
+                lineage
+                and not (version or self.checkpoint_id or self._context.writer.fence)
+                and stores_only_on_exit(self._config)
+            ):
+                # Without a fence, the run could not tell that its thread has been deleted.
+                fence = state.fence.create_successor()
+                puts = fence.encode() | (yield from tags.plan_thread_tags(self.group, version))
+                try:
+                    commit = yield from _group.commit(self.group, puts, if_version=0)
+                except ConflictError:
+                    yield from backoff.wait()
+                    continue
+                state = state._replace(
+                    fence=fence._replace(
+                        object_version=commit.version, group_version=commit.version
+                    )
+                )
             if not (result and lineage) or self._context.pointer or version == failed_version:
                 break
             with suppress(ConflictError, InvalidArgumentError):

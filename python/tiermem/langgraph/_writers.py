@@ -32,6 +32,8 @@ _RUNTIME_KEY, _TASK_KEY = "__pregel_runtime", "__pregel_task_id"
 _CALL_KEY = "__pregel_call"
 """In the config of a node, a `partial` whose first argument is a weak reference to its task."""
 
+_DURABILITY_KEY = "__pregel_durability"
+
 _MAX_ENTRY_COUNT = 1 << 15
 _MAX_LOCAL_ENTRY_COUNT = 8
 
@@ -269,6 +271,12 @@ class WriterRegistry:
                 # Other reads have displaced that of the update.
                 context = Context(Writer(Origin.GRAPH), read_time=self._start_time)
         return context if context and context.read_time <= checkpoint["ts"] else None
+
+
+def stores_only_on_exit(config: RunnableConfig) -> bool:
+    """Return whether `config` is that of a root graph whose run stores nothing before its end."""
+    fields = config["configurable"]
+    return fields.get(_DURABILITY_KEY) == "exit" and _TASK_KEY not in fields
 
 
 def _iterate_parent_anchors(fields: dict[str, Any]) -> Iterator[object]:
