@@ -4,14 +4,15 @@
 
 **Cause.** Nothing ordered the calls of one client, so a node applied a commit that its caller had given up.
 
-**Fix.** Each call of a commit has a call ID. The Rust client records a call that ends with an unknown outcome or is dropped. Before its next commit to that group, and before `delete_namespace`,
+**Fix.** Each call of a commit, a namespace deletion or a change of overrides has a call ID. The Rust client records a call that ends with an unknown outcome or is dropped. Before its next write to that group or namespace,
 it sends a commit with a false condition that names those calls. The shard stores a refusal for each, beside the results of the request IDs and with their expiry. A deliberate retry with the request ID is another call,
 so it still applies at most once. The Python binding now drops a cancelled call at once, and not when its task runs next. It needs cluster version 7.
 
-**Tests.** `late_commits` in the tests of `tiermem-client` and `tiermem-shard`, and `test_late_attempts_are_refused_by_every_node`.
+**Tests.** `late_commits` in the tests of `tiermem-client` and `tiermem-shard`, `test_late_attempts_are_refused_by_every_node` and `test_cancelled_write_is_refused_by_every_node`.
 
 **Cost.** Two bytes in each entry and one more lookup in a cached row. One more request after an abandoned call; while it fails, later commits to that group end with `UnavailableError`.
+A namespace may span shards, so an abandoned write to it costs that request once for each group that the client writes, for an hour or until a retry with its ID succeeds.
 
 **Rejected.** A refusal under the request ID itself needs no new format, but it would fail the documented retry whenever another task of the client has committed in between.
 
-**Not covered.** A late `delete_namespace` or change of overrides, commits over HTTP, and the calls of a Python client before its `close` or a fork.
+**Not covered.** Writes over HTTP, and the calls of a Python client before its `close` or a fork.

@@ -5,7 +5,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | New in version 7 | Content |
 |---|---|
 | Search pages | Index pages of format 4, and the shard command `DropSearchPages`. At version 6, this build stores no page. |
-| Late commits | The fields 5 to 7 of a tagged commit; the refusals of cancelled calls in `Requests`; the table `DeletionFilter`. A deletion that leaves no group takes a version. |
+| Late commits | The fields 5 to 7 of a tagged commit, and `call_id` in the guard of other writes; the refusals of cancelled calls in `Requests`; the table `DeletionFilter`. A deletion that leaves no group takes a version. |
 
 | New in version 6 | Content |
 |---|---|

@@ -439,7 +439,8 @@ impl Client {
         let client = self.get_client(py)?;
         let request_id = request_id.map(parse_request_id).transpose();
         let request_id = request_id.map_err(|error| convert_error(py, error))?;
-        let request = tiermem_client::api::DeleteNamespaceRequest { namespace, request_id };
+        let request =
+            tiermem_client::api::DeleteNamespaceRequest { namespace, request_id, call_id: 0 };
         Ok(Call::new(async move { client.delete_namespace(request).await.map(drop) }))
     }
 }

@@ -202,7 +202,7 @@ def test_late_attempts_are_refused_by_every_node(generated, cluster, client, nam
             late = api.CommitRequest(
                 **address, request_id=request_id, if_version=0, puts=[api.Put(name="a")], call_id=1
             )
-            calls = [api.CommitCall(request_id=request_id, call_id=1)]
+            calls = [api.WriteCall(request_id=request_id, call_id=1)]
             cancellation = api.CommitRequest(**address, if_version=2**64 - 1, cancelled_calls=calls)
             for request in cancellation, late:
                 assert capture_error(api, memory.Commit, request) == conflict
@@ -217,3 +217,26 @@ def test_late_attempts_are_refused_by_every_node(generated, cluster, client, nam
                 {"a": b""}, if_version=0, request_id=text_id
             ).version
             assert memory.Commit(late).version == late.observed_version
+
+
+@pytest.mark.parametrize("write", ["deletion", "namespace TTL", "group TTL"])
+def test_cancelled_write_is_refused_by_every_node(generated, cluster, group, write):
+    api, address = generated.memory_pb2, {"namespace": group.namespace, "group": group.name}
+    group.commit({"a": b""})
+    for endpoint in cluster.endpoints.split(","):
+        with grpc.insecure_channel(endpoint) as channel:
+            memory = generated.memory_pb2_grpc.MemoryStub(channel)
+            time_us = memory.GetRouting(api.GetRoutingRequest()).cluster_time_us
+            request_id = api.RequestId(issue_time_us=time_us, nonce_low=secrets.randbits(64))
+            fields = {"request_id": request_id, "call_id": 1}
+            calls = [api.WriteCall(**fields, covers_namespace=write != "group TTL")]
+            cancellation = api.CommitRequest(**address, if_version=0, cancelled_calls=calls)
+            send, late = memory.SetOverrides, api.SetOverridesRequest(**address, **fields, ttl_us=1)
+            if write == "namespace TTL":
+                late.ClearField("group")
+            if write == "deletion":
+                send = memory.DeleteNamespace
+                late = api.DeleteNamespaceRequest(namespace=group.namespace, **fields)
+            for call, request in (memory.Commit, cancellation), (send, late):
+                assert capture_error(api, call, request)[1] == api.ERROR_KIND_CONFLICT
+    assert (group.get("a"), group.explain().expiry_delay) == (b"", None)

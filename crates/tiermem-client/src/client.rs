@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::GroupKey;
-use tokio::time::Instant;
 use tonic::codegen::http::HeaderValue;
 
 use crate::api::{
@@ -15,7 +14,7 @@ use crate::api::{
 use crate::call::Attempt;
 use crate::channel::ChannelFactory;
 use crate::cluster_time::TimeCache;
-use crate::late_commits::CommitHistory;
+use crate::late_commits::{TrackedWrite, WriteHistory};
 use crate::locks::Mutex;
 use crate::request_id::generate_request_id;
 use crate::retry::{RetryState, Semantics};
@@ -60,7 +59,7 @@ pub struct Client {
     /// Set by [`Client::with_forwarded_map_version`].
     pub(crate) forwarded_map_version: Option<u64>,
     pub(crate) time_cache: Arc<Mutex<TimeCache>>,
-    pub(crate) commit_history: Arc<Mutex<CommitHistory>>,
+    pub(crate) write_history: Arc<Mutex<WriteHistory>>,
 }
 
 impl fmt::Debug for Client {
@@ -93,7 +92,7 @@ impl Client {
             forwarded_token_id: None,
             forwarded_map_version: None,
             time_cache: Arc::default(),
-            commit_history: Arc::default(),
+            write_history: Arc::default(),
         })
     }
 
@@ -191,19 +190,20 @@ impl Client {
         &self,
         request: impl Into<DeleteNamespaceRequest>,
     ) -> Result<DeleteNamespaceResponse> {
-        let DeleteNamespaceRequest { namespace, request_id } = request.into();
+        let DeleteNamespaceRequest { namespace, request_id, call_id } = request.into();
         limits::validate_name("namespace", &namespace)?;
         let key = GroupKey::encode_prefix(self.get_tenant(), &namespace, "");
-        let (namespace, state) = (&namespace, self.begin_write(request_id));
-        let deadline = Instant::now() + self.options.timeout;
-        let cancellation = self.cancel_abandoned_calls_by_prefix(&key, deadline);
-        cancellation.await.map_err(|error| state.qualify_error(error))?;
-        self.call_until(Target::Key(&key), state, deadline, |attempt: Attempt| async move {
-            let request_id = attempt.request_id;
-            let request = DeleteNamespaceRequest { namespace: namespace.clone(), request_id };
-            let request = attempt.wrap_message(request);
-            attempt.extract_message(attempt.create_memory_stub().delete_namespace(request).await)
-        })
-        .await
+        let write = TrackedWrite::new(self, (&namespace, None), request_id, call_id);
+        let (namespace, call_id) = (&namespace, write.call_id);
+        write
+            .run_call(&key, self.begin_write(request_id), |attempt: Attempt| async move {
+                let request_id = attempt.request_id;
+                let request =
+                    DeleteNamespaceRequest { namespace: namespace.clone(), request_id, call_id };
+                let request = attempt.wrap_message(request);
+                attempt
+                    .extract_message(attempt.create_memory_stub().delete_namespace(request).await)
+            })
+            .await
     }
 }

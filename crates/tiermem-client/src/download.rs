@@ -144,7 +144,7 @@ impl Client {
             } else {
                 self.call(target, state, |attempt| read_whole(attempt, request)).await?
             };
-            self.commit_history.lock().observe_version(&key, response.version);
+            self.write_history.lock().observe_version(&key, response.version);
             return Ok(response);
         }
         self.call_unary(target, state, |attempt| async move {

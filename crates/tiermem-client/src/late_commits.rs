@@ -1,24 +1,24 @@
-//! Keeps a delayed attempt of a commit from taking effect after later writes. No clock is involved.
+//! Keeps a delayed attempt of a write from taking effect after later writes. No clock is involved.
 //!
 //! - A call that ends without a definite result, or is dropped, is *abandoned*. Before its next write to
-//!   that group, the client has the shard cancel it.
+//!   that group or namespace, the client has the shard cancel it.
 //! - A client that has crashed cancels nothing. A condition on absence therefore carries a version that
 //!   the client has observed, and the shard refuses the attempt after a later deletion. Only a live client
 //!   sends another attempt.
 //!
 //! A cluster before version 7 does neither.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tiermem_proto::GroupKey;
 use tiermem_proto::codec::version::Feature;
 use tokio::time::Instant;
 
 use crate::api::condition::Expected;
-use crate::api::{CommitCall, CommitRequest, CommitResponse};
+use crate::api::{CommitRequest, CommitResponse, WriteCall};
 use crate::call::{Attempt, Progress};
 use crate::locks::Mutex;
 use crate::request_id::generate_nonce;
@@ -28,74 +28,122 @@ use crate::{Client, Error, ErrorKind, RequestId, Result, limits};
 
 /// The `call_id` of the call that issues a request ID. Later calls with that ID have random values.
 const FIRST_CALL_ID: u64 = 1;
-/// A commit to a group without an entry may need a second attempt.
-const MAX_OBSERVED_GROUP_COUNT: usize = 4096;
-/// The number of groups in which the deletion of a namespace cancels calls at the same time.
+/// The size of each cache of groups. A write to a group without an entry may need one more request.
+const MAX_GROUP_COUNT: usize = 4096;
+/// The number of groups in which a write to a namespace cancels calls at the same time.
 const CONCURRENT_GROUP_COUNT: usize = 64;
 /// An abandoned call is kept for twice the deduplication window, and at least for this long.
 const MIN_RETENTION: Duration = Duration::from_secs(3600);
+/// The group under which the writes to a whole namespace are recorded and cancelled. No name is lower, so
+/// it is in the first shard of its namespace, where those writes begin.
+const FIRST_GROUP_NAME: &str = "\0";
+
+struct AbandonedCall {
+    call: WriteCall,
+    expiry_time: Instant,
+    /// For a write to a namespace, which may span shards: the groups whose shards have cancelled it.
+    fenced_groups: HashSet<GroupKey>,
+}
 
 /// What the handles of one client know about its earlier calls.
 #[derive(Default)]
-pub(crate) struct CommitHistory {
-    /// Each call has the time at which it was abandoned. No list is empty.
-    abandoned_calls: BTreeMap<GroupKey, Vec<(CommitCall, Instant)>>,
+pub(crate) struct WriteHistory {
+    /// No list is empty.
+    abandoned_calls: BTreeMap<GroupKey, Vec<AbandonedCall>>,
     /// The number of groups in `abandoned_calls` at which expired calls are removed next.
     cleanup_group_count: usize,
     observed_versions: HashMap<GroupKey, u64>,
 }
 
-impl CommitHistory {
+fn encode_first_group(group: &GroupKey) -> GroupKey {
+    let [tenant, namespace, _] = group.decode_names();
+    GroupKey::new(&tenant, &namespace, FIRST_GROUP_NAME)
+}
+
+impl WriteHistory {
     /// Records that the shard of `group` has reached `version`.
     pub fn observe_version(&mut self, group: &GroupKey, version: u64) {
         if let Some(observed) = self.observed_versions.get_mut(group) {
             *observed = version.max(*observed);
         } else if version > 0 {
-            if self.observed_versions.len() >= MAX_OBSERVED_GROUP_COUNT {
+            if self.observed_versions.len() >= MAX_GROUP_COUNT {
                 self.observed_versions.clear();
             }
             self.observed_versions.insert(group.clone(), version);
         }
     }
 
-    fn add_call(&mut self, group: &GroupKey, call: CommitCall, retention: Duration) {
+    fn add_call(&mut self, group: &GroupKey, call: WriteCall, retention: Duration) {
+        let now = Instant::now();
         if self.abandoned_calls.len() >= self.cleanup_group_count {
             self.abandoned_calls.retain(|_, calls| {
-                calls.retain(|(_, time)| time.elapsed() < retention);
+                calls.retain(|call| call.expiry_time > now);
                 !calls.is_empty()
             });
             self.cleanup_group_count = 2 * self.abandoned_calls.len() + 16;
         }
-        self.abandoned_calls.entry(group.clone()).or_default().push((call, Instant::now()));
+        let call =
+            AbandonedCall { call, expiry_time: now + retention, fenced_groups: HashSet::new() };
+        self.abandoned_calls.entry(group.clone()).or_default().push(call);
     }
 
-    fn remove_calls(&mut self, group: &GroupKey, is_resolved: impl Fn(&CommitCall) -> bool) {
+    fn remove_calls(&mut self, group: &GroupKey, is_resolved: impl Fn(&WriteCall) -> bool) {
         let Some(calls) = self.abandoned_calls.get_mut(group) else { return };
-        calls.retain(|(call, _)| !is_resolved(call));
+        calls.retain(|abandoned| !is_resolved(&abandoned.call));
         if calls.is_empty() {
             self.abandoned_calls.remove(group);
         }
     }
 
-    /// Returns the abandoned calls for one cancellation, except those with `retried_id`.
-    fn list_calls(&self, group: &GroupKey, retried_id: Option<RequestId>) -> Vec<CommitCall> {
-        let calls = self.abandoned_calls.get(group).into_iter().flatten().map(|(call, _)| *call);
-        let calls = calls.filter(|call| call.request_id != retried_id);
-        calls.take(limits::MAX_CANCELLED_CALL_COUNT).collect()
+    /// Returns calls that may still change `group`, for one cancellation. Those with `retried_id` are
+    /// left out, because the shard deduplicates them.
+    fn list_calls(&self, group: &GroupKey, retried_id: Option<RequestId>) -> Vec<WriteCall> {
+        if self.abandoned_calls.is_empty() {
+            return Vec::new();
+        }
+        let list_abandoned =
+            |group: &GroupKey| self.abandoned_calls.get(group).into_iter().flatten();
+        let namespace_calls = list_abandoned(&encode_first_group(group)).filter(|abandoned| {
+            abandoned.call.covers_namespace && !abandoned.fenced_groups.contains(group)
+        });
+        let group_calls =
+            list_abandoned(group).filter(|abandoned| !abandoned.call.covers_namespace);
+        let now = Instant::now();
+        (group_calls.chain(namespace_calls))
+            .filter(|abandoned| {
+                abandoned.expiry_time > now && abandoned.call.request_id != retried_id
+            })
+            .map(|abandoned| abandoned.call)
+            .take(limits::MAX_CANCELLED_CALL_COUNT)
+            .collect()
+    }
+
+    fn record_cancellation(&mut self, group: &GroupKey, calls: &[WriteCall]) {
+        self.remove_calls(group, |call| !call.covers_namespace && calls.contains(call));
+        let others = self.abandoned_calls.get_mut(&encode_first_group(group)).into_iter().flatten();
+        for abandoned in others.filter(|abandoned| calls.contains(&abandoned.call)) {
+            if abandoned.fenced_groups.len() >= MAX_GROUP_COUNT {
+                abandoned.fenced_groups.clear();
+            }
+            abandoned.fenced_groups.insert(group.clone());
+        }
     }
 }
 
-/// One call of a commit. Dropping it after an attempt, without a definite result, abandons the call.
-pub(crate) struct TrackedCommit<'a> {
+/// The ID with which an attempt began, and its progress.
+type AttemptRecord = (Option<RequestId>, Arc<Mutex<Progress>>);
+
+/// One call of a write. Dropping it after an attempt, without a definite result, abandons the call.
+pub(crate) struct TrackedWrite<'a> {
     client: &'a Client,
-    group: &'a GroupKey,
-    /// The call sets `CommitRequest::call_id`, unless the caller has.
-    call_id: Option<u64>,
-    /// The call sets `CommitRequest::observed_version`.
-    sends_observed_version: bool,
-    /// The ID with which the latest attempt began, and its progress. An ID is replaced only if no
-    /// attempt with it can be applied.
-    latest_attempt: Mutex<Option<(Option<RequestId>, Arc<Mutex<Progress>>)>>,
+    group: GroupKey,
+    covers_namespace: bool,
+    /// The `call_id` of all attempts.
+    pub call_id: u64,
+    /// This call has chosen `call_id`. Otherwise its caller cancels it.
+    is_origin: bool,
+    /// An ID is replaced only if no attempt with it can be applied, so earlier attempts do not matter.
+    latest_attempt: Mutex<Option<AttemptRecord>>,
 }
 
 fn requires_absence(request: &CommitRequest) -> bool {
@@ -107,127 +155,149 @@ fn requires_absence(request: &CommitRequest) -> bool {
     }
 }
 
-impl<'a> TrackedCommit<'a> {
-    /// `is_repeatable` states that the call can send all its data again.
+impl<'a> TrackedWrite<'a> {
+    /// The last two arguments are the fields of the request. `group` is `None` for a whole namespace.
     pub fn new(
         client: &'a Client,
-        group: &'a GroupKey,
-        request: &CommitRequest,
-        is_repeatable: bool,
+        (namespace, group): (&str, Option<&str>),
+        request_id: Option<RequestId>,
+        call_id: u64,
     ) -> Self {
-        let is_origin = !client.options.forwarding;
-        let call_id = (is_origin && request.call_id == 0).then(|| match request.request_id {
+        let is_origin = !client.options.forwarding && call_id == 0;
+        let call_id = match request_id {
+            _ if !is_origin => call_id,
             None => FIRST_CALL_ID,
             Some(_) => (generate_nonce() as u64).max(FIRST_CALL_ID + 1),
-        });
-        let sends_observed_version = is_origin
-            && is_repeatable
-            && request.observed_version.is_none()
-            && requires_absence(request);
-        Self { client, group, call_id, sends_observed_version, latest_attempt: Mutex::default() }
+        };
+        let covers_namespace = group.is_none();
+        let group =
+            GroupKey::new(client.get_tenant(), namespace, group.unwrap_or(FIRST_GROUP_NAME));
+        Self {
+            client,
+            group,
+            covers_namespace,
+            call_id,
+            is_origin,
+            latest_attempt: Mutex::default(),
+        }
     }
 
-    /// Cancels the abandoned calls of the group, and then repeats `send` with copies of `request`.
-    pub async fn run_call<F>(
+    /// Cancels the abandoned calls that could follow this one, and then repeats `send` at the owner of `key`.
+    pub async fn run_call<T, F>(
         &self,
-        request: &CommitRequest,
+        key: &[u8],
         state: RetryState,
-        send: impl Fn(Attempt, CommitRequest) -> F,
-    ) -> Result<CommitResponse>
+        send: impl Fn(Attempt) -> F,
+    ) -> Result<T>
     where
-        F: Future<Output = Result<CommitResponse, Failure>>,
+        F: Future<Output = Result<T, Failure>>,
     {
-        let Self { client, group, .. } = *self;
+        let (client, retried_id) = (self.client, state.request_id);
         let deadline = Instant::now() + client.options.timeout;
-        if client.commit_history.lock().abandoned_calls.contains_key(group) {
-            let cancellation = client.cancel_abandoned_calls(group, request.request_id, deadline);
+        if !client.write_history.lock().abandoned_calls.is_empty() {
+            let cancellation = self.cancel_earlier_calls(key, retried_id, deadline);
             Box::pin(cancellation).await.map_err(|error| state.qualify_error(error))?;
         }
         let run_attempt = |attempt: Attempt| {
-            let request = self.begin_attempt(&attempt, request);
-            let response = send(attempt, request);
-            async { response.await.map_err(|failure| self.convert_failure(failure)) }
+            *self.latest_attempt.lock() = Some((attempt.request_id, attempt.progress.clone()));
+            send(attempt)
         };
-        let target = Target::Key(group.as_bytes());
-        let result = client.call_until(target, state, deadline, run_attempt).await;
+        let result = client.call_until(Target::Key(key), state, deadline, run_attempt).await;
         if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::OutcomeUnknown) {
             *self.latest_attempt.lock() = None;
         }
-        if let Ok(response) = &result
-            && !client.options.forwarding
-        {
-            let mut history = client.commit_history.lock();
-            history.remove_calls(group, |call| call.request_id == request.request_id);
-            history.observe_version(group, response.version);
+        if result.is_ok() && retried_id.is_some() {
+            client.write_history.lock().remove_calls(&self.group, |call| {
+                (call.request_id, call.covers_namespace) == (retried_id, self.covers_namespace)
+            });
         }
         result
     }
 
-    fn begin_attempt(&self, attempt: &Attempt, request: &CommitRequest) -> CommitRequest {
-        *self.latest_attempt.lock() = Some((attempt.request_id, attempt.progress.clone()));
-        let mut request = CommitRequest { request_id: attempt.request_id, ..request.clone() };
-        request.call_id = self.call_id.unwrap_or(request.call_id);
-        if self.sends_observed_version {
-            let history = self.client.commit_history.lock();
-            request.observed_version =
-                Some(history.observed_versions.get(self.group).copied().unwrap_or(0));
-        }
-        request
-    }
-
-    /// Only the call that has set an outdated `observed_version` may replace it.
-    fn convert_failure(&self, failure: Failure) -> Failure {
-        match failure {
-            Failure::Rejected(error) if error.detail.shard_version != 0 => {
-                if !self.sends_observed_version {
-                    return Failure::Aborted(error);
-                }
-                let version = error.detail.shard_version;
-                self.client.commit_history.lock().observe_version(self.group, version);
-                Failure::NotSent(error.message)
-            }
-            failure => failure,
-        }
+    async fn cancel_earlier_calls(
+        &self,
+        key: &[u8],
+        retried_id: Option<RequestId>,
+        deadline: Instant,
+    ) -> Result<()> {
+        let groups = match self.covers_namespace {
+            false => vec![self.group.clone()],
+            true => (self.client.write_history.lock().abandoned_calls.keys())
+                .filter(|group| group.as_bytes().starts_with(key))
+                .cloned()
+                .collect(),
+        };
+        let cancel_calls = |group| async move {
+            self.client.cancel_abandoned_calls(&group, retried_id, deadline).await
+        };
+        let cancellations = stream::iter(groups).map(cancel_calls);
+        cancellations.buffer_unordered(CONCURRENT_GROUP_COUNT).try_collect().await
     }
 }
 
-impl Drop for TrackedCommit<'_> {
+impl Drop for TrackedWrite<'_> {
     fn drop(&mut self) {
-        let Some((call_id, (first_id, progress))) =
-            self.call_id.zip(self.latest_attempt.lock().take())
-        else {
-            return;
-        };
+        let Some((first_id, progress)) = self.latest_attempt.lock().take() else { return };
         let Progress { source_request_id, new_request_id, .. } = *progress.lock();
         let request_id = source_request_id.or(new_request_id).or(first_id);
         let window = Duration::from_micros(self.client.router.get_deduplication_window_us());
-        let retention = MIN_RETENTION.max(2 * window);
-        if request_id.is_some() {
-            let call = CommitCall { request_id, call_id };
-            self.client.commit_history.lock().add_call(self.group, call, retention);
+        if self.is_origin && request_id.is_some() {
+            let Self { call_id, covers_namespace, .. } = *self;
+            let call = WriteCall { request_id, call_id, covers_namespace };
+            let retention = MIN_RETENTION.max(2 * window);
+            self.client.write_history.lock().add_call(&self.group, call, retention);
         }
     }
 }
 
 impl Client {
-    /// Cancels the abandoned calls of all groups whose key starts with `prefix`.
-    pub(crate) async fn cancel_abandoned_calls_by_prefix(
+    /// Runs a [`TrackedWrite`] that repeats `send` with copies of `request`. `is_repeatable` states that
+    /// the call can send all its data again.
+    pub(crate) async fn run_commit<F>(
         &self,
-        prefix: &[u8],
-        deadline: Instant,
-    ) -> Result<()> {
-        let groups: Vec<_> = (self.commit_history.lock().abandoned_calls.keys())
-            .filter(|group| group.as_bytes().starts_with(prefix))
-            .cloned()
-            .collect();
-        let cancel_calls =
-            |group| async move { self.cancel_abandoned_calls(&group, None, deadline).await };
-        let cancellations = stream::iter(groups).map(cancel_calls);
-        cancellations.buffer_unordered(CONCURRENT_GROUP_COUNT).try_collect().await
+        request: &CommitRequest,
+        state: RetryState,
+        is_repeatable: bool,
+        send: impl Fn(Attempt, CommitRequest) -> F,
+    ) -> Result<CommitResponse>
+    where
+        F: Future<Output = Result<CommitResponse, Failure>>,
+    {
+        let address = (&*request.namespace, Some(&*request.group));
+        let write = TrackedWrite::new(self, address, request.request_id, request.call_id);
+        let (group, call_id) = (&write.group, write.call_id);
+        let sets_observed_version = !self.options.forwarding
+            && is_repeatable
+            && request.observed_version.is_none()
+            && requires_absence(request);
+        // Only the call that has set an outdated `observed_version` may replace it.
+        let convert_failure = |failure| match failure {
+            Failure::Rejected(error) if error.detail.shard_version != 0 => {
+                if !sets_observed_version {
+                    return Failure::Aborted(error);
+                }
+                self.write_history.lock().observe_version(group, error.detail.shard_version);
+                Failure::NotSent(error.message)
+            }
+            failure => failure,
+        };
+        let run_attempt = |attempt: Attempt| {
+            let request_id = attempt.request_id;
+            let mut request = CommitRequest { request_id, call_id, ..request.clone() };
+            if sets_observed_version {
+                let version = self.write_history.lock().observed_versions.get(group).copied();
+                request.observed_version = Some(version.unwrap_or(0));
+            }
+            send(attempt, request).map_err(convert_failure)
+        };
+        let response = write.run_call(group.as_bytes(), state, run_attempt).await?;
+        if !self.options.forwarding {
+            self.write_history.lock().observe_version(group, response.version);
+        }
+        Ok(response)
     }
 
-    /// Returns once no abandoned call of `group` can be applied any more. Those with `retried_id` stay,
-    /// because the shard deduplicates them. No error is `OutcomeUnknown`.
+    /// Returns once no abandoned call can change `group` any more. No error is `OutcomeUnknown`.
     async fn cancel_abandoned_calls(
         &self,
         group: &GroupKey,
@@ -235,33 +305,29 @@ impl Client {
         deadline: Instant,
     ) -> Result<()> {
         loop {
-            let calls = self.commit_history.lock().list_calls(group, retried_id);
+            let calls = self.write_history.lock().list_calls(group, retried_id);
             if calls.is_empty() {
                 return Ok(());
             }
-            match self.send_cancellation(group, calls.clone(), deadline).await {
-                Ok(()) => {
-                    self.commit_history.lock().remove_calls(group, |call| calls.contains(call));
-                }
-                Err(error) => {
-                    let kind = match error.kind() {
-                        ErrorKind::Internal => ErrorKind::Unavailable,
-                        kind => kind,
-                    };
-                    let message = format!(
-                        "the write was not sent, because an earlier commit of this client with an \
-                         unknown outcome could not be cancelled: {error}"
-                    );
-                    return Err(Error::new(kind, message));
-                }
+            if let Err(error) = self.send_cancellation(group, calls.clone(), deadline).await {
+                let kind = match error.kind() {
+                    ErrorKind::Internal => ErrorKind::Unavailable,
+                    kind => kind,
+                };
+                let message = format!(
+                    "the write was not sent, because an earlier write of this client with an \
+                     unknown outcome could not be cancelled: {error}"
+                );
+                return Err(Error::new(kind, message));
             }
+            self.write_history.lock().record_cancellation(group, &calls);
         }
     }
 
     async fn send_cancellation(
         &self,
         group: &GroupKey,
-        cancelled_calls: Vec<CommitCall>,
+        cancelled_calls: Vec<WriteCall>,
         deadline: Instant,
     ) -> Result<()> {
         let remaining_time = deadline.saturating_duration_since(Instant::now());

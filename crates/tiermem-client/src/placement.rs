@@ -6,6 +6,8 @@ use crate::api::{
     ExplainRequest, ExplainResponse, GetOverridesRequest, Overrides, PrefetchRequest,
     PrefetchResponse, SetOverridesRequest, SetOverridesResponse,
 };
+use crate::call::Attempt;
+use crate::late_commits::TrackedWrite;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Error, Result, limits};
@@ -40,11 +42,20 @@ impl Client {
     ) -> Result<SetOverridesResponse> {
         let key = limits::validate_override_change(self.get_tenant(), &request)?;
         let (request, state) = (&request, self.begin_write(request.request_id));
-        self.call_unary(Target::Key(&key), state, |attempt| async move {
-            let request = SetOverridesRequest { request_id: attempt.request_id, ..request.clone() };
-            attempt.create_memory_stub().set_overrides(attempt.wrap_message(request)).await
-        })
-        .await
+        let address = (&*request.namespace, request.group.as_deref());
+        let write = TrackedWrite::new(self, address, request.request_id, request.call_id);
+        let call_id = write.call_id;
+        write
+            .run_call(&key, state, |attempt: Attempt| async move {
+                let request_id = attempt.request_id;
+                let request = attempt.wrap_message(SetOverridesRequest {
+                    request_id,
+                    call_id,
+                    ..request.clone()
+                });
+                attempt.extract_message(attempt.create_memory_stub().set_overrides(request).await)
+            })
+            .await
     }
 
     /// Returns what is set for a namespace, a group or an object, without inherited values.

@@ -12,7 +12,6 @@ use crate::RequestId;
 use crate::api::commit_part::{AppendRecords, End, Part, PutData};
 use crate::api::{CommitPart, CommitRequest, CommitResponse};
 use crate::call::Attempt;
-use crate::late_commits::TrackedCommit;
 use crate::request_id::generate_request_id;
 use crate::requirement::Requirement;
 use crate::retry::Failure;
@@ -73,20 +72,16 @@ impl Client {
             return self.send_commit_stream(request, parts, |_| true, true).await;
         }
         limits::validate_commit(&request)?;
-        let key = self.encode_group_key(&request.namespace, &request.group)?;
         let (request, state) = (&request, self.begin_write(request.request_id));
         let state = state.with_requirement(Requirement::find_for_commit(request));
-        let commit = TrackedCommit::new(self, &key, request, true);
-        commit
-            .run_call(request, state, |attempt, request| async move {
-                if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
-                    return attempt.send_pipelined_commit(request).await;
-                }
-                let response =
-                    attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
-                attempt.extract_message(response)
-            })
-            .await
+        self.run_commit(request, state, true, |attempt, request| async move {
+            if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
+                return attempt.send_pipelined_commit(request).await;
+            }
+            let response = attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
+            attempt.extract_message(response)
+        })
+        .await
     }
 
     /// Applies a commit whose data continues in `parts`, which are the parts of `CommitStream`
@@ -121,7 +116,6 @@ impl Client {
         is_repeatable: bool,
     ) -> Result<CommitResponse> {
         limits::validate_commit(&header)?;
-        let key = self.encode_group_key(&header.namespace, &header.group)?;
         let mut validator = PartValidator::new(&header);
         let source = parts.map(move |part| part.and_then(|part| validator.validate_part(part)));
         let retained = Some(extract_parts(&mut header));
@@ -134,13 +128,11 @@ impl Client {
         let upload = Mutex::new(upload);
         let state = self.begin_write(header.request_id);
         let state = state.with_requirement(Requirement::find_for_commit(&header));
-        let commit = TrackedCommit::new(self, &key, &header, is_repeatable);
-        commit
-            .run_call(&header, state, |attempt, header| {
-                attempt.progress.lock().is_incomplete = true;
-                send_upload(&self.router, attempt, header, &upload)
-            })
-            .await
+        self.run_commit(&header, state, is_repeatable, |attempt, header| {
+            attempt.progress.lock().is_incomplete = true;
+            send_upload(&self.router, attempt, header, &upload)
+        })
+        .await
     }
 }
 

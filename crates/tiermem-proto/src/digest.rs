@@ -1,7 +1,7 @@
 //! Digests of the content of writes. A shard stores the digest with the result of a request ID, and
 //! so tells a retry from another write with the same ID.
 //!
-//! A digest covers the kind of the write and every field but the request ID. It does not depend on
+//! A digest covers the kind of the write and every field but the request ID and the call ID. It does not depend on
 //! how a stream divides or interleaves the data. It is not cryptographic: request IDs are scoped to
 //! a tenant, so a caller who constructs a collision deceives only itself.
 
@@ -45,7 +45,7 @@ impl ContentDigest {
 
     /// The digest of a change of overrides.
     pub fn of_override_change(request: &api::SetOverridesRequest) -> Self {
-        let content = api::SetOverridesRequest { request_id: None, ..request.clone() };
+        let content = api::SetOverridesRequest { request_id: None, call_id: 0, ..request.clone() };
         Self(xxh3_64_with_seed(&content.encode_to_vec(), OVERRIDE_CHANGE_SEED))
     }
 

@@ -61,7 +61,7 @@ pub const TOKEN_SECRET_METADATA_KEY: &str = "tiermem-token-secret";
 
 impl From<&str> for api::DeleteNamespaceRequest {
     fn from(namespace: &str) -> Self {
-        Self { namespace: namespace.to_owned(), request_id: None }
+        Self { namespace: namespace.to_owned(), ..Self::default() }
     }
 }
 

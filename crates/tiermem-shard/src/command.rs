@@ -294,6 +294,9 @@ pub struct WriteGuard {
     /// For a client's change of the TTL of a namespace, the ID of the restore that created the cluster.
     #[serde(rename = "r", skip_serializing_if = "is_default")]
     pub restore_id: Option<u64>,
+    /// The call must not have been cancelled. Any value but 0 needs cluster version 7.
+    #[serde(rename = "c", skip_serializing_if = "is_default")]
+    pub call_id: u64,
 }
 
 /// A payload that has been written and fsynced, or whose bytes are in its commit.

@@ -33,8 +33,8 @@ impl Writer<'_> {
         }
         commit.cancelled_calls.iter().try_for_each(|call| self.cancel_call(*call))?;
         let group = commit.group.clone();
-        let Commit { request, digest, map_version, .. } = commit;
-        let guard = WriteGuard { digest, map_version, ..WriteGuard::default() };
+        let Commit { request, digest, map_version, call_id, .. } = commit;
+        let guard = WriteGuard { digest, map_version, call_id, ..WriteGuard::default() };
         self.execute_once(request, guard, group.as_bytes(), |writer| writer.execute_commit(commit))
     }
 
@@ -42,8 +42,10 @@ impl Writer<'_> {
         if let Err(error) = validate_commit(&commit, self.extension.cluster_version) {
             return Ok(Execution::Malformed(error));
         }
-        if let Some(error) = self.find_late_arrival(&commit)? {
-            return Ok(Execution::Malformed(error));
+        if let Some(version) = commit.observed_version
+            && may_depend_on_later_deletion(&self.rows, &commit.group, &commit.conditions, version)?
+        {
+            return Ok(Execution::Malformed(create_outdated_error(version, self.shard.counter)));
         }
         // Replicas may have applied a commit of format 3 with a build that counts no metadata.
         let metadata_bytes = commit.digest.map(|_| 0);
@@ -141,19 +143,6 @@ impl Writer<'_> {
         record.placement.touch(time, if is_due { due_time.min(time) } else { due_time });
         self.put_group(&group, &record, indexed);
         Ok(Execution::Applied { receipt, is_new_group })
-    }
-
-    /// Describes why this attempt of `commit` comes too late. A later call or attempt may still apply it.
-    fn find_late_arrival(&self, commit: &Commit) -> Result<Option<Error>> {
-        let Commit { request, call_id, group, conditions, observed_version, .. } = commit;
-        if *call_id != 0
-            && let Some(error) = self.find_cancellation(request.derive_call_key(*call_id))?
-        {
-            return Ok(Some(error));
-        }
-        let Some(version) = *observed_version else { return Ok(None) };
-        let is_outdated = may_depend_on_later_deletion(&self.rows, group, conditions, version)?;
-        Ok(is_outdated.then(|| create_outdated_error(version, self.shard.counter)))
     }
 
     /// Describes why `condition` does not hold.

@@ -37,16 +37,8 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Returns the refusal that [`Self::cancel_call`] has stored for `call`.
-    pub fn find_cancellation(&self, call: RequestKey) -> Result<Option<Error>> {
-        Ok(match RequestBucket::load(&self.rows, call, None)?.find_result(&self.rows)? {
-            Some(WriteOutcome::Refused(error)) => Some(error),
-            _ => None,
-        })
-    }
-
-    /// Runs `execute` and records its result, unless `request` has a result or has expired, or the
-    /// tenant of the encoded key `target` has been deleted.
+    /// Runs `execute` and records its result, unless `request` has a result or has expired, its call
+    /// has been cancelled, or the tenant of the encoded key `target` has been deleted.
     pub fn execute_once(
         &mut self,
         request: RequestKey,
@@ -70,6 +62,13 @@ impl Writer<'_> {
             && !is_planted(Bug::NoDeduplication)
         {
             return Ok(outcome);
+        }
+        if guard.call_id != 0 {
+            let call =
+                RequestBucket::load(&self.rows, request.derive_call_key(guard.call_id), None)?;
+            if let Some(refusal) = call.find_result(&self.rows)? {
+                return Ok(refusal);
+            }
         }
         let checkpoint = self.create_checkpoint();
         let execution = execute(self)?;

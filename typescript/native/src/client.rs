@@ -282,7 +282,7 @@ impl Client {
     ) -> Result<Call<'env, ()>> {
         self.run_call(env, async move |client| {
             let request_id = request_id.as_deref().map(parse_request_id).transpose()?;
-            let request = api::DeleteNamespaceRequest { namespace, request_id };
+            let request = api::DeleteNamespaceRequest { namespace, request_id, call_id: 0 };
             client.delete_namespace(request).await.map(drop)
         })
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tiermem_client::api::{CommitCall, CommitRequest};
+use tiermem_client::api::{CommitRequest, DeleteNamespaceRequest, WriteCall};
 use tiermem_client::{Client, ClientOptions, Error, ErrorKind};
 
 use crate::mock::{Fault, MockCluster};
@@ -15,7 +15,7 @@ async fn start_cluster(faults: impl IntoIterator<Item = Fault>) -> (MockCluster,
 }
 
 /// Drops a commit to the group `n/g` after the leader has received it, and returns its call.
-async fn abandon_commit(cluster: &MockCluster, client: &Client, size: usize) -> CommitCall {
+async fn abandon_commit(cluster: &MockCluster, client: &Client, size: usize) -> WriteCall {
     cluster.state.lock().faults.push_front(Fault::Hang(|_| {}));
     let wait_for_arrival = async {
         while cluster.state.lock().commits.is_empty() {
@@ -28,10 +28,10 @@ async fn abandon_commit(cluster: &MockCluster, client: &Client, size: usize) -> 
     }
     let request = cluster.state.lock().commits.remove(0);
     assert_ne!(request.call_id, 0);
-    CommitCall { request_id: request.request_id, call_id: request.call_id }
+    WriteCall { request_id: request.request_id, call_id: request.call_id, covers_namespace: false }
 }
 
-fn take_cancellations(cluster: &MockCluster) -> Vec<Vec<CommitCall>> {
+fn take_cancellations(cluster: &MockCluster) -> Vec<Vec<WriteCall>> {
     cluster.state.lock().commits.drain(..).map(|request| request.cancelled_calls).collect()
 }
 
@@ -53,7 +53,8 @@ async fn commit_with_an_unknown_outcome_is_cancelled() {
     let (cluster, client) = start_cluster(faults.map(Fault::Reject)).await;
     let error = client.group("n", "g").commit().put("a", "first").await.unwrap_err();
     client.group("n", "g").commit().put("a", "second").await.unwrap();
-    let call = CommitCall { request_id: error.detail.request_id, call_id: 1 };
+    let call =
+        WriteCall { request_id: error.detail.request_id, call_id: 1, covers_namespace: false };
     assert_eq!(take_cancellations(&cluster), [vec![], vec![], vec![call], vec![]]);
 }
 
@@ -87,6 +88,31 @@ async fn deletion_of_the_namespace_follows_a_cancellation() {
     for (namespace, expected) in [("other", vec![]), ("n", vec![vec![call]])] {
         client.delete_namespace(namespace).await.expect_err("the mock does not implement it");
         assert_eq!(take_cancellations(&cluster), expected);
+    }
+}
+
+#[tokio::test]
+async fn abandoned_deletion_of_a_namespace_is_cancelled_once_for_each_group() {
+    let (cluster, client) = start_cluster([]).await;
+    let request_id = Some(client.create_request_id().await.unwrap());
+    // The mock refuses it. With a supplied ID, the client then repeats it until its timeout.
+    let request = DeleteNamespaceRequest { request_id, ..DeleteNamespaceRequest::from("n") };
+    let wait_for_arrival = async {
+        while cluster.state.lock().deletion_count == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        result = client.delete_namespace(request) => panic!("{result:?}"),
+        () = wait_for_arrival => {}
+    }
+    for (namespace, group, expected_count) in
+        [("other", "a", 0), ("n", "a", 1), ("n", "a", 0), ("n", "b", 1)]
+    {
+        client.group(namespace, group).commit().put("a", "next").await.unwrap();
+        let calls = take_cancellations(&cluster).concat();
+        assert_eq!(calls.len(), expected_count);
+        assert!(calls.iter().all(|call| call.covers_namespace && call.request_id == request_id));
     }
 }
 

@@ -65,6 +65,8 @@ pub struct State {
     pub calls: Vec<bool>,
     /// The commit attempts that reached the leader, without their puts and appends.
     pub commits: Vec<CommitRequest>,
+    /// The attempts to delete a namespace, which all fail.
+    pub deletion_count: usize,
     /// The IDs of all commit attempts that reached the leader.
     pub attempted_ids: Vec<RequestId>,
     /// The index plus one is the version.
@@ -419,6 +421,7 @@ impl Memory for MockNode {
         &self,
         _: Request<DeleteNamespaceRequest>,
     ) -> Reply<DeleteNamespaceResponse> {
+        self.cluster.state.lock().deletion_count += 1;
         Err(Status::unimplemented("DeleteNamespace"))
     }
 }

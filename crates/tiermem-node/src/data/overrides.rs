@@ -60,6 +60,9 @@ pub(crate) async fn set_overrides(
     if checks_in_apply && request.group.is_none() && request.ttl_us.is_some() {
         guard.restore_id = node.member.get_map().get_restore_id();
     }
+    if shard_version.supports(Feature::LATE_COMMIT_FENCES) {
+        guard.call_id = request.call_id;
+    }
     let change = OverrideChange {
         request: key,
         address: address.clone(),

@@ -127,7 +127,10 @@ pub(super) async fn delete_namespace(
     Parameters(NamespacePath { namespace }, _): Parameters<NamespacePath>,
 ) -> HttpResult<Json<Empty>> {
     service
-        .delete_namespace(options, api::DeleteNamespaceRequest { namespace, request_id })
+        .delete_namespace(
+            options,
+            api::DeleteNamespaceRequest { namespace, request_id, call_id: 0 },
+        )
         .await?;
     Ok(Json(Empty {}))
 }

@@ -25,6 +25,7 @@ async fn set_overrides(
 ) -> Result<()> {
     let get_name = |index: usize| path.get(index).map(|name| name.to_string());
     let request = api::SetOverridesRequest {
+        call_id: 0,
         namespace: NAMESPACE.into(),
         group: get_name(0),
         object: get_name(1),

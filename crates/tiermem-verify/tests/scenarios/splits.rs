@@ -539,7 +539,8 @@ fn namespace_deletion_races_with_splits_and_applies_once() -> Result<()> {
             scenario.split(&build_split_after("target", "g099")).await?;
             let issue_time_us = scenario.cluster.get_unix_time_us();
             let request_id = Some(api::RequestId { issue_time_us, nonce_high: 1, nonce_low: 1 });
-            let request = api::DeleteNamespaceRequest { namespace: "target".into(), request_id };
+            let request =
+                api::DeleteNamespaceRequest { namespace: "target".into(), request_id, call_id: 0 };
             let delete = async || {
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
                 scenario

@@ -78,7 +78,8 @@ async fn every_node_serves_every_call() {
         assert_eq!(stub.list_groups(listing).await.unwrap().into_inner().names, ["trip"]);
         let page = stub.list_namespaces(ListNamespacesRequest::default()).await.unwrap();
         assert_eq!(page.into_inner().names, ["bela"]);
-        let deletion = DeleteNamespaceRequest { namespace: namespace(), request_id: None };
+        let deletion =
+            DeleteNamespaceRequest { namespace: namespace(), request_id: None, call_id: 0 };
         stub.delete_namespace(deletion).await.unwrap();
         assert_eq!(stub.stat(stat).await.unwrap().into_inner().version, 0);
     }

@@ -1,7 +1,7 @@
 //! The fields of a commit that keep delayed attempts from taking effect after later writes.
 
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{Error, Result, api};
+use tiermem_proto::{Error, GroupKey, Result, api};
 use tiermem_shard::{RequestKey, create_outdated_error, may_depend_on_later_deletion, query};
 
 use super::CommitTarget;
@@ -44,12 +44,16 @@ impl Fences {
             }
         }
         // An ID whose issue time is far in the future is never applied, and its row would never expire.
-        let convert_call = |call: api::CommitCall| {
+        let convert_call = |call: api::WriteCall| {
             let id = match resolve_request_id(node, shard, call.request_id) {
                 Err(error) if error.detail.cluster_time_us != 0 => return None,
                 result => result,
             };
-            let key = id.map(|id| scope.convert_request_id(id, group.as_bytes()));
+            let target = match call.covers_namespace {
+                true => GroupKey::encode_prefix(&group.decode_names()[0], &header.namespace, ""),
+                false => group.as_bytes().to_vec(),
+            };
+            let key = id.map(|id| scope.convert_request_id(id, &target));
             Some(key.map(|key| key.derive_call_key(call.call_id)))
         };
         let cancelled_calls = calls.into_iter().filter_map(convert_call).collect::<Result<_>>()?;

@@ -62,7 +62,7 @@ async fn request_id_with_other_content_is_refused() {
     };
     set_ttl(1 << 40).await.unwrap();
     expect_error(set_ttl(1 << 41).await, InvalidArgument);
-    let deletion = api::DeleteNamespaceRequest { namespace: "n".into(), request_id };
+    let deletion = api::DeleteNamespaceRequest { namespace: "n".into(), request_id, call_id: 0 };
     let message = expect_error(client.delete_namespace(deletion).await, InvalidArgument);
     assert_contains(&message, &["request ID", "other content"]);
     set_ttl(1 << 40).await.unwrap();
