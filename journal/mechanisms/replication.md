@@ -42,10 +42,12 @@ A small commit takes one round trip between the nodes. Its bytes go to three nod
 |---|---|
 | A read or a backup | It uses the copy of the leader, or asks all members by payload ID. |
 | A restart | The node appends the records that continue its log. If the attachment of an uncommitted entry is missing, the log ends before that entry. |
+| A failed read at a restart | It is repeated. After 2 s, the node skips the block if three other replicas of each shard answer. Otherwise it exits after 12 s. |
+| A restart without the index, or with a skipped block | No segment of an earlier boot is deleted while its directory names an unlocated payload, or before the node has rejoined the shards of its keys. |
 | The release of a segment | A segment is *pinned* until its payloads have their locations or are deleted, and the log has committed their entries. |
 | A segment write that fails or takes 1 s | The log stores the attachment, and keeps it until a repetition succeeds. A full tier thus blocks neither elections nor deletions. |
 | A migration, a split, the removal of a voter, an erasure, or the segment check of a restarted node | It waits for the locations. |
-| An accepted loss of all copies | The payload gets locations in damaged files, like any other lost payload. |
+| An accepted loss of all copies | Each surviving member first searches its segments of earlier boots. If all have read them and found no intact copy, the payload gets locations in damaged files, like any other lost payload. |
 
 If the group has a TTL, a later entry [starts it](../../docs/reference/placement.md#ttl). The commit does not wait for that entry, for the
 archive or for a migration.
@@ -57,6 +59,8 @@ In these cases, a commit takes two rounds, and writes its *payloads first*:
 | It is streamed, exceeds `nvme.max_inline_commit_size` (256 KiB), or has over 64 KiB of names and metadata. | Later entries of the shard would wait behind it. |
 | The tier is nearly full, or the leader is draining or much fuller than its peers. | An appended entry can no longer be refused, and the leader always stores an attachment. |
 | The shard has 2 MiB of uncommitted attachments or 64 MiB unlocated, cannot commit locations, or is about to split. | The unlocated payloads must not grow further. |
+| The shard has 4,096 unlocated payloads of this leader, or all shards that the node leads have 16,384. | Each costs memory, time at a boot, and space in the report for `declare-lost`. |
+| The shards that the node leads have 3 MiB of uncommitted attachments, or a responsive member is full. A node is full for 1 s after an attachment has found no space. | The logs would take the attachments, and use up their reserve. |
 | A write of the leader has taken 0.5 s within the last 5 s. | Only this path can avoid the disk of the leader. |
 | The node leads over 1,600 commits/s, and its tasks run on the [pool](runtime.md). | The entry with the locations costs [a tenth of the peak rate](../design/saturation.md). |
 | The shard is below [cluster version](../../docs/internals/formats.md#cluster-version) 6. | Older builds know no attachments. |
@@ -66,7 +70,8 @@ The entry has only the ID, checksum and locations of each payload. If a holder h
 effect, and the leader copies again.
 
 Holders and preferred voters follow one order. A peer that acknowledges appends 1.5 times as slowly as the
-second fastest comes late in it, and a [slow node](../../docs/operations/slow-nodes.md) last.
+second fastest comes late in it, and a [slow node](../../docs/operations/slow-nodes.md) last. If the first three are in one zone, the best member of another zone
+becomes the third. For a zone without a majority of the voters that is mandatory, also for hedges, write-backs and repairs.
 
 ## Read
 

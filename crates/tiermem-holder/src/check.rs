@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,6 +13,7 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
 
 use crate::store::{PayloadStore, list_references};
+use crate::unlocated::may_have_earlier_payloads;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROPOSAL_COUNT: usize = 64;
@@ -71,10 +71,7 @@ async fn check_shard(
         return Ok(None);
     }
     // An earlier boot may have had a copy of any payload without locations.
-    let rejoin_index = snapshot.applied.membership.members[&store.member.id].index;
-    if shard.attachments.released_index.load(Ordering::Acquire) < rejoin_index
-        && store.member.check_index(query::get_shard_extension(&snapshot.rows))?.unlocated_bytes > 0
-    {
+    if may_have_earlier_payloads(store, shard, &snapshot)? {
         return Err(Error::unavailable("payloads from before the restart have no locations yet"));
     }
     let references = list_references(store, &snapshot)?;
@@ -104,7 +101,10 @@ async fn check_shard(
 async fn measure_valid_length(store: &PayloadStore, segment: SegmentId) -> Result<u64> {
     match store.segments.read_directory(segment, Priority::Repair).await {
         Ok(entries) => Ok(find_end_offset(&entries)),
-        Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => Ok(0),
+        // A damaged file keeps its references until repair has replaced its copies, and stays readable.
+        Err(StorageError::NotFound(_) | StorageError::Corrupt(_) | StorageError::Unreadable(_)) => {
+            Ok(0)
+        }
         Err(error) => Err(error.into()),
     }
 }
@@ -136,7 +136,7 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
                     update_counters(&store, |c| c.verified_bytes += segment.physical_bytes);
                     find_end_offset(&entries)
                 }
-                Err(error @ StorageError::Corrupt(_)) => {
+                Err(error @ (StorageError::Corrupt(_) | StorageError::Unreadable(_))) => {
                     tracing::warn!(%error, "the scrub found a corrupt segment");
                     0
                 }
@@ -155,6 +155,12 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
 
 fn update_counters(store: &PayloadStore, update: impl FnOnce(&mut ScrubCounters)) {
     store.scrub.update_counters(|status| &mut status.segments, update);
+}
+
+/// Has the shards replace their copies in `segment`, in which a read has failed.
+pub(crate) async fn report_unreadable_segment(store: Arc<PayloadStore>, segment: SegmentId) {
+    // After a failure, the next read or the scrub repeats the report.
+    let _ = report_damage(&store, &BTreeMap::from([(FileId::Segment(segment), 0)])).await;
 }
 
 /// Marks the files to which a shard refers beyond their valid length.

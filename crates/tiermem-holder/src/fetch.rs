@@ -18,6 +18,7 @@ use tiermem_storage::{Extent, Result, StorageError};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
+use crate::check::report_unreadable_segment;
 use crate::hedging::{HEDGE_RETRY_INTERVAL, Transfer};
 use crate::store::PayloadStore;
 use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
@@ -52,13 +53,28 @@ pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
         let (priority, bytes) = (call.priority, call.estimate_reply_bytes() as u64);
         let _timer = (priority == Priority::Foreground)
             .then(|| store.member.slowness.start_timer(LatencySignal::SegmentRead, None, bytes));
-        let reads = call
-            .reads
-            .iter()
-            .map(|(segment, extents)| store.segments.read(*segment, extents, priority));
+        let reads =
+            call.reads.iter().map(|(id, extents)| read_segment(&store, *id, extents, priority));
         Ok(futures::future::join_all(reads).await)
     });
 }
+
+/// A failed read is `Unavailable` for the caller, which may record a `Corrupt` copy as lost.
+async fn read_segment(
+    store: &Arc<PayloadStore>,
+    segment: SegmentId,
+    extents: &[Extent],
+    priority: Priority,
+) -> Result<Vec<Bytes>> {
+    match store.segments.read(segment, extents, priority).await {
+        Err(StorageError::Unreadable(cause)) => {
+            store.member.tasks.spawn(report_unreadable_segment(store.clone(), segment));
+            Err(StorageError::Unavailable(cause))
+        }
+        result => result,
+    }
+}
+
 /// This many consecutive payload IDs are repaired from the same copy.
 const REPAIR_STRIPE_LENGTH: u64 = 16;
 

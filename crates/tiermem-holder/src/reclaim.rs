@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use crate::compaction::Compactor;
 use crate::pins::HOLD_PERIOD;
 use crate::store::{PayloadStore, list_references};
+use crate::unlocated::EarlierPayloads;
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps the cost of the rounds constant as the number of segments grows.
@@ -69,6 +70,7 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
             };
             selected.insert(id, Candidate { ranges, attempt_time: Instant::now() });
         }
+        candidates.extend(take_needed_segments(&store, &mut selected).await);
         if !selected.is_empty() {
             release_and_delete(&store, &segments, &selected).await;
         }
@@ -81,6 +83,27 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
             false => store.member.activity.sleep_until_tick(interval).await,
         }
     }
+}
+
+/// Removes the segments from `selected` that may have a copy of an unlocated payload, and returns them.
+async fn take_needed_segments(
+    store: &PayloadStore,
+    selected: &mut BTreeMap<SegmentId, Candidate>,
+) -> Vec<(SegmentId, Candidate)> {
+    // This boot pins the segments with its own copies.
+    let earlier = Vec::from_iter(selected.extract_if(.., |id, _| id.boot != store.member.boot));
+    if earlier.is_empty() {
+        return earlier;
+    }
+    let Ok(payloads) = EarlierPayloads::collect(store) else { return earlier };
+    let mut needed = Vec::new();
+    for (id, candidate) in earlier {
+        match payloads.allows_deletion(store, id, &candidate.ranges).await {
+            true => drop(selected.insert(id, candidate)),
+            false => needed.push((id, candidate)),
+        }
+    }
+    needed
 }
 
 /// Scans only the shards that have applied an entry since `scans`.

@@ -1,6 +1,6 @@
 //! Writes durable local copies of payloads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -11,6 +11,7 @@ use tiermem_member::PeerHealth;
 use tiermem_placement::holder_space::{HolderSpace, find_overfilled_holders, select_warm_holder};
 use tiermem_placement::planner::rank_holder;
 use tiermem_placement::space::MAX_REPAIR_UTILIZATION;
+use tiermem_placement::zones::HolderZones;
 use tiermem_proto::codec::Extension;
 use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Error, ErrorKind, GroupKey, Location, NodeId, Result};
@@ -184,8 +185,34 @@ impl PayloadStore {
         Ok(self.segments.write(writes, priority).await?)
     }
 
-    /// Orders `holders` by preference for new copies of `bytes`.
-    pub fn sort_holders(&self, mut holders: Vec<NodeId>, bytes: u64) -> Vec<NodeId> {
+    /// The zones of the members of `shard`, of the future ones, and of those whose copies have to move.
+    pub fn get_holder_zones(&self, shard: &Shard) -> HolderZones {
+        let (map, membership) = (self.member.get_map(), shard.get_membership());
+        let mut nodes = BTreeSet::from_iter(membership.members.keys().copied());
+        if let Some(assignment) = map.shards.get(&shard.id) {
+            nodes.extend(&assignment.replicas);
+            nodes.extend(assignment.moves.iter().map(|change| change.source));
+        }
+        let zones =
+            nodes.into_iter().filter_map(|id| Some((id, map.nodes.get(&id)?.info.zone.clone())));
+        let is_lost = |node| self.member.cluster.get_lost_nodes().contains_key(&node);
+        HolderZones::from_iter(zones).limit_zones(&membership, is_lost)
+    }
+
+    /// Whether a copy of `bytes` on `holder` is expected to succeed in the usual time.
+    pub(crate) fn is_holder_ready(&self, holder: NodeId, bytes: u64) -> bool {
+        let health = self.member.get_peer_health(holder);
+        health.is_fast() && health.available_bytes >= bytes
+    }
+
+    /// Orders `holders` by preference for new copies of `bytes`, of which `existing` have one each.
+    pub fn sort_holders(
+        &self,
+        shard: &Shard,
+        existing: &[NodeId],
+        mut holders: Vec<NodeId>,
+        bytes: u64,
+    ) -> Vec<NodeId> {
         self.member.rank_holders(&mut holders);
         let overfilled_holders = find_overfilled_holders(&self.measure_spaces(&holders));
         // The leader keeps a copy for its reads.
@@ -204,6 +231,8 @@ impl PayloadStore {
                 is_remote,
             )
         });
+        let is_ready = |holder| self.is_holder_ready(holder, bytes);
+        self.get_holder_zones(shard).spread_candidates(existing, &mut holders, is_ready);
         holders
     }
 
@@ -217,7 +246,11 @@ impl PayloadStore {
     ) -> Result<()> {
         let has_space =
             |holder: &&NodeId| self.member.get_peer_health(**holder).available_bytes >= bytes;
-        let eligible_count = holders.iter().filter(has_space).count();
+        let eligible = holders.iter().filter(has_space).copied();
+        let mut eligible_count = eligible.clone().count();
+        if eligible_count < holders.len() && self.get_holder_zones(shard).is_forbidden(eligible) {
+            eligible_count = LOCAL_COPY_COUNT - 1;
+        }
         if eligible_count < copy_count && holders.len() >= copy_count {
             let message = format!(
                 "the NVMe tier is full: {eligible_count} nodes of shard {} have \
@@ -243,7 +276,7 @@ impl PayloadStore {
         holders.retain(|holder| !excluded.contains(holder));
         // The copies of a commit that is then refused would take the space that eviction frees.
         self.check_space(shard, &holders, bytes, copy_count)?;
-        let holders = self.sort_holders(holders, bytes);
+        let holders = self.sort_holders(shard, excluded, holders, bytes);
         let first_holders = &holders[..copy_count.min(holders.len())];
         let mut holders = holders.iter().copied();
         let warm_holder =
@@ -267,6 +300,7 @@ impl PayloadStore {
             pending_holders.iter().copied().map(start_copy).collect();
         let mut locations = vec![Vec::with_capacity(copy_count); writes.len()];
         let (mut written_count, mut errors) = (0, Vec::new());
+        let (zones, mut copy_holders) = (self.get_holder_zones(shard), excluded.to_vec());
         let (start_time, mut hedge_delay) =
             (Instant::now(), self.hedging.get_delay(Transfer::Write, bytes));
         while written_count < copy_count {
@@ -278,7 +312,12 @@ impl PayloadStore {
             {
                 pending_holders.retain(|other| *other != holder);
                 match result {
+                    Ok(_) if zones.is_forbidden(copy_holders.iter().copied().chain([holder])) => {
+                        let message = format!("node {holder} is in the zone of both other copies");
+                        errors.push(Error::unavailable(message));
+                    }
                     Ok(copies) => {
+                        copy_holders.push(holder);
                         written_count += 1;
                         locations.iter_mut().zip(copies).for_each(|(all, copy)| all.push(copy));
                         continue;

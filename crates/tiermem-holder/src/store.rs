@@ -22,7 +22,7 @@ use crate::hedging::Hedging;
 use crate::pins::PackPins;
 use crate::scrub::ScrubState;
 use crate::space_wait::SpaceWaiters;
-use crate::unlocated::RunningWriteBacks;
+use crate::unlocated::{NodeBacklog, RunningWriteBacks};
 
 /// The tiers of one node, and the way to the copies on the other nodes.
 pub struct PayloadStore {
@@ -45,6 +45,7 @@ pub struct PayloadStore {
     /// The progress of erasure.
     pub erasure: ErasureState,
     pub(crate) write_backs: RunningWriteBacks,
+    pub(crate) attachment_backlog: NodeBacklog,
     pub(crate) copy_batches: CopyBatches,
     pub(crate) hedging: Hedging,
     pub(crate) space_waiters: SpaceWaiters,
@@ -91,6 +92,7 @@ impl PayloadStore {
             dropped_payloads: DroppedPayloads::default(),
             erasure: ErasureState::default(),
             write_backs: RunningWriteBacks::default(),
+            attachment_backlog: NodeBacklog::default(),
             copy_batches: CopyBatches::default(),
             hedging: Hedging::default(),
             space_waiters: SpaceWaiters::default(),

@@ -120,6 +120,12 @@ impl Leadership {
     pub fn count_min_copies(&self) -> Result<u32> {
         Ok(self.components.repairer.count_min_copies()? as u32)
     }
+
+    /// The nodes with a segment that the shard refers to.
+    pub fn list_holders(&self) -> Result<Vec<tiermem_proto::NodeId>> {
+        let repairer = &self.components.repairer;
+        Ok(Vec::from_iter(repairer.list_referenced_holders(&repairer.engine.take_view()?)?))
+    }
 }
 
 impl Drop for Leadership {

@@ -67,12 +67,8 @@ impl Engine {
         let running = self.member.cluster.get_running_nodes();
         let mut topology = Topology { warm_holder, damaged, running, ..Topology::default() };
         let policy = self.policy.lock().clone();
-        if policy.warm_copy_count() > 1 {
-            let zones =
-                members.keys().filter_map(|id| Some((*id, map.nodes.get(id)?.info.zone.clone())));
-            topology.zones = zones.filter(|(_, zone)| !zone.is_empty()).collect();
-            topology.extra_warm_copy_count = policy.warm_copy_count() - 1;
-        }
+        topology.zones = migrator.store.get_holder_zones(&self.shard);
+        topology.extra_warm_copy_count = policy.warm_copy_count().saturating_sub(1);
         let local_bytes = count_local_bytes(shard.usage, policy.warm_copy_count());
         let spaces = migrator.store.measure_spaces(&holders);
         topology.avoided = find_overfilled_holders(&spaces);

@@ -216,6 +216,10 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         unchecked_count as u64 + repair_count.max(record.damaged_file_count);
     if let Ok(leadership) = node.migrator.get_leadership(shard) {
         status.min_copy_count = leadership.count_min_copies().ok();
+        if record.usage.fresh_bytes > 0 && repair_count > 0 {
+            let holders = leadership.list_holders().unwrap_or_default();
+            status.holder_ids = holders.into_iter().map(|node| node.0).collect();
+        }
         status.lacks_repair_space = leadership.get_repair_progress() == RepairProgress::LacksSpace;
     }
     status.group_count = record.group_count;

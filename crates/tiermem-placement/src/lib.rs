@@ -33,6 +33,7 @@ pub mod planner;
 mod policy;
 pub mod reconciler;
 pub mod space;
+pub mod zones;
 
 pub use attempt::{Action, Attempt, CopyReport, CopyTask, JobOutcome, PACK_BYTES};
 pub use evaluation::{Context, Decision, evaluate_group, is_promotion_admitted, plan_touch};

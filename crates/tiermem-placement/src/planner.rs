@@ -10,6 +10,8 @@ use tiermem_proto::{AgingTime, FileId, GroupKey, Location, NodeId, PayloadId};
 use tiermem_shard::{DurableTier, LOCAL_COPY_COUNT, PayloadRecord};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::zones::HolderZones;
+
 /// The holders and files of a shard, as its leader sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Topology {
@@ -38,8 +40,8 @@ pub struct Topology {
     pub warm_holder: Option<NodeId>,
     /// The local copies of a warm payload beyond the first.
     pub extra_warm_copy_count: u8,
-    /// The zone of each node that has one. Copies of one payload prefer distinct zones.
-    pub zones: BTreeMap<NodeId, String>,
+    /// The zones of the holders. With several warm copies, all copies of a payload prefer distinct zones.
+    pub zones: HolderZones,
     /// Files that are missing or corrupt.
     pub damaged: BTreeSet<FileId>,
 }
@@ -98,10 +100,6 @@ impl Topology {
     pub fn lacks_warm_copy(&self, payload: &PayloadRecord) -> bool {
         (2..=self.get_warm_copy_count()).contains(&payload.locations.len())
             && self.is_backed(payload)
-    }
-
-    fn is_same_zone(&self, node: NodeId, other: NodeId) -> bool {
-        self.zones.get(&node).is_some_and(|zone| self.zones.get(&other) == Some(zone))
     }
 
     /// The warm holder, if it accepts copies from the other nodes.
@@ -269,7 +267,7 @@ pub fn plan_additions(
         && !is_backed
         && required_count > 1
         && holders.first().is_some_and(|first| {
-            let is_elsewhere = |node: &NodeId| !topology.is_same_zone(*node, *first);
+            let is_elsewhere = |node: &NodeId| !topology.zones.is_same_zone(*node, *first);
             !holders.iter().any(is_elsewhere)
                 && topology.eligible.difference(&topology.full).any(is_elsewhere)
         });
@@ -292,9 +290,11 @@ pub fn plan_additions(
         can_defer && topology.exhausted.contains(node) && get_condition(*node).is_none()
     };
     for _ in 0..missing_count {
+        let add_holder = |node: &NodeId| holders.iter().copied().chain([*node]);
         let candidates = topology.eligible.iter().copied().filter(|node| {
             !holders.contains(node)
                 && !lacks_space(node)
+                && !topology.zones.is_forbidden(add_holder(node))
                 && (!is_relocated || topology.warm_holder == Some(*node))
         });
         // All members share the rebuild of a lost node's warm copies. They move to the warm holder later.
@@ -310,7 +310,9 @@ pub fn plan_additions(
             (
                 !is_compacted,
                 topology.full.contains(node),
-                holders.iter().any(|holder| topology.is_same_zone(*node, *holder)),
+                topology.zones.is_single_zone(add_holder(node)),
+                topology.extra_warm_copy_count > 0
+                    && holders.iter().any(|holder| topology.zones.is_same_zone(*node, *holder)),
                 !is_successor || is_spread,
                 topology.avoided.contains(node),
                 rank_holder(group, payload.id, payload.size, *node, warm_holder),
@@ -346,9 +348,20 @@ pub fn plan_removals(
     if let [(_, first, _), others @ ..] = &mut copies[..]
         && let Some(index) = others
             .iter()
-            .position(|c| c.0 == Condition::Intact && !topology.is_same_zone(c.1, *first))
+            .position(|c| c.0 == Condition::Intact && !topology.zones.is_same_zone(c.1, *first))
     {
         others[..=index].rotate_right(1);
+    }
+    // After a failed addition, the leaving copy that stays may be the only one in another zone.
+    let leaving = copies.iter().position(|copy| copy.0 == Condition::Leaving);
+    if !is_backed && leaving.is_some_and(|index| index < LOCAL_COPY_COUNT) {
+        let kept = Vec::from_iter(copies.iter().take(LOCAL_COPY_COUNT).map(|copy| copy.1));
+        let is_needed = |copy: &(Condition, NodeId, Location)| {
+            copy.0 == Condition::Leaving && topology.zones.needs_copy_on(&kept, copy.1, true)
+        };
+        if let Some(index) = copies.iter().position(is_needed) {
+            copies.swap(LOCAL_COPY_COUNT - 1, index);
+        }
     }
     let readable_count = copies.iter().filter(|copy| copy.0 != Condition::Lost).count();
     let intact_count = copies.iter().filter(|copy| copy.0 == Condition::Intact).count();

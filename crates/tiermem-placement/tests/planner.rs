@@ -6,9 +6,10 @@ use std::time::Duration;
 use tiermem_placement::dram::{compute_residency, select_payloads};
 use tiermem_placement::holder_space::{HolderSpace, select_warm_holder};
 use tiermem_placement::planner::{Goal, Topology, plan_additions, plan_removals};
+use tiermem_placement::zones::HolderZones;
 use tiermem_proto::{
-    AgingTime, BootId, Epoch, FileId, GroupKey, Location, NodeId, PackId, PayloadId, SegmentId,
-    ShardId,
+    AgingTime, BootId, Epoch, FileId, GroupKey, Location, Membership, NodeId, PackId, PayloadId,
+    SegmentId, ShardId,
 };
 use tiermem_shard::{DurableTier, ObjectKind, PayloadRecord, Slot, merge_locations};
 
@@ -315,6 +316,40 @@ fn two_warm_copies_are_in_distinct_zones() {
         }
         let [kept, added] = apply_plan(group, &[1, 2, 3], &goal, &build_zones(["a"; 5]));
         assert_eq!((kept.len(), added), (2, vec![PACK]), "the cluster has one zone");
+    }
+}
+
+#[test]
+fn repair_keeps_a_copy_in_a_second_zone() {
+    let goal = Goal {
+        tier: DurableTier::Nvme,
+        upload_until: None,
+        repack: false,
+        restore: false,
+        relocate: false,
+        is_archive_durable: true,
+        compacted: &BTreeSet::new(),
+    };
+    let membership =
+        Membership { voters: [1, 2, 4, 5, 6].map(NodeId).into(), ..Default::default() };
+    let zones = HolderZones::from_iter((1..).map(NodeId).zip("aaabbca".chars().map(String::from)));
+    let create_topology = |eligible: &[u32]| Topology {
+        zones: zones.clone().limit_zones(&membership, |_| false),
+        running: std::sync::Arc::new((1..=7).map(NodeId).collect()),
+        full: [NodeId(6)].into(),
+        ..build_topology(eligible)
+    };
+    // The holders, the eligible nodes, and the expected old and new holders.
+    let cases: [(_, _, &[u32], [&[u32]; 2]); 3] = [
+        ("the other zone is nearly full", [1, 2, 4], &[1, 2, 3, 6], [&[1, 2], &[6]]),
+        ("no other zone is eligible", [1, 2, 4], &[1, 2, 3], [&[1, 2, 4], &[]]),
+        ("one of two leaving copies stays", [1, 4, 7], &[1, 3], [&[1, 4], &[3]]),
+    ];
+    for group in ["a", "b", "c", "d", "e", "f"] {
+        for (case_name, holders, eligible, expected) in cases {
+            let actual = apply_plan(group, &holders, &goal, &create_topology(eligible));
+            assert_eq!(actual, expected, "case: {case_name}");
+        }
     }
 }
 

@@ -72,4 +72,14 @@ pub struct AttachmentState {
     pub apply_signal: Notify,
     /// Notified by a task that waits for locations.
     pub location_request: Notify,
+    /// The payloads of [`Self::add_found_copy`] that the event loop does not track yet.
+    found_ids: Mutex<Vec<PayloadId>>,
+}
+
+impl AttachmentState {
+    /// Lists a copy that the boot has not recovered, until all applied payloads have their locations.
+    pub fn add_found_copy(&self, id: PayloadId, location: Location) {
+        self.copies.lock().0.insert(id, AttachedCopy::Segment(location));
+        self.found_ids.lock().push(id);
+    }
 }

@@ -16,16 +16,19 @@ use crate::log_writer::{run_idle_syncs, run_index_flusher, run_log_maintenance};
 use crate::replica_set::ReplicaSet;
 use crate::snapshot;
 
-/// Opens the stored replicas and starts their tasks.
-pub async fn start_replicas(
+/// Opens the stored replicas and starts their tasks. `can_catch_up` tells whether a majority of each
+/// shard answers without this node.
+pub async fn start_replicas<F: Future<Output = bool>>(
     host: &Arc<ReplicaHost>,
     observer: Arc<dyn ReplicaObserver>,
+    can_catch_up: impl Fn() -> F,
 ) -> Result<()> {
     let inputs = host.inputs.lock().take().expect("the replicas are started once");
     let index = host.member.environment.index.snapshot();
     let (rows, keyspaces) = (ReplicaRow::load_all(&*index)?, layout::list_keyspaces(&*index)?);
-    let mut logs = host.member.environment.log.load()?;
-    let mut attachments = recovery::recover_replicas(host, &rows, &mut logs).await?;
+    let logs = host.member.environment.log.load()?;
+    let (mut logs, mut attachments) =
+        recovery::recover_replicas(host, &rows, logs, can_catch_up).await?;
     crate::control::register_calls(host);
     crate::discard_permit::register_calls(host);
     crate::leader_calls::register_calls(host);

@@ -28,6 +28,10 @@ pub enum StorageError {
     /// processes them has panicked. Every replica may find the same, so no file may be discarded.
     #[error("{0}")]
     Invariant(String),
+    /// The device has failed a read. That may end, so nothing may be truncated, deleted or recorded
+    /// as lost because of it. Use another copy. It is never sent to a peer, which may not know it.
+    #[error("{0}")]
+    Unreadable(String),
 }
 
 impl StorageError {

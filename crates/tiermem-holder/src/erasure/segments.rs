@@ -88,7 +88,7 @@ async fn needs_erasure(
     let entries = match store.segments.read_complete_directory(segment, PRIORITY).await {
         Ok(Some(entries)) => entries,
         // The file may have a torn write, or the bytes of the segment that used it before.
-        Ok(None) | Err(StorageError::Corrupt(_)) => return Ok(true),
+        Ok(None) | Err(StorageError::Unreadable(_)) => return Ok(true),
         Err(StorageError::NotFound(_)) => return Ok(false),
         Err(error) => return Err(error.into()),
     };
@@ -109,7 +109,7 @@ async fn compact_segment(store: &Arc<PayloadStore>, segment: SegmentId) -> Resul
         Ok(entries) => request_compaction(store, file, entries).await,
         Err(StorageError::NotFound(_)) => {}
         // Repair finds the groups in a file without its directory.
-        Err(StorageError::Corrupt(_)) => {
+        Err(StorageError::Corrupt(_) | StorageError::Unreadable(_)) => {
             let shards = store.replicas.list_data_shards().into_iter();
             join_all(
                 shards.map(|shard| {

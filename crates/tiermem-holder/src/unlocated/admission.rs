@@ -10,10 +10,11 @@ use tiermem_proto::{NodeId, Result};
 use tiermem_replica::Shard;
 use tiermem_shard::{LOCAL_COPY_COUNT, query};
 
+use super::backlog::BacklogReservation;
 use crate::store::PayloadStore;
 
-/// Bounds the attachments of one shard in memory, and in the logs if all segment writes fail. More would
-/// exceed what a follower may have in flight, and so go to the lazy voters too.
+/// Bounds the uncommitted attachments of one shard. More would exceed what a follower may have in
+/// flight, and so go to the lazy voters too.
 const MAX_PROPOSED_BYTES: u64 = 2 << 20;
 /// Bounds what the holders of one shard must copy after a power cut.
 const MAX_UNLOCATED_BYTES: u64 = 64 << 20;
@@ -47,6 +48,7 @@ impl AttachmentUsage {
 pub struct AttachmentReservation {
     shard: Arc<Shard>,
     size_bytes: u64,
+    backlog: Option<BacklogReservation>,
 }
 
 impl Drop for AttachmentReservation {
@@ -59,13 +61,19 @@ impl PayloadStore {
     /// Orders the voters of `shard` by preference for attachments.
     pub fn sort_voters(&self, shard: &Shard) -> Vec<NodeId> {
         let voters = shard.get_membership().voters.iter().copied().collect();
-        self.sort_holders(voters, self.member.config.nvme.max_inline_commit_size.as_u64())
+        self.sort_holders(
+            shard,
+            &[],
+            voters,
+            self.member.config.nvme.max_inline_commit_size.as_u64(),
+        )
     }
 
-    /// Returns `None` if a commit with `payload_bytes` and `header_bytes` must write its copies first.
+    /// Returns `None` if a commit with these payloads and `header_bytes` must write its copies first.
     pub fn reserve_attachment(
         &self,
         shard: &Arc<Shard>,
+        payload_count: u64,
         payload_bytes: u64,
         header_bytes: u64,
     ) -> Result<Option<AttachmentReservation>> {
@@ -91,20 +99,33 @@ impl PayloadStore {
         if !is_supported || !holders.contains(&member.id) {
             return Ok(None);
         }
+        // A hedge or a change of members brings an attachment to any member, whose log would take it.
+        let is_full = |node: &NodeId| {
+            let health = member.get_peer_health(*node);
+            health.is_responsive && health.available_bytes < payload_bytes
+        };
+        if shard.get_membership().members.keys().any(is_full) {
+            return Ok(None);
+        }
         let healths = holders.into_iter().map(|holder| member.get_peer_health(holder));
         let spaces = healths.map(|h| if h.is_responsive { h.available_bytes } else { 0 });
         // Each lifetime takes whole blocks.
         let size_bytes = payload_bytes + header_bytes + 2 * tiermem_storage::disk::BLOCK_BYTES;
         let earlier_bytes =
             shard.attachments.proposed_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        let reservation = AttachmentReservation { shard: shard.clone(), size_bytes };
+        let mut reservation =
+            AttachmentReservation { shard: shard.clone(), size_bytes, backlog: None };
         let usage = AttachmentUsage {
             proposed_bytes: earlier_bytes + size_bytes,
             unlocated_bytes: applied.unlocated_bytes,
             available_bytes: spaces.min().unwrap_or(0),
             shard_count: self.replicas.count_shards() as u64,
         };
-        Ok(usage.is_within_limits().then_some(reservation))
+        if usage.is_within_limits() {
+            reservation.backlog =
+                self.attachment_backlog.reserve_payloads(shard.id, payload_count, size_bytes);
+        }
+        Ok(reservation.backlog.is_some().then_some(reservation))
     }
 }
 

@@ -7,6 +7,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `admission` | Decides which commits attach their payloads |
+//! | `backlog` | Bounds the attached payloads of the shards that a node leads |
+//! | `earlier_boots` | Keeps and finds the copies that a restarted holder does not list |
 //! | `search` | Finds and reads copies by payload ID |
 //! | `schedule` | Decides when a leader commits locations |
 //! | `locator` | Collects and commits the locations of a led shard |
@@ -14,7 +16,9 @@
 //! | `write_back` | Writes a missing copy on one holder |
 
 mod admission;
+mod backlog;
 mod collection;
+mod earlier_boots;
 mod locator;
 mod schedule;
 mod search;
@@ -23,6 +27,8 @@ mod write_back;
 use std::sync::Arc;
 
 pub use admission::AttachmentReservation;
+pub(crate) use backlog::NodeBacklog;
+pub(crate) use earlier_boots::{EarlierPayloads, may_have_earlier_payloads};
 pub use locator::{request_locations, run_locator};
 pub(crate) use write_back::RunningWriteBacks;
 
@@ -30,6 +36,7 @@ use crate::store::PayloadStore;
 
 pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
     collection::register_calls(store);
+    earlier_boots::register_calls(store);
     search::register_calls(store);
     write_back::register_calls(store);
 }

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, Location, PayloadId, Result, ShardId};
@@ -115,7 +116,16 @@ async fn load_writes(
     drop(rows);
     let attached = payloads.iter().flatten().filter(|(payload, _)| payload.inline_data.is_none());
     let reads = Vec::from_iter(attached.map(|(payload, _)| (&payload.group, &payload.record)));
-    let mut values = store.fetch_payloads(&reads, Priority::Foreground).await.into_iter();
+    let values = store.fetch_payloads(&reads, Priority::Foreground).await;
+    // One bad extent fails the read of all extents in its file.
+    let can_retry = reads.len() > 1;
+    let retries = values.into_iter().zip(reads.chunks(1)).map(|(value, read)| async move {
+        match value {
+            Err(_) if can_retry => store.fetch_payloads(read, Priority::Foreground).await.remove(0),
+            value => value,
+        }
+    });
+    let mut values = join_all(Vec::from_iter(retries)).await.into_iter();
     let writes = payloads.into_iter().map(|payload| {
         let (payload, lifetime) = payload?;
         let data = payload.inline_data.or_else(|| values.next()?.ok())?;

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tiermem_consensus::{Entry, has_attachment};
@@ -15,8 +16,9 @@ use tiermem_proto::{FileId, Location, PayloadId, ShardId};
 use tiermem_shard::{Commit, Slot, scan_unlocated_payloads};
 use tiermem_storage::log::StoredLog;
 use tiermem_storage::scheduler::Priority;
-use tiermem_storage::segment::SegmentPin;
+use tiermem_storage::segment::{ReadErrorPolicy, SegmentPin};
 use tiermem_storage::{Extent, Result, StorageError};
+use tokio::time::{Instant, sleep};
 
 use super::AttachedCopy;
 use super::format::{create_record_id, create_writes, decode_commit, list_attached_payloads};
@@ -24,6 +26,12 @@ use super::tracker::Batch;
 use crate::host::ReplicaHost;
 use crate::hosted::HostedReplica;
 use crate::layout::ReplicaRow;
+
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A block that stays unreadable for this long may be a bad sector.
+const BAD_SECTOR_DELAY: Duration = Duration::from_secs(2);
+/// How long a node with such a block waits for the peers that can replace its content.
+const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn write_pin_checkpoint(host: &ReplicaHost) {
     let row = encode_row(PIN_CHECKPOINT_KEY, &host.segments.create_pin_checkpoint());
@@ -56,24 +64,61 @@ pub(crate) fn update_pin_checkpoint(host: &ReplicaHost) {
 }
 
 /// Adds the recorded entries to `logs`, and gives their uncommitted entries their attachments.
-pub(crate) async fn recover_replicas(
+///
+/// An unreadable block may have acknowledged entries, and its cause may have hit all nodes. The node
+/// therefore starts without it only if it `can_catch_up` from its peers.
+pub(crate) async fn recover_replicas<F: Future<Output = bool>>(
     host: &ReplicaHost,
     rows: &BTreeMap<ShardId, ReplicaRow>,
-    logs: &mut BTreeMap<ShardId, StoredLog>,
-) -> Result<BTreeMap<ShardId, RecoveredAttachments>> {
-    let (payloads, mut recovered) = (PinnedPayloads::load(host).await?, BTreeMap::new());
+    logs: BTreeMap<ShardId, StoredLog>,
+    can_catch_up: impl Fn() -> F,
+) -> Result<RecoveredReplicas> {
+    let mut first_error_time = None;
+    loop {
+        let cause = match read_replicas(host, rows, logs.clone(), ReadErrorPolicy::Fail).await {
+            Err(StorageError::Unreadable(cause)) => cause,
+            result => return result,
+        };
+        let duration = first_error_time.get_or_insert_with(Instant::now).elapsed();
+        if duration >= BAD_SECTOR_DELAY && can_catch_up().await {
+            tracing::error!(cause, "skipping the unreadable blocks; catching up from peers");
+            return read_replicas(host, rows, logs, ReadErrorPolicy::Skip).await;
+        }
+        if duration >= BAD_SECTOR_DELAY + PEER_TIMEOUT {
+            return Err(StorageError::Unreadable(format!(
+                "{cause}. The segment may have the latest commits, and too few peers with the shards \
+                 of this node answer, so no file was changed. Repair the cause, or start the other \
+                 nodes first. To start without the unreadable blocks, replace the file by a copy \
+                 from `dd bs=4096 conv=noerror,sync`"
+            )));
+        }
+        tracing::warn!(cause, "repeating the read of the latest segments");
+        sleep(READ_RETRY_INTERVAL).await;
+    }
+}
+
+type RecoveredReplicas = (BTreeMap<ShardId, StoredLog>, BTreeMap<ShardId, RecoveredAttachments>);
+
+async fn read_replicas(
+    host: &ReplicaHost,
+    rows: &BTreeMap<ShardId, ReplicaRow>,
+    mut logs: BTreeMap<ShardId, StoredLog>,
+    policy: ReadErrorPolicy,
+) -> Result<RecoveredReplicas> {
+    let (payloads, mut recovered) = (PinnedPayloads::load(host, policy).await?, BTreeMap::new());
     for (&id, row) in rows {
         if id != ShardId::CONTROL && row.applied.index > 0 {
             let log = logs.entry(id).or_default();
             recovered.insert(id, payloads.recover_replica(id, row, log).await?);
         }
     }
-    Ok(recovered)
+    Ok((logs, recovered))
 }
 
 /// The payloads and records in the segments that may have been pinned when the node stopped.
 struct PinnedPayloads<'a> {
     host: &'a ReplicaHost,
+    policy: ReadErrorPolicy,
     extents: BTreeMap<PayloadId, (SegmentPin, Extent)>,
 }
 
@@ -86,15 +131,15 @@ pub(crate) struct RecoveredAttachments {
 }
 
 impl<'a> PinnedPayloads<'a> {
-    async fn load(host: &'a ReplicaHost) -> Result<Self> {
+    async fn load(host: &'a ReplicaHost, policy: ReadErrorPolicy) -> Result<Self> {
         let mut extents = BTreeMap::new();
         let checkpoint = load_row(&*host.member.environment.index.snapshot(), PIN_CHECKPOINT_KEY)?;
         if let Some(checkpoint) = checkpoint {
-            for (pin, entries) in host.segments.recover_pins(&checkpoint).await? {
+            for (pin, entries) in host.segments.recover_pins(&checkpoint, policy).await? {
                 extents.extend(entries.iter().map(|entry| (entry.id, (pin.clone(), entry.extent))));
             }
         }
-        Ok(Self { host, extents })
+        Ok(Self { host, policy, extents })
     }
 
     async fn recover_replica(
@@ -199,8 +244,10 @@ impl<'a> PinnedPayloads<'a> {
 
     async fn read_payload(&self, id: PayloadId) -> Result<Option<Bytes>> {
         let Some((pin, extent)) = self.extents.get(&id) else { return Ok(None) };
-        match self.host.segments.read(pin.get_segment(), &[*extent], Priority::Foreground).await {
-            Ok(mut values) => Ok(values.pop()),
+        let result =
+            self.host.segments.read(pin.get_segment(), &[*extent], Priority::Foreground).await;
+        match self.policy.filter_result(result) {
+            Ok(values) => Ok(values.and_then(|mut values| values.pop())),
             Err(StorageError::Corrupt(_)) => Ok(None),
             Err(error) => Err(error),
         }

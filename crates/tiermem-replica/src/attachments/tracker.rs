@@ -47,7 +47,7 @@ pub(crate) struct InheritedCopies {
     batch: Batch,
 }
 
-/// The attachments of one write, or all that a boot has recovered or a child has inherited.
+/// The attachments of one write, or all that a boot has recovered, a search has found or a child has inherited.
 #[derive(Default)]
 pub(super) struct Batch {
     pub token: (u64, u64),
@@ -212,6 +212,17 @@ impl AttachmentTracker {
             let _ = host.member.check_index(self.advance_located_index(host, shard, applied.index));
         }
         replica.set_located_index(self.located_index);
+        let ids = std::mem::take(&mut *shard.attachments.found_ids.lock());
+        if !ids.is_empty() {
+            let (term, first_index, last_index) = (applied.term, applied.index, applied.index);
+            self.batches.push_back(Batch {
+                term,
+                first_index,
+                last_index,
+                ids,
+                ..Batch::default()
+            });
+        }
         let located_index =
             if is_planted(Bug::UnpinnedAttachment) { applied.index } else { self.located_index };
         let is_retry_due = tick_count >= self.next_retry_tick;
@@ -352,6 +363,9 @@ async fn write_to_segments(
         }
         _ => write.await,
     };
+    if matches!(result, Err(StorageError::Full(_))) {
+        host.segments.record_space_error();
+    }
     reach_failpoint(host.member.id, "Attachment.after_write").await;
     result
 }

@@ -23,6 +23,9 @@ struct Redundancy<'a> {
     voter_zones: Vec<&'a str>,
     /// The same for the reachable and active voters.
     active_zones: Vec<&'a str>,
+    /// The same for the holders, while copies move. Those from the time of a zone majority may all be
+    /// in that zone.
+    holder_zones: Vec<&'a str>,
     copy_count: Option<usize>,
     lacks_repair_space: bool,
 }
@@ -42,6 +45,7 @@ impl<'a> Redundancy<'a> {
         Some(Self {
             voter_zones: leader.voter_ids.iter().map(get_zone).collect(),
             active_zones: leader.voter_ids.iter().filter(is_active).map(get_zone).collect(),
+            holder_zones: leader.holder_ids.iter().map(get_zone).collect(),
             copy_count: leader.min_copy_count.filter(|_| !is_intact).map(|count| count as usize),
             lacks_repair_space: leader.lacks_repair_space,
         })
@@ -58,6 +62,7 @@ impl<'a> Redundancy<'a> {
     fn tolerates_zone(&self, zone: &str) -> bool {
         self.active_zones.len() >= QUORUM_SIZE
             && count_in_zone(&self.active_zones, zone) <= self.count_tolerated_failures()
+            && count_in_zone(&self.holder_zones, zone) < LOCAL_COPY_COUNT
     }
 
     fn has_zone_majority(&self) -> bool {
@@ -170,4 +175,24 @@ fn describe_awaited_nodes(map: &ClusterMap) -> Option<Warning> {
     let remedy =
         "restart them, or run `tiermem node declare-lost` for those that will never return";
     (!names.is_empty()).then(|| Warning::new("repair_deferred", cause, remedy).mark_unhealthy())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn zone_with_three_holders_is_not_tolerated() {
+        let zones = vec!["a", "a", "b", "b", "c"];
+        let redundancy = Redundancy {
+            voter_zones: zones.clone(),
+            active_zones: zones,
+            holder_zones: vec!["a", "a", "a", "b", "b", "c"],
+            ..Redundancy::default()
+        };
+        assert_eq!(
+            ["a", "b", "c"].map(|zone| redundancy.tolerates_zone(zone)),
+            [false, true, true]
+        );
+    }
 }

@@ -185,7 +185,7 @@ impl Disk for DirectDisk {
                     directory.get_path(name).display()
                 );
                 match is_media_error(&error) {
-                    true => StorageError::Corrupt(message),
+                    true => StorageError::Unreadable(message),
                     false => StorageError::Unavailable(message),
                 }
             })

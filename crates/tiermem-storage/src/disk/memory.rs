@@ -1,6 +1,6 @@
 //! A deterministic [`Disk`] in memory, with power loss and fault injection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tiermem_proto::Location;
+use tokio::time::Instant;
 
 use super::{BLOCK_BYTES, Disk, Durability, FileName};
 use crate::{Result, StorageError};
@@ -30,6 +31,10 @@ struct State {
     capacity_bytes: u64,
     is_out_of_space: bool,
     fails_next_sync: bool,
+    /// All reads fail until this time.
+    read_error_end: Option<Instant>,
+    /// The offsets of the blocks whose reads always fail.
+    bad_blocks: BTreeSet<(FileName, u64)>,
     /// Numbers inodes and unsynced changes.
     change_count: u64,
     removal_count: u64,
@@ -122,6 +127,8 @@ impl MemoryDisk {
             capacity_bytes: 1 << 40,
             is_out_of_space: false,
             fails_next_sync: false,
+            read_error_end: None,
+            bad_blocks: BTreeSet::new(),
             change_count: 0,
             removal_count: 0,
             creation_count: 0,
@@ -188,6 +195,18 @@ impl MemoryDisk {
     /// Undoes [`MemoryDisk::fail_next_sync`].
     pub fn cancel_sync_failure(&self) {
         self.state.lock().fails_next_sync = false;
+    }
+
+    /// Makes all reads fail until `end_time`. No stored byte changes.
+    pub fn fail_reads_until(&self, end_time: Instant) {
+        self.state.lock().read_error_end = Some(end_time);
+    }
+
+    /// Makes each read fail that includes the block at `location`, as a bad sector does.
+    pub fn add_bad_block(&self, location: Location) {
+        let offset = location.offset - location.offset % BLOCK_BYTES;
+        let block = location.segment().map(|id| (FileName::Segment(id), offset));
+        self.state.lock().bad_blocks.extend(block);
     }
 
     /// Counts the files that were deleted or renamed.
@@ -377,7 +396,16 @@ impl Disk for MemoryDisk {
 
     async fn read(&self, name: FileName, offset: u64, length: usize) -> Result<Bytes> {
         self.simulate_latency().await;
-        Ok(read_blocks(&self.state.lock().get_inode(name)?.blocks, offset, length))
+        let mut state = self.state.lock();
+        let blocks = (name, offset - offset % BLOCK_BYTES)..(name, offset + length as u64);
+        if state.read_error_end.is_some_and(|end_time| Instant::now() < end_time)
+            || state.bad_blocks.range(blocks).next().is_some()
+        {
+            return Err(StorageError::Unreadable(format!(
+                "cannot read {name} at offset={offset}, length={length}: injected I/O error"
+            )));
+        }
+        Ok(read_blocks(&state.get_inode(name)?.blocks, offset, length))
     }
 
     async fn write(

@@ -94,7 +94,7 @@ pub enum Durability {
 
 /// A flat directory of files with aligned, uncached I/O.
 ///
-/// An absent file is `NotFound`, a full device `Full`, an unreadable block `Corrupt`, and a failed
+/// An absent file is `NotFound`, a full device `Full`, a failed read `Unreadable`, and a failed
 /// write or sync `Fatal`. An operation whose future is dropped may still take effect.
 #[async_trait]
 pub trait Disk: Send + Sync {

@@ -25,7 +25,11 @@ impl DiskLog {
         for file in files {
             match self.verify_file(file, scheduler).await {
                 Ok(()) => total_bytes += file.durable_offset,
-                Err(StorageError::Corrupt(cause) | StorageError::NotFound(cause)) => {
+                Err(
+                    StorageError::Corrupt(cause)
+                    | StorageError::NotFound(cause)
+                    | StorageError::Unreadable(cause),
+                ) => {
                     // The file may have been reused or deleted meanwhile.
                     let _guard = self.directory_lock.lock().await;
                     if self.has_file(file.number) {
@@ -49,7 +53,7 @@ impl DiskLog {
             };
             let mut result = read_chunk().await;
             for _ in 0..READ_RETRY_COUNT {
-                if matches!(result, Err(StorageError::Corrupt(_))) {
+                if matches!(result, Err(StorageError::Unreadable(_))) {
                     tokio::time::sleep(READ_RETRY_INTERVAL).await;
                     result = read_chunk().await;
                 }

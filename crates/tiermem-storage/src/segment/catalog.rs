@@ -9,6 +9,7 @@ mod overdraft;
 pub(super) mod spares;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tiermem_proto::SegmentId;
 use tokio::time::Instant;
@@ -21,6 +22,8 @@ use crate::scheduler::Priority;
 use crate::{Result, StorageError};
 
 const MIB: u64 = 1 << 20;
+/// Exceeds the interval at which a replica repeats the failed write of an attachment.
+const SPACE_ERROR_DURATION: Duration = Duration::from_secs(1);
 
 struct SegmentState {
     physical_bytes: u64,
@@ -46,6 +49,8 @@ pub(super) struct Catalog {
     device_free_bytes: u64,
     /// The device refuses the writes of the Raft log, whatever free space it reports.
     pub is_log_full: bool,
+    /// When the write of an attachment last failed for lack of space.
+    space_error_time: Option<Instant>,
 }
 
 impl Catalog {
@@ -63,6 +68,7 @@ impl Catalog {
             overdraft: None,
             device_free_bytes: 0,
             is_log_full: false,
+            space_error_time: None,
         }
     }
 
@@ -138,6 +144,14 @@ impl Catalog {
 
     pub fn set_device_free_bytes(&mut self, free_bytes: u64) {
         self.device_free_bytes = free_bytes;
+    }
+
+    pub fn record_space_error(&mut self) {
+        self.space_error_time = Some(Instant::now());
+    }
+
+    pub fn has_recent_space_error(&self) -> bool {
+        self.space_error_time.is_some_and(|time| time.elapsed() < SPACE_ERROR_DURATION)
     }
 
     pub fn get_available_bytes(&self, priority: Priority) -> u64 {

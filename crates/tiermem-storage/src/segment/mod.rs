@@ -45,6 +45,7 @@ pub use catalog::compactions::{CompactionSize, DeviceSpace};
 use files::{Reservation, SegmentFiles};
 use part::{Part, WRITER_COUNT};
 pub use pins::{PinCheckpoint, SegmentPin};
+pub use scan::ReadErrorPolicy;
 use scan::Scanner;
 use writer::{Message, WriteRequest, Writer};
 
@@ -272,7 +273,9 @@ impl SegmentStore {
         };
         let result = self.finish_read(segment, read_extents.await);
         // Shards accept no new reference to a damaged segment, so it must take no further write.
-        if matches!(result, Err(StorageError::Corrupt(_))) && self.get_summary(segment)?.is_open {
+        if matches!(result, Err(StorageError::Corrupt(_) | StorageError::Unreadable(_)))
+            && self.get_summary(segment)?.is_open
+        {
             self.seal_open_segments().await?;
         }
         result
@@ -306,7 +309,23 @@ impl SegmentStore {
         let mut scanner = Scanner::new(&self.files, segment, length, priority);
         let result = match scanner.read_stored_directory().await {
             Ok(Some(entries)) => Ok(entries),
-            Ok(None) | Err(StorageError::Corrupt(_)) => scanner.scan_batches().await,
+            Ok(None) | Err(StorageError::Unreadable(_)) => scanner.scan_batches().await,
+            Err(error) => Err(error),
+        };
+        self.finish_read(segment, result)
+    }
+
+    /// As [`Self::read_directory`], but it omits no intact payload, wherever the segment is damaged.
+    pub async fn search_payloads(
+        &self,
+        segment: SegmentId,
+        priority: Priority,
+    ) -> Result<Vec<DirectoryEntry>> {
+        let length = self.get_closed_length(segment)?;
+        let mut scanner = Scanner::new(&self.files, segment, length, priority);
+        let result = match scanner.read_stored_directory().await {
+            Ok(Some(entries)) => Ok(entries),
+            Ok(None) => scanner.scan_intact_payloads(ReadErrorPolicy::Fail).await,
             Err(error) => Err(error),
         };
         self.finish_read(segment, result)
@@ -355,9 +374,14 @@ impl SegmentStore {
         self.files.catalog.lock().get_retained_bytes()
     }
 
-    /// The bytes that foreground writes can still use, by the capacity and by the device.
+    /// The bytes that foreground writes can still use, by the capacity and by the device. It is 0 for
+    /// a moment after [`Self::record_space_error`].
     pub fn available_bytes(&self) -> u64 {
-        self.files.catalog.lock().get_available_bytes(Priority::Foreground)
+        let catalog = self.files.catalog.lock();
+        match catalog.has_recent_space_error() {
+            true => 0,
+            false => catalog.get_available_bytes(Priority::Foreground),
+        }
     }
 
     /// The used and the available bytes, with those that running writes have reserved.
@@ -369,6 +393,12 @@ impl SegmentStore {
     /// is then full too, so that leaders refuse commits instead of appending them to a blocked log.
     pub fn set_log_full(&self, is_full: bool) {
         self.files.catalog.lock().is_log_full = is_full;
+    }
+
+    /// Records that the Raft log has to take an attachment, because its write has failed with `Full`.
+    /// Leaders then send no further ones, whatever free space the device has last reported.
+    pub fn record_space_error(&self) {
+        self.files.catalog.lock().record_space_error();
     }
 
     /// Whether the device, and not the configured capacity, limits [`Self::available_bytes`].

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_proto::SegmentId;
 
 use super::SegmentStore;
-use super::scan::Scanner;
+use super::scan::{ReadErrorPolicy, Scanner};
 use crate::disk::{BLOCK_BYTES, FileName};
 use crate::scheduler::Priority;
 use crate::{DirectoryEntry, Result, StorageError};
@@ -73,6 +73,7 @@ impl SegmentStore {
     pub async fn recover_pins(
         &self,
         checkpoint: &PinCheckpoint,
+        policy: ReadErrorPolicy,
     ) -> Result<Vec<(SegmentPin, Vec<DirectoryEntry>)>> {
         let mut recovered = Vec::new();
         for segment in self.list_segments().into_iter().filter(|s| checkpoint.contains(s.id)) {
@@ -80,12 +81,12 @@ impl SegmentStore {
             let mut scanner = Scanner::new(&self.files, id, length, Priority::Foreground);
             let entries = match scanner.read_stored_directory().await {
                 Ok(Some(entries)) => entries,
-                Ok(None) | Err(StorageError::Corrupt(_)) => {
+                Ok(None) | Err(StorageError::Unreadable(_)) => {
                     // After a crash of the process, the last writes are readable but not synced.
                     if length.is_multiple_of(BLOCK_BYTES) {
                         self.files.disk.truncate(FileName::Segment(id), length).await?;
                     }
-                    scanner.scan_intact_payloads().await?
+                    scanner.scan_intact_payloads(policy).await?
                 }
                 Err(error) => return Err(error),
             };

@@ -12,6 +12,25 @@ use crate::{DirectoryEntry, Result, StorageError};
 
 const READ_AHEAD_BYTES: u64 = 4 * CHUNK_BYTES;
 
+/// What a search for intact payloads does if the device fails the read of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadErrorPolicy {
+    /// It fails with `Unreadable`.
+    Fail,
+    /// It omits the payloads that depend on that block.
+    Skip,
+}
+
+impl ReadErrorPolicy {
+    /// Returns `None` for an error that this policy skips.
+    pub fn filter_result<T>(self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(StorageError::Unreadable(_)) if self == Self::Skip => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}
+
 /// Reads one segment through a buffer of bounded size.
 pub(super) struct Scanner<'a> {
     files: &'a SegmentFiles,
@@ -20,6 +39,8 @@ pub(super) struct Scanner<'a> {
     priority: Priority,
     buffer_offset: u64,
     buffer: Bytes,
+    /// 0 after a failed read, so that a bad sector hides no other block.
+    read_ahead_bytes: u64,
 }
 
 impl<'a> Scanner<'a> {
@@ -29,7 +50,15 @@ impl<'a> Scanner<'a> {
         length: u64,
         priority: Priority,
     ) -> Self {
-        Self { files, segment, length, priority, buffer_offset: 0, buffer: Bytes::new() }
+        Self {
+            files,
+            segment,
+            length,
+            priority,
+            buffer_offset: 0,
+            buffer: Bytes::new(),
+            read_ahead_bytes: READ_AHEAD_BYTES,
+        }
     }
 
     /// Returns the stored directory, or `None` if it is absent or damaged.
@@ -87,14 +116,14 @@ impl<'a> Scanner<'a> {
     }
 
     /// Lists every payload that passes its checksum, also behind damage or a torn batch.
-    pub async fn scan_intact_payloads(&mut self) -> Result<Vec<DirectoryEntry>> {
+    pub async fn scan_intact_payloads(
+        &mut self,
+        policy: ReadErrorPolicy,
+    ) -> Result<Vec<DirectoryEntry>> {
         let (mut entries, mut offset) = (Vec::new(), 0);
         while offset < self.length {
-            offset = match self.add_intact_payloads(offset, &mut entries).await {
-                Ok(Some(end_offset)) => end_offset,
-                Ok(None) | Err(StorageError::Corrupt(_)) => offset + BLOCK_BYTES,
-                Err(error) => return Err(error),
-            };
+            let end_offset = self.add_intact_payloads(offset, policy, &mut entries).await;
+            offset = policy.filter_result(end_offset)?.flatten().unwrap_or(offset + BLOCK_BYTES);
         }
         Ok(entries)
     }
@@ -103,12 +132,14 @@ impl<'a> Scanner<'a> {
     async fn add_intact_payloads(
         &mut self,
         offset: u64,
+        policy: ReadErrorPolicy,
         entries: &mut Vec<DirectoryEntry>,
     ) -> Result<Option<u64>> {
         let header = self.read_header(offset).await?.filter(|h| h.kind == FrameKind::Batch);
         let Some(header) = header else { return Ok(None) };
         for entry in header.decode_entries(&self.read_body(&header).await?).unwrap_or_default() {
-            if self.find_damaged_payload(std::slice::from_ref(&entry)).await?.is_none() {
+            let damage = self.find_damaged_payload(std::slice::from_ref(&entry)).await;
+            if policy.filter_result(damage)? == Some(None) {
                 entries.push(entry);
             }
         }
@@ -141,8 +172,15 @@ impl<'a> Scanner<'a> {
         }
         if offset < self.buffer_offset || end > self.buffer_offset + self.buffer.len() as u64 {
             let start = offset - offset % BLOCK_BYTES;
-            let length = (start + READ_AHEAD_BYTES).clamp(end, self.length) - start;
-            self.buffer = self.files.read_range(self.segment, start, length, self.priority).await?;
+            self.buffer = loop {
+                let length = (start + self.read_ahead_bytes).clamp(end, self.length) - start;
+                match self.files.read_range(self.segment, start, length, self.priority).await {
+                    Err(StorageError::Unreadable(_)) if start + length > end => {
+                        self.read_ahead_bytes = 0;
+                    }
+                    result => break result?,
+                }
+            };
             self.buffer_offset = start;
         }
         let get_index =

@@ -235,7 +235,12 @@ impl PendingCommit {
             store.wait_for_row_space(shard, row_bytes, || permit.release_call()).await?;
         }
         let attachment = match staging.is_empty() {
-            true => store.reserve_attachment(shard, last.size_bytes as u64, row_bytes)?,
+            true => store.reserve_attachment(
+                shard,
+                last.writes.len() as u64,
+                last.size_bytes as u64,
+                row_bytes,
+            )?,
             false => None,
         };
         let locations = match attachment.is_some() || last.writes.is_empty() {

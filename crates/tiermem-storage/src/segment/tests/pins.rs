@@ -3,7 +3,7 @@
 use super::*;
 
 async fn list_recovered_sequences(node: &TestNode, checkpoint: &PinCheckpoint) -> Vec<u64> {
-    let recovered = node.store.recover_pins(checkpoint).await.unwrap();
+    let recovered = node.store.recover_pins(checkpoint, ReadErrorPolicy::Fail).await.unwrap();
     for (pin, _) in &recovered {
         assert!(node.store.get_summary(pin.get_segment()).unwrap().is_pinned);
     }
@@ -54,4 +54,23 @@ async fn recovery_omits_only_the_damaged_payloads_of_an_open_segment() {
             "case: {case_name}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bad_sector_fails_the_recovery_or_hides_only_its_own_payload() {
+    let (disk, node) = start_memory_node(64 * MIB).await;
+    let checkpoint = node.store.create_pin_checkpoint();
+    node.write_one(1, 5000).await.unwrap();
+    let writes = vec![create_write(2, 20_000), create_write(3, 5000)];
+    let location = node.write(writes, Priority::Foreground).await.unwrap()[0].location;
+    node.write_one(4, 5000).await.unwrap();
+    drop(node);
+
+    let disk = Arc::new(disk.copy_durable_state(0));
+    disk.add_bad_block(Location { offset: location.offset + 10_000, ..location });
+    let node = TestNode::start(disk, 2, 64 * MIB).await;
+    let result = node.store.recover_pins(&checkpoint, ReadErrorPolicy::Fail).await;
+    assert!(matches!(result, Err(StorageError::Unreadable(_))), "result: {result:?}");
+    let recovered = node.store.recover_pins(&checkpoint, ReadErrorPolicy::Skip).await.unwrap();
+    assert_eq!(Vec::from_iter(recovered[0].1.iter().map(|entry| entry.id.sequence)), [1, 3, 4]);
 }
