@@ -47,6 +47,7 @@ fn seed_with_all_shapes_replays_exactly() {
         has_log_audit: true,
         has_zones: true,
         has_slow_apply_thread: true,
+        has_read_errors: true,
     };
     let run = move || run_seed_with_shape(1005, shape).unwrap();
     assert_eq!(run(), std::thread::spawn(run).join().unwrap());

@@ -3,7 +3,7 @@
 //! A replica only says where to look. The audit remembers that after the replica has forgotten it, and
 //! reads the durable bytes itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use tiermem_proto::{Location, PayloadId};
@@ -17,7 +17,6 @@ use super::auditor::REQUIRED_COPY_COUNT;
 pub(super) struct AttachmentAudit {
     /// The latest copy that each machine has listed of each attached payload.
     copies: BTreeMap<PayloadId, BTreeMap<usize, AttachedCopy>>,
-    excused_locations: BTreeSet<Location>,
 }
 
 impl AttachmentAudit {
@@ -26,15 +25,6 @@ impl AttachmentAudit {
         for shard in service.get_node().iter().flat_map(|node| node.replicas.list_shards()) {
             for (id, copy) in &shard.attachments.copies.lock().0 {
                 self.copies.entry(*id).or_default().insert(machine.index, copy.clone());
-            }
-        }
-    }
-
-    /// Counts the listed copies of `machine_index` as destroyed. Only its index and its log know them.
-    pub fn excuse_machine(&mut self, machine_index: usize) {
-        for copies in self.copies.values() {
-            if let Some(AttachedCopy::Segment(location)) = copies.get(&machine_index) {
-                self.excused_locations.insert(*location);
             }
         }
     }
@@ -51,9 +41,7 @@ impl AttachmentAudit {
     ) -> Result<()> {
         let copies = self.copies.get(&payload.id).into_iter().flat_map(BTreeMap::values);
         let valid = copies.filter(|copy| match copy {
-            AttachedCopy::Segment(location) => {
-                self.excused_locations.contains(location) || is_accounted_for(*location)
-            }
+            AttachedCopy::Segment(location) => is_accounted_for(*location),
             AttachedCopy::Log(_) => true,
         });
         let count = valid.count();

@@ -17,6 +17,7 @@ use tiermem_storage::pack::format_pack_path;
 
 use super::archive_audit::{list_backup_objects, list_fenced_uploads};
 use super::attachment_audit::AttachmentAudit;
+use super::zone_audit::ZoneAudit;
 use super::{Cluster, Machine};
 
 /// The copies that the guarantees promise, whatever the product believes.
@@ -29,6 +30,7 @@ pub(super) struct Auditor {
     /// Those of them that are attached.
     attached_ids: BTreeMap<ShardId, BTreeSet<PayloadId>>,
     pub attachments: AttachmentAudit,
+    zones: ZoneAudit,
     /// The term of each applied index that has been seen, by the accepted losses before it.
     terms: BTreeMap<(ShardId, u64, u64), u64>,
     /// The copies whose bytes have been verified since the last deletion or disk fault.
@@ -87,7 +89,11 @@ impl Auditor {
     }
 
     /// Takes in the replicas that have applied entries, and returns the shards that advanced.
-    fn observe_replicas(&mut self, machines: &[Arc<Machine>]) -> Result<BTreeSet<ShardId>> {
+    fn observe_replicas(
+        &mut self,
+        cluster: &Cluster,
+        machines: &[Arc<Machine>],
+    ) -> Result<BTreeSet<ShardId>> {
         let mut advanced = BTreeSet::new();
         for machine in machines.iter().filter(|m| Some(m.index) != self.foreign_machine) {
             let index = machine.get_storage().index;
@@ -114,6 +120,7 @@ impl Auditor {
                     let payloads = payloads.map(|(group, _, payload)| (group, payload)).collect();
                     self.newest.insert(shard, (applied.get_position(), payloads));
                     advanced.insert(shard);
+                    self.zones.observe_membership(cluster, &applied.membership);
                     self.backup_objects.insert(shard, list_backup_objects(&rows)?);
                     self.fenced_uploads.extend(list_fenced_uploads(&rows, shard)?);
                     let mut groups = query::list_group_records(&rows, None, usize::MAX)?;
@@ -162,7 +169,7 @@ impl Auditor {
 
     fn audit(&mut self, cluster: &Cluster) -> Result<()> {
         let machines = cluster.list_machines();
-        let mut shards = self.observe_replicas(&machines)?;
+        let mut shards = self.observe_replicas(cluster, &machines)?;
         let disk_deletions = machines.iter().map(|m| m.get_storage().disk.count_removals());
         let deletion_count = cluster.archive.count_deletions() + disk_deletions.sum::<u64>();
         let has_deletions = deletion_count != self.deletion_count && !self.ignores_deletions;
@@ -198,6 +205,7 @@ impl Auditor {
                 let holders: BTreeSet<_> = payload.locations.iter().map(Location::holder).collect();
                 let has_copies = holders.contains(&None) || holders.len() >= REQUIRED_COPY_COUNT;
                 ensure!(has_copies, "too few copies: {}", describe());
+                self.zones.check_copies(cluster, payload)?;
             }
             self.missing_counts.insert(shard, missing_count);
         }

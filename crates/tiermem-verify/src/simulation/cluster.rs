@@ -56,6 +56,8 @@ pub struct ClusterOptions {
     pub node_count: usize,
     /// Machine `index` is in the zone `zone-{index % zone_count}`. With 0, no machine has a zone.
     pub zone_count: usize,
+    /// A message between two zones takes this much longer, times the difference of their indexes.
+    pub zone_delay: Duration,
     /// The number of data shards.
     pub shard_count: u32,
     /// The configuration of every node.
@@ -83,6 +85,7 @@ impl ClusterOptions {
             seed,
             node_count: 5,
             zone_count: 0,
+            zone_delay: Duration::ZERO,
             shard_count: 1,
             initial_configs: Vec::new(),
             config,
@@ -129,6 +132,8 @@ pub struct Cluster {
     /// Notified shortly before the nemesis injects a fault.
     pub(super) fault_signal: tokio::sync::Notify,
     pub(super) coverage: Mutex<super::Coverage>,
+    /// The end of the latest [`Self::fail_segment_reads`].
+    pub(super) read_error_end: Mutex<Option<Instant>>,
     failure: OnceLock<String>,
 }
 
@@ -150,6 +155,7 @@ impl Cluster {
             upgrade_time: OnceLock::new(),
             fault_signal: Default::default(),
             coverage: Mutex::default(),
+            read_error_end: Mutex::default(),
             failure: OnceLock::new(),
         })
     }
@@ -264,6 +270,9 @@ impl Cluster {
         *machine.boot.lock() = Some(boot.clone());
         machine.boot_ids.lock().push(boot.id);
         let (name, storage) = (machine.name(), machine.get_storage());
+        if let Some(end_time) = *self.read_error_end.lock() {
+            storage.disk.fail_reads_until(end_time);
+        }
         let options = NodeOptions {
             info: NodeInfo {
                 endpoint: self.format_address(index),
@@ -309,7 +318,9 @@ impl Cluster {
             }
             match boot.tasks.wait_until_stopped().await {
                 _ if !boot.is_powered.load(Ordering::Relaxed) => {}
-                Some(StorageError::Fatal(message)) if message.contains("injected") => {
+                Some(StorageError::Fatal(message) | StorageError::Unreadable(message))
+                    if message.contains("injected") =>
+                {
                     cluster.power_off(index)
                 }
                 Some(StorageError::Corrupt(message)) if message.contains("injected") => {
@@ -359,7 +370,6 @@ impl Cluster {
     pub fn wipe_metadata(&self, index: usize) {
         tracing::info!(index, "discarding the metadata");
         self.power_off(index);
-        self.auditor.lock().attachments.excuse_machine(index);
         let machine = self.get_machine(index);
         let disk = machine.get_storage().disk;
         *machine.storage.lock() = DiskImage { disk, ..DiskImage::create_empty(self.draw_seed()) };

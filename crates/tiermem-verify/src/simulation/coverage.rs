@@ -31,6 +31,7 @@ pub enum CoveragePoint {
     InterruptedLogWrite,
     AwaitedZone,
     DelayedOffloadedJob,
+    ReadErrors,
 }
 
 impl CoveragePoint {
@@ -53,6 +54,7 @@ impl CoveragePoint {
         (Self::AwaitedZone, "zone outages in which an awaited replica was replaced"),
         (Self::InterruptedLogWrite, "sampled recoveries of the real log with unsynced batches"),
         (Self::DelayedOffloadedJob, "delayed jobs of an apply thread"),
+        (Self::ReadErrors, "periods in which all reads of segments failed"),
     ];
 }
 

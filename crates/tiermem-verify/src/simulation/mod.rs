@@ -24,6 +24,7 @@ mod nemesis;
 mod network;
 mod overrides;
 mod random_run;
+mod read_errors;
 mod restore;
 mod shape;
 mod slow_machines;
@@ -31,6 +32,7 @@ mod splits;
 mod traffic;
 mod ttl_audit;
 mod upgrade;
+mod zone_audit;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -58,13 +58,18 @@ impl Cluster {
         }
         let copy_count = 1 + usize::from(random.random_bool(faults.duplication_rate));
         let slowdown = route.0.and_then(|sender| faults.slowdowns.get(&sender));
+        let get_zone = |index: Option<usize>| index?.checked_rem(self.options.zone_count);
+        let zone_distance = get_zone(route.0).zip(get_zone(route.1)).map(|(a, b)| a.abs_diff(b));
+        let zone_delay = self.options.zone_delay * zone_distance.unwrap_or(0) as u32;
         let mut draw = |_| {
             let max_ms = match random.random_bool(faults.delay_rate) {
                 true => [50, 500, 8000][random.random_range(0..3)],
                 false => 2,
             };
             let added_delay = slowdown.map(|slowdown| slowdown.draw_send_delay(&mut *random));
-            Duration::from_millis(random.random_range(1..=max_ms)) + added_delay.unwrap_or_default()
+            Duration::from_millis(random.random_range(1..=max_ms))
+                + zone_delay
+                + added_delay.unwrap_or_default()
         };
         (0..copy_count).map(&mut draw).collect()
     }

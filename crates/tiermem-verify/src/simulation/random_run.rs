@@ -20,6 +20,7 @@ use super::copies::RestoreDrill;
 use super::log_audit::run_log_audit;
 use super::nemesis::Nemesis;
 use super::overrides::audit_overrides;
+use super::read_errors::run_read_errors;
 use super::traffic::spawn_clients;
 use super::ttl_audit::run_ttl_audit;
 use super::{
@@ -134,6 +135,7 @@ pub fn run_seed_with_shape(seed: u64, shape: RunShape) -> Result<RunSummary> {
     if shape.has_zones {
         (options.node_count, options.zone_count) = (9, 3);
         options.shard_count += 1;
+        options.zone_delay = Duration::from_millis(seed % 3 + 1);
     }
     if shape.has_upgrade {
         // An upgrade from version 5 activates the features of two versions at once.
@@ -167,6 +169,9 @@ async fn run_workload(
         shape.has_upgrade.then(|| tokio::spawn(cluster.clone().run_upgrade(FAULT_DURATION)));
     if shape.has_slow_apply_thread {
         delay_offloaded_jobs(cluster.clone());
+    }
+    if shape.has_read_errors {
+        tokio::spawn(run_read_errors(cluster.clone()));
     }
     if shape.has_log_audit {
         tokio::spawn(run_log_audit(cluster.clone(), workload.clone()));

@@ -29,10 +29,12 @@ pub struct RunShape {
     pub has_upgrade: bool,
     /// Whether copies of the Raft logs are recovered during their writes, beside the power losses.
     pub has_log_audit: bool,
-    /// Whether the cluster has nine nodes in three zones, and loses whole zones.
+    /// Whether the cluster has nine nodes in three distant zones, and loses whole zones.
     pub has_zones: bool,
     /// Whether the jobs that event loops offload take simulated time.
     pub has_slow_apply_thread: bool,
+    /// Whether the reads of all segments fail for a moment, around the other faults.
+    pub has_read_errors: bool,
 }
 
 impl RunShape {
@@ -57,6 +59,7 @@ impl RunShape {
             has_log_audit: seed.is_multiple_of(3),
             has_zones: seed % 19 == 8,
             has_slow_apply_thread: seed % 23 >= 17,
+            has_read_errors: seed % 17 >= 14,
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::inline_commits;
 use crate::membership::declare_lost;
 use crate::planted_bugs::check_run;
 
-fn run_attached_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
+pub fn run_attached_script(script: impl AsyncFnOnce(&Scenario) -> Result<()>) -> Result<()> {
     run_script_once(ClusterOptions::new(0), script)
 }
 
@@ -37,7 +37,7 @@ impl Scenario {
         shard.with_context(|| format!("machine {machine} has no replica"))
     }
 
-    fn list_attached_copies(&self, machine: usize) -> Vec<AttachedCopy> {
+    pub fn list_attached_copies(&self, machine: usize) -> Vec<AttachedCopy> {
         let copies =
             self.get_data_shard(machine).map(|shard| shard.attachments.copies.lock().clone());
         copies.unwrap_or_default().0.into_values().collect()
@@ -400,6 +400,28 @@ fn payloads_without_any_copy_block_no_replacement_after_an_accepted_loss() -> Re
         let error = result.err().context("a group without copies was read")?;
         ensure!(error.message.contains("no copy of the data"), "error: {error}");
         scenario.delete_group(0).await
+    })
+}
+
+#[test]
+fn unlocated_payloads_survive_the_loss_of_each_index_in_turn() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_unhedged_turn().await?;
+        let locators = scenario.suspend_locators();
+        for machine in 0..5 {
+            cluster.wipe_metadata(machine);
+            cluster.heal();
+            sleep_seconds(15).await;
+            cluster.wait_until_rejoined(Duration::from_secs(30)).await?;
+        }
+        // The pin checkpoints of these boots omit the segments with the copies.
+        cluster.power_off_all();
+        cluster.heal();
+        sleep_seconds(20).await;
+        ensure!(scenario.count_unlocated_payloads() > 0, "the payloads have locations");
+        drop(locators);
+        scenario.wait_for_locations().await
     })
 }
 

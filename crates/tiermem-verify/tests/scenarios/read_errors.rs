@@ -1,0 +1,79 @@
+//! A failed read of a segment is no proof that its bytes are gone.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tiermem_replica::AttachedCopy;
+use tiermem_verify::simulation::ClusterOptions;
+
+use crate::attached_commits::run_attached_script;
+use crate::fixture::{run_script_once, sleep_seconds, wait_until};
+
+#[test]
+fn read_errors_at_a_start_lose_no_commit() -> Result<()> {
+    // The nodes wait for the end of the first two durations, and exit during the third.
+    for (seconds, lost_disk_count) in [(1, 0), (6, 0), (30, 0), (6, 2)] {
+        run_attached_script(async |scenario| {
+            let (cluster, holders) = (&scenario.cluster, scenario.write_unhedged_turn().await?);
+            scenario.write_turns().await?;
+            cluster.power_off_all();
+            holders[..lost_disk_count].iter().for_each(|machine| cluster.wipe(*machine));
+            cluster.fail_segment_reads(Duration::from_secs(seconds));
+            cluster.heal();
+            sleep_seconds(seconds).await;
+            Ok(())
+        })
+        .with_context(|| format!("seconds={seconds}, lost_disk_count={lost_disk_count}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn read_errors_during_a_write_back_lose_no_payload() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let (cluster, locators) = (&scenario.cluster, scenario.suspend_locators());
+        scenario.write_turns().await?;
+        cluster.power_off_all();
+        cluster.heal();
+        sleep_seconds(5).await;
+        cluster.fail_segment_reads(Duration::from_secs(30));
+        drop(locators);
+        sleep_seconds(29).await;
+        ensure!(scenario.count_unlocated_payloads() > 0, "unreadable payloads have locations");
+        Ok(())
+    })
+}
+
+#[test]
+fn bad_sector_in_a_pinned_segment_does_not_prevent_the_start() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let (cluster, holder) = (&scenario.cluster, scenario.write_unhedged_turn().await?[0]);
+        let [AttachedCopy::Segment(location), ..] = scenario.list_attached_copies(holder)[..]
+        else {
+            bail!("machine {holder} has no copy in a segment");
+        };
+        cluster.power_off_all();
+        cluster.get_machine(holder).get_storage().disk.add_bad_block(location);
+        cluster.heal();
+        scenario.write_turn(0).await
+    })
+}
+
+#[test]
+fn copy_with_a_bad_sector_is_replaced_after_a_read() -> Result<()> {
+    let mut options = ClusterOptions::new(0).without_inline_commits();
+    options.config.dram.capacity = bytesize::ByteSize(0);
+    options.config.nvme.scrub_interval = Duration::from_secs(3600);
+    run_script_once(options, async |scenario| {
+        scenario.write_turn(0).await?;
+        let leader = scenario.cluster.get_machine(scenario.find_leader()?);
+        let mut locations = scenario.list_locations(0).into_iter();
+        let location = locations
+            .find(|copy| copy.holder().is_some_and(|node| node.0 as usize == leader.index + 1));
+        let location = location.context("the leader has no copy")?;
+        leader.get_storage().disk.add_bad_block(location);
+        scenario.read(0).await?;
+        let is_replaced = async || !scenario.list_locations(0).contains(&location);
+        wait_until("the copy is replaced", 10, is_replaced).await
+    })
+}
