@@ -11,7 +11,9 @@ use tiermem_replica::Shard;
 use tiermem_shard::{Command, query};
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
+use tokio::time::Instant;
 
+use crate::scrub_schedule::ScrubSchedule;
 use crate::store::{PayloadStore, list_references};
 use crate::unlocated::may_have_earlier_payloads;
 
@@ -119,37 +121,39 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
     let interval = store.member.config.nvme.scrub_interval;
     // The valid length of each segment that has not been compared with its references yet.
     let mut valid_lengths = BTreeMap::new();
+    // A node that restarts often still covers all segments.
+    let mut schedule = ScrubSchedule::new(interval, store.member.draw_random() as usize);
     loop {
         let mut segments = store.segments.list_segments();
         segments.retain(|segment| !segment.is_open);
-        // A node that restarts often still covers all segments.
-        let start = store.member.draw_random() as usize % segments.len().max(1);
-        segments.rotate_left(start);
-        let pause = interval / segments.len().max(1) as u32;
-        if segments.is_empty() {
-            tokio::time::sleep(pause.min(MAX_IDLE_PAUSE)).await;
+        let sizes = BTreeMap::from_iter(segments.iter().map(|s| (s.id, s.physical_bytes)));
+        if schedule.update_segments(&sizes.keys().copied().collect(), Instant::now()) {
+            update_counters(&store, |counters| counters.pass_count += 1);
         }
-        for segment in segments {
-            tokio::time::sleep(pause.min(MAX_SEGMENT_PAUSE)).await;
-            let valid_length = match store.segments.verify(segment.id, Priority::Scrub).await {
-                Ok(entries) => {
-                    update_counters(&store, |c| c.verified_bytes += segment.physical_bytes);
-                    find_end_offset(&entries)
-                }
-                Err(error @ (StorageError::Corrupt(_) | StorageError::Unreadable(_))) => {
-                    tracing::warn!(%error, "the scrub found a corrupt segment");
-                    0
-                }
-                // It has no effect if the segment was released and deleted in the meantime.
-                Err(StorageError::NotFound(_)) => 0,
-                Err(_) => continue,
-            };
-            valid_lengths.insert(FileId::Segment(segment.id), valid_length);
-            if report_damage(&store, &valid_lengths).await.is_ok() {
-                valid_lengths.clear();
+        let Some(pause) = schedule.compute_pause(Instant::now()) else {
+            tokio::time::sleep(interval.min(MAX_IDLE_PAUSE)).await;
+            continue;
+        };
+        tokio::time::sleep(pause.min(MAX_SEGMENT_PAUSE)).await;
+        let id = schedule.take_segment(Instant::now());
+        let physical_bytes = sizes[&id];
+        let valid_length = match store.segments.verify(id, Priority::Scrub).await {
+            Ok(entries) => {
+                update_counters(&store, |c| c.verified_bytes += physical_bytes);
+                find_end_offset(&entries)
             }
+            Err(error @ (StorageError::Corrupt(_) | StorageError::Unreadable(_))) => {
+                tracing::warn!(%error, "the scrub found a corrupt segment");
+                0
+            }
+            // It has no effect if the segment was released and deleted in the meantime.
+            Err(StorageError::NotFound(_)) => 0,
+            Err(_) => continue,
+        };
+        valid_lengths.insert(FileId::Segment(id), valid_length);
+        if report_damage(&store, &valid_lengths).await.is_ok() {
+            valid_lengths.clear();
         }
-        update_counters(&store, |counters| counters.pass_count += 1);
     }
 }
 
