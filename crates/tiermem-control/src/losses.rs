@@ -280,7 +280,8 @@ impl Declaration<'_> {
         }
         Err(Error::invalid_argument(format!(
             "{cause}, so acknowledged writes may be lost; start one of the nodes, or repeat with \
-             --accept-data-loss to continue"
+             --accept-data-loss to continue. Name no more nodes with intact segments than necessary, \
+             because each payload that has all its copies on lost nodes is lost for good"
         )))
     }
 

@@ -155,7 +155,8 @@ pub struct DeclareLostArguments {
     /// Names of the nodes
     #[arg(required = true, value_name = "NAME")]
     names: Vec<String>,
-    /// Continue even if more than two members of a shard are then lost or empty
+    /// Continue even if more than two members of a shard are then lost or empty. Payloads with all their
+    /// copies on lost nodes are lost for good
     #[arg(long)]
     accept_data_loss: bool,
     /// Continue without a control leader even if unreachable nodes may have replaced the reachable ones
@@ -171,6 +172,12 @@ impl DeclareLostArguments {
         let Self { names, accept_data_loss, assume_no_other_quorum, connection } = self;
         let request = DeclareLostRequest { names, accept_data_loss, assume_no_other_quorum };
         connection.create_client()?.declare_lost(request).await?;
+        if accept_data_loss {
+            eprintln!(
+                "warning: acknowledged writes may be missing, and each payload that has all its copies on \
+                 lost nodes is unreadable; do not run `tiermem erase` while a backup may have such data"
+            );
+        }
         Ok(())
     }
 }

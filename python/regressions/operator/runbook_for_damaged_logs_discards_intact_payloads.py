@@ -1,14 +1,16 @@
 """The runbook "The index or log is damaged" (docs/operations/runbooks.md) must not destroy intact data.
 
 Trigger (rare fault): the Raft logs of three members are damaged beyond repair, so they quarantine their metadata. Their
-segments are intact, and the two other members have every entry. The runbook says to "proceed as for three lost members",
-whose action is `declare-lost` with all three names.
+segments are intact, and the two other members have every entry. The script passes as many names to `declare-lost` as the
+runbook does. Without a command of its own, the runbook leads to that for three lost members.
 Expected: every value is readable afterwards, or the command refuses to discard the only copies of payloads.
 With --control, the script follows `status` instead: "stop one of them and run `tiermem node declare-lost NAME`".
 """
 
+import re
 import time
 from collections import Counter
+from pathlib import Path
 
 import tiermem
 from harness import Cluster, Node, SetupError, run_main, start_cluster, wait_until
@@ -31,6 +33,14 @@ def select_holders(cluster: Cluster, values: dict[str, bytes]) -> list[Node]:
     raise SetupError("no value has exactly three copies")
 
 
+def count_declared_nodes() -> int:
+    """Returns the number of names in the `declare-lost` command of the runbook."""
+    runbooks = (Path(__file__).parents[3] / "docs/operations/runbooks.md").read_text()
+    section = runbooks.split("## The index or log is damaged")[1].split("\n## ")[0]
+    command = re.search(r"tiermem node declare-lost (.*) --accept-data-loss", section)
+    return len(command[1].split()) if command else 3
+
+
 def check_runbook(is_control: bool) -> bool:
     with start_cluster(shard_count=1) as cluster:
         values = write_groups(cluster.client, "user", 100, 20_000)
@@ -47,7 +57,7 @@ def check_runbook(is_control: bool) -> bool:
         wait_until(lambda: "voters are empty" in str(cluster.list_problems()), 30, "voters_missing")
         print(f"status: {cluster.list_problems()[-1]}")
 
-        lost_nodes = damaged_nodes[:1] if is_control else damaged_nodes
+        lost_nodes = damaged_nodes[: 1 if is_control else count_declared_nodes()]
         names = [node.name for node in lost_nodes]
         cluster.stop_nodes([node.number for node in lost_nodes])
         result = cluster.run_command("node", "declare-lost", *names, "--accept-data-loss")

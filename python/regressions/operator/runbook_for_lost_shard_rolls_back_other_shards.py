@@ -8,13 +8,16 @@ shards then have one or two members left, so `backup` skips them. The script fol
 `backup`, which is expected to fail, and `restore` on empty nodes.
 --control  The cluster has two shards, and the other one keeps its quorum.
 
-Expected: only the groups of the shards without a surviving member return to the earlier backup.
+Expected: only the groups of which no survivor has the new value lack it after the restore.
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import SetupError, run_main, start_deployment
-from harness.membership import get_voters
+import tiermem
+from harness import SetupError, run_main, start_deployment, wait_until
+from harness.membership import find_leader_replicas, get_voters
 from harness.servers import stop_servers
 
 NODE_COUNT = 10
@@ -24,6 +27,39 @@ NAMESPACES = [f"user-{index}" for index in range(400)]
 def write_values(cluster, value):
     for namespace in NAMESPACES:
         cluster.client.group(namespace, "group").commit(puts={"state": value})
+
+
+def count_bad_reads(cluster):
+    """Counts the groups that do not return the new value."""
+    client = tiermem.Client(cluster.endpoints, timeout=3)
+
+    def has_new_value(namespace):
+        try:
+            return client.group(namespace, "group").get("state") == b"new"
+        except tiermem.TiermemError:
+            return False
+
+    with ThreadPoolExecutor(32) as pool:
+        return list(pool.map(has_new_value, NAMESPACES)).count(False)
+
+
+def has_declaration_step():
+    runbooks = (Path(__file__).parents[3] / "docs/operations/runbooks.md").read_text()
+    section = runbooks.split("## All five members of a shard are gone")[1].split("\n## ")[0]
+    return "declare-lost" in section
+
+
+def resume_shards(cluster, lost_nodes, shard_ids):
+    names = [node.name for node in lost_nodes]
+    cluster.excluded_nodes = list(lost_nodes)
+    cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
+    for _ in lost_nodes:
+        cluster.join_node()
+
+    def have_leaders():
+        return set(find_leader_replicas(cluster.list_node_statuses())).issuperset(shard_ids)
+
+    wait_until(have_leaders, 90, "each shard with a survivor has a leader")
 
 
 def check_runbook(is_control):
@@ -52,19 +88,22 @@ def check_runbook(is_control):
             node.erase_directory()
         time.sleep(8)
 
+        if has_declaration_step():
+            resume_shards(source, lost_nodes, [id_ for id_, count in survivor_counts.items() if count])
+            # No backup can have a payload whose three copies were on the lost nodes.
+            expected_count = count_bad_reads(source)
         result = source.run_command("backup")
         print(f"backup exited with {result.returncode}: {result.stderr.strip()[-400:]}")
         source.stop_nodes()
         restored = deployment.start_empty_nodes(NODE_COUNT)
         result = restored.run_command("restore")
+        if "--accept-data-loss" in result.stderr:
+            result = restored.run_command("restore", "--accept-data-loss")
         print(f"restore exited with {result.returncode}: {result.stderr.strip()[-200:]}")
         if result.returncode != 0:
             raise SetupError("the restore has failed")
-        stale_count = sum(
-            restored.client.group(namespace, "group").get("state") != b"new"
-            for namespace in NAMESPACES
-        )
-        print(f"expected: at most {expected_count} of {len(NAMESPACES)} groups have an old value")
+        stale_count = count_bad_reads(restored)
+        print(f"expected: at most {expected_count} of {len(NAMESPACES)} groups lack the new value")
         print(f"actual:   {stale_count}")
         return stale_count > expected_count
 

@@ -348,3 +348,29 @@ fn power_cut_needs_the_names_of_all_but_two_unreachable_nodes() -> Result<()> {
         scenario.write_turns().await
     })
 }
+
+/// QUORUM-91. It follows the runbook "The index or log is damaged".
+#[test]
+fn three_holders_without_their_metadata_keep_their_payloads_if_only_one_is_declared_lost()
+-> Result<()> {
+    crate::fixture::run_payloads_first_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(0).await?;
+        sleep_seconds(10).await;
+        let holders = Vec::from_iter(scenario.list_holders(0).into_iter().take(3));
+        let survivor = (0..5).find(|machine| !holders.contains(machine)).expect("five nodes");
+        holders.iter().for_each(|holder| cluster.wipe_metadata(*holder));
+        holders[1..].iter().for_each(|holder| cluster.power_on(*holder));
+        cluster.destroy(holders[0]);
+        sleep_seconds(10).await;
+        let result = declare_lost(scenario, survivor, &holders[..1], false).await;
+        ensure!(
+            format!("{result:?}").contains("all its copies on lost nodes"),
+            "result={result:?}"
+        );
+        declare_lost(scenario, survivor, &holders[..1], true).await?;
+        cluster.add_machine();
+        scenario.wait_until_healthy().await?;
+        scenario.read(0).await.map(drop)
+    })
+}

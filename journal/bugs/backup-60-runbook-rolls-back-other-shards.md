@@ -1,0 +1,11 @@
+# BACKUP-60: the runbook for a lost shard rolls back other shards
+
+A model tester found it in 95fe88a6. With ten nodes, the loss of the five members of one shard left seven others without a quorum. `backup` skipped them, and the restore returned them to their earlier backups.
+
+**Cause.** The runbook did not resume those shards before the backup, although `status` advises that.
+
+**Fix.** It now starts with `declare-lost --accept-data-loss` and the replacements.
+
+**Test.** Only the script, because no code has changed. It follows the new step if the runbook has it, and then requires of the restored cluster as many new values as the survivors could read.
+
+**Not done.** `backup` still counts the skipped shards without naming all, and `restore` prints only the time of its newest backup.
