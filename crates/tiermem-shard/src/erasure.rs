@@ -39,7 +39,7 @@ pub struct ErasureRecord {
     /// The progress of the members.
     pub nodes: BTreeMap<NodeId, NodeErasure>,
     /// The deletions whose rows have been discarded.
-    forgotten_count: u64,
+    pub forgotten_count: u64,
 }
 
 /// The progress of one member.

@@ -41,7 +41,7 @@ pub(super) async fn end_exports(store: &PayloadStore, deletions: &Deletions) -> 
         Vec::from_iter(store.erasure.export_leases.lock().iter().filter_map(Weak::upgrade));
     let mut affected_leases = Vec::new();
     for lease in leases {
-        if !deletions.select_erased(store, [&lease.group])?.is_empty() {
+        if !deletions.select_recorded(store, [&lease.group])?.is_empty() {
             lease.expiry_time.get_or_init(|| expiry_time);
             affected_leases.push(Arc::downgrade(&lease));
         }

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_control::NodeState;
 use tiermem_member::node_rows::{ERASURE_TIME_KEY, encode_row, load_row};
 use tiermem_member::{Member, get_ownership};
-use tiermem_proto::{Result, ShardId, api};
+use tiermem_proto::{KeyRange, Result, ShardId, api};
 use tiermem_shard::erasure::get_erasure;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::sync::Notify;
@@ -90,6 +90,8 @@ struct Progress {
 /// What one call of `Admin.Erase` waits for.
 struct Call {
     pass: u64,
+    /// The shards whose replicas `pass` erases. The snapshot of any other may bring deleted rows.
+    covered_ranges: BTreeMap<ShardId, KeyRange>,
     /// The `forced_count` of each shard at the first poll after that pass. Later calls raise the
     /// count, and this one must not wait for their deletions.
     forced_counts: BTreeMap<ShardId, u64>,
@@ -98,6 +100,30 @@ struct Call {
     has_foreign_packs: bool,
     /// The holds at the last poll.
     holds: DeletionHolds,
+}
+
+impl Call {
+    /// Makes the call wait for `next_pass` if `ranges`, the shards of this node, have a new replica.
+    /// The child of a split has the rows of its parent.
+    fn cover_replicas(
+        &mut self,
+        ranges: BTreeMap<ShardId, KeyRange>,
+        next_pass: u64,
+        is_finished: bool,
+    ) {
+        let is_covered = |(id, range): (&ShardId, &KeyRange)| {
+            self.covered_ranges.contains_key(id)
+                || self.covered_ranges.values().any(|parent| parent.contains(&range.start))
+        };
+        if !ranges.iter().all(is_covered) {
+            self.pass = next_pass;
+        }
+        // A replica that leaves during the pass may return with the same rows.
+        if !is_finished {
+            self.covered_ranges.clear();
+        }
+        self.covered_ranges.extend(ranges);
+    }
 }
 
 /// Identifies the current holds on deletions in the archive.
@@ -321,18 +347,24 @@ fn describe_archive_activity(store: &PayloadStore, shard: ShardId) -> String {
     format!("shard {shard} erases its packs in the archive{detail}")
 }
 
-/// Requests a pass that begins after the first call with `token`, and lists what that pass and the
-/// shards of this node still wait for.
+/// Requests a pass that begins after the first call with `token` and after the arrival of each replica,
+/// and lists what that pass and the shards of this node still wait for.
 fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
     let state = &store.erasure;
     // It precedes the snapshots, so that they include the entries of a finished pass.
     let finished_pass = state.progress.lock().finished_pass;
-    let mut records = Vec::new();
+    let (map, mut records) = (store.member.get_map(), Vec::new());
+    // An assigned replica may be receiving its snapshot, for which a pass waits.
+    let assigned = map.data_shards().filter(|(_, shard)| shard.replicas.contains(&store.member.id));
+    let mut ranges = BTreeMap::from_iter(assigned.map(|(id, shard)| (id, shard.range.clone())));
     for shard in store.replicas.list_data_shards() {
-        records
-            .push((shard.id, store.member.check_index(get_erasure(&shard.take_snapshot().rows))?));
+        let rows = shard.take_snapshot().rows;
+        records.push((shard.id, store.member.check_index(get_erasure(&rows))?));
+        if let Some(assignment) = map.shards.get(&shard.id) {
+            ranges.insert(shard.id, assignment.range.clone());
+        }
     }
-    let has_foreign_packs = get_ownership(&store.member.get_map()).last_foreign_shard > 0;
+    let has_foreign_packs = get_ownership(&map).last_foreign_shard > 0;
     let holds = get_deletion_holds(&store.member);
     let (mut progress, now) = (state.progress.lock(), Instant::now());
     let Progress { calls, requested_pass, started_pass, .. } = &mut *progress;
@@ -343,6 +375,7 @@ fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
     }
     let new_call = Call {
         pass: *started_pass + 1,
+        covered_ranges: BTreeMap::new(),
         forced_counts: BTreeMap::new(),
         poll_time: now,
         has_foreign_packs,
@@ -350,6 +383,7 @@ fn poll_node(store: &PayloadStore, token: u64) -> Result<Vec<String>> {
     };
     let call = calls.entry(token).or_insert(new_call);
     (call.poll_time, call.has_foreign_packs, call.holds) = (now, has_foreign_packs, holds);
+    call.cover_replicas(ranges, *started_pass + 1, finished_pass >= call.pass);
     *requested_pass = call.pass.max(*requested_pass);
     let is_finished = finished_pass >= call.pass;
     records.retain(|(shard, record)| {

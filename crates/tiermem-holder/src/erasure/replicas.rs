@@ -129,27 +129,52 @@ pub(super) async fn redact_results(store: &Arc<PayloadStore>) -> Result<()> {
 pub(super) struct Deletions {
     counts: BTreeMap<ShardId, u64>,
     hashes: BTreeSet<u64>,
+    /// The shards in which any group may have deleted payloads: an accepted loss has dropped writes, or
+    /// hashes were discarded while this node, which may have copies from an earlier membership, was no member.
+    unknown_ranges: Vec<KeyRange>,
 }
 
 impl Deletions {
     /// Reads those that this node has not confirmed.
     pub async fn load(store: &PayloadStore) -> Result<Self> {
-        let mut deletions = Self { counts: BTreeMap::new(), hashes: BTreeSet::new() };
+        let mut deletions =
+            Self { counts: BTreeMap::new(), hashes: BTreeSet::new(), unknown_ranges: Vec::new() };
         for shard in store.replicas.list_data_shards() {
             let rows = shard.take_snapshot().rows;
             let record = store.member.check_index(get_erasure(&rows))?;
             let erased_count = record.nodes.get(&store.member.id).map_or(0, |own| own.erased_count);
             let sequences = erased_count..record.deletion_count;
-            deletions.hashes.extend(load_hashes(store, &rows, sequences).await?);
+            let hashes = load_hashes(store, &rows, sequences).await?;
+            if erased_count < record.forgotten_count
+                || hashes.contains(&erasure::UnrestoredData::Dropped.compute_hash())
+            {
+                deletions
+                    .unknown_ranges
+                    .push(store.member.check_index(query::get_shard(&rows))?.range);
+            }
+            deletions.hashes.extend(hashes);
             deletions.counts.insert(shard.id, record.deletion_count);
         }
         Ok(deletions)
     }
 
+    /// As [`Self::select_recorded`], for copies that may precede the replica of this node.
+    pub fn select_erased<'a>(
+        &self,
+        store: &PayloadStore,
+        groups: &'a [GroupKey],
+    ) -> Result<Vec<&'a GroupKey>> {
+        let (mut erased, others): (Vec<_>, Vec<_>) = (groups.iter()).partition(|group| {
+            self.unknown_ranges.iter().any(|range| range.contains(group.as_bytes()))
+        });
+        erased.extend(self.select_recorded(store, others)?);
+        Ok(erased)
+    }
+
     /// Selects those of `groups` that may have deleted payloads. Those of an existing group belong
     /// to a deleted object or to its predecessor. Without a replica, the node cannot tell, and has
     /// no use for the copies either.
-    pub fn select_erased<'a>(
+    pub fn select_recorded<'a>(
         &self,
         store: &PayloadStore,
         groups: impl IntoIterator<Item = &'a GroupKey>,

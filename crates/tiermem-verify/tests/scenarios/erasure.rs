@@ -2,6 +2,7 @@
 
 mod archive_requests;
 mod duration;
+mod former_members;
 mod trims;
 mod waits;
 

@@ -166,3 +166,27 @@ fn slow_pack_rewrite_does_not_delay_the_erasure_of_other_segments() -> Result<()
         wait_for_absence(scenario, 2, 120).await
     })
 }
+
+/// ERASE-38. The snapshot of a replica may have rows that its source has not collected yet.
+#[test]
+fn node_that_receives_a_replica_during_an_erasure_runs_another_pass() -> Result<()> {
+    let options = ClusterOptions { node_count: 6, ..ClusterOptions::new(0) };
+    crate::fixture::run_script_once(options, async |scenario| {
+        scenario.write_turns().await?;
+        scenario.delete_group(0).await?;
+        let has_replica = |machine| scenario.get_replica_status(machine, 1).is_some();
+        let Some(target) = (0..6).find(|machine| !has_replica(*machine)) else {
+            bail!("all nodes have the shard");
+        };
+        let (service, token) = (scenario.get_service(target)?, 1);
+        let is_erased = async || service.erase(token).await.is_ok_and(|r| r.pending.is_empty());
+        wait_until("the erasure is complete", 120, is_erased).await?;
+        let source = scenario.cluster.get_machine((target + 1) % 6);
+        service.drain(&source.name()).await?;
+        wait_until("the replica has moved", 120, async || has_replica(target)).await?;
+        let (pending, name) =
+            (service.erase(token).await?.pending, scenario.cluster.get_machine(target).name());
+        ensure!(pending.iter().any(|text| text.contains(&name)), "pending={pending:?}");
+        wait_until("the erasure is complete", 120, is_erased).await
+    })
+}
