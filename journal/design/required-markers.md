@@ -35,6 +35,4 @@ now checks the archive before an urgent advance, and so does the control leader 
 ## What remains
 
 - Cluster version 4 has no markers. A control leader of f5579644 still reports an advance that has skipped a full service as a success.
-- A warm pack needs no marker, so an accepted copy may lack it. The scrub or the read-back of the demotion then uploads it again from the local copy.
-- An archive that is exchanged within 1 s after the shared check is not noticed by that read-back.
-- `change_age` comes from the monotonic clock of one node. A forward jump between a PUT and its call lets an older advance count, until the next marker.
+- Warm packs, the age of the shared check and `change_age` were three more ways to a loss. ARCHIVE-40 and ARCHIVE-45 in journal/bugs/ closed them, and every upload now waits for a marker.

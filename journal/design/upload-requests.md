@@ -7,7 +7,7 @@ that all nodes share. At 300 nodes that exceeds what S3 serves for one prefix. T
 
 ## No read-back after a proof
 
-ARCHIVE-4 was a service that ignores the checksum of a PUT. A pack is now read back unless the reply has its checksum, and each service has refused a probe with a wrong one, as a
+ARCHIVE-4 was a service that ignores the checksum of a PUT. A pack that becomes an only copy is always read back (ARCHIVE-43). Any other is read back unless the reply has its checksum, and each service has refused a probe with a wrong one, as a
 checksum mismatch, in the last ten minutes. A service that returns no checksum gets no probe.
 
 | Option | Decision |

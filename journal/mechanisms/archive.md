@@ -44,16 +44,16 @@ From cluster version 5 on, the cluster recognizes it by *sequence markers*: empt
 records in the control group. A copy from before the latest marker is refused. A marker follows each change of the archive within
 about 10 s, and there is one at least every five minutes.
 
-No payload loses its last local copy or its previous pack until a marker has followed the upload of its new pack. One marker covers all
+No payload loses a local copy or its previous pack until a marker has followed the upload of its new pack. One marker covers all
 earlier packs. If none can be recorded, the data stays where it is, and `status` shows `archive_write_failing`:
 
 | Cause | What waits | A move to the archive fails with |
 |---|---|---|
-| The control group has no quorum | Demotions, and the compaction and erasure of packs. A node that has not reached the control leader since its start uploads nothing. | `UNAVAILABLE` |
-| Any one service refuses even empty objects | Demotions, and the rewrites of packs | `TIER_FULL` |
+| The control group has no quorum | Uploads, demotions, and the compaction and erasure of packs. A node that has not reached the control leader since its start writes no backup either. | `UNAVAILABLE` |
+| Any one service refuses even empty objects | Uploads, demotions, and the rewrites of packs | `TIER_FULL` |
 
-Other uploads slow down meanwhile, and commits fail with `TIER_FULL` once NVMe is full. A copy from such a period is accepted, because it
-lacks no pack that is the only copy of a payload. If the cluster has used such a copy, copy its objects into the real archive.
+Commits fail with `TIER_FULL` once NVMe is full. A copy from such a period is accepted, because it
+lacks no pack that has replaced a copy. If the cluster has used such a copy, copy its objects into the real archive.
 
 ## Tests
 

@@ -335,6 +335,8 @@ impl ControlBackups {
         {
             crate::replacement::require_all_leaders(&self.store.replicas).await?;
         }
-        Ok(self.store.packs.delete_packs(objects.into_iter().map(Into::into).collect()).await?)
+        let deletions = objects.into_iter().map(Into::into).collect();
+        Ok(tiermem_storage::pack::run_sweep_deletions(self.store.packs.delete_packs(deletions))
+            .await?)
     }
 }

@@ -211,12 +211,16 @@ impl<'a> Copier<'a> {
         migrator.ownership.check_and_require_marker(self.engine.last_upload.get_time()).await?;
         let total_bytes = records.iter().map(|payload| payload.size).sum();
         let _permit = self.reserve_memory(Resource::UploadMemory, total_bytes).await;
+        // An urgent read may be served from the buffer of an earlier one.
+        let priority = if priority == Priority::Promotion { Priority::Repair } else { priority };
         // A pack that was uploaded without a marker may exist only in an archive that is now outdated.
+        // The endpoint may change at any time, so one check runs beside the read and one after it.
         let (results, archive_check) = futures::join!(
             migrator.store.fetch_payloads(&payloads, priority),
-            migrator.store.packs.require_recent_sequence_check()
+            migrator.store.packs.require_new_sequence_check()
         );
         archive_check?;
+        migrator.store.packs.require_new_sequence_check().await?;
         for (task, result) in tasks.into_iter().zip(results) {
             task.additions.upload |= result.is_err();
         }

@@ -3,21 +3,22 @@
 //! Invariants:
 //! - The shard has recorded an upload before its first request is sent.
 //! - The name of an upload with an unanswered request is never freed: it has the pack or a tombstone
-//!   from its fence on.
+//!   from its fence on. A fence writes no tombstone for a pack that exists or has a row.
+//! - No entry refers to a pack before a sequence marker has followed its PUT, because the entry may drop
+//!   other copies.
 
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{Error, PackId, Result};
+use tiermem_proto::{Error, FileId, PackId, Result};
 use tiermem_shard::uploads::inventory::PackContents;
 use tiermem_shard::uploads::{UploadStep, list_abandoned_uploads};
-use tiermem_shard::{Command, Outcome};
+use tiermem_shard::{Command, Outcome, query};
 use tiermem_storage::pack::{Confirmation, OpenRequests, PackBuilder, SentPack};
 use tokio::time::Instant;
 
 use crate::engine::Engine;
-use crate::ownership::authorize_upload;
 use crate::packs::REQUEST_CONCURRENCY;
 use crate::packs::orphans::PackRegistry;
 
@@ -27,8 +28,8 @@ pub(crate) struct PendingUpload {
     pub sent: SentPack,
     contents: PackContents,
     open_requests: OpenRequests,
-    /// The end of the PUT, if a sequence marker must follow it.
-    unmarked_time: Option<Instant>,
+    /// The end of the PUT, which a sequence marker must follow.
+    put_time: Instant,
 }
 
 /// Uploads the packs of one led shard.
@@ -50,10 +51,7 @@ impl Uploader {
         is_only_copy: bool,
         confirmation: Confirmation,
     ) -> Result<PendingUpload> {
-        match is_only_copy {
-            true => self.engine.migrator.ownership.authorize_marked_upload().await?,
-            false => authorize_upload(&self.engine.migrator.ownership).await?,
-        }
+        self.engine.migrator.ownership.authorize_marked_upload().await?;
         // During an outage this fails, so that the retries do not leave one tombstone each.
         self.fence_abandoned_uploads().await?;
         if self.propose_upload_step(UploadStep::Begin(pack)).await? != Outcome::Began(pack.epoch) {
@@ -65,7 +63,7 @@ impl Uploader {
         let open_requests = OpenRequests::default();
         let result =
             self.engine.store.packs.send_pack(pack, builder, confirmation, &open_requests).await;
-        let unmarked_time = is_only_copy.then(Instant::now);
+        let put_time = Instant::now();
         if result.is_ok() {
             self.engine.last_upload.record_change();
             self.engine.migrator.ownership.record_archive_change();
@@ -73,18 +71,19 @@ impl Uploader {
         if open_requests.is_empty() {
             self.propose_upload_step(UploadStep::End(pack)).await?;
         }
-        Ok(PendingUpload { pack, sent: result?, contents, open_requests, unmarked_time })
+        let mut sent = result?;
+        sent.is_only_copy = is_only_copy;
+        Ok(PendingUpload { pack, sent, contents, open_requests, put_time })
     }
 
     /// Verifies the pack of `upload`, and records its end.
     pub(crate) async fn finish_upload(&self, upload: PendingUpload) -> Result<()> {
-        let PendingUpload { pack, sent, contents, open_requests, unmarked_time } = upload;
+        let PendingUpload { pack, sent, contents, open_requests, put_time } = upload;
         let verification = async {
             let ownership = &self.engine.migrator.ownership;
-            let marker_result = match unmarked_time {
-                Some(put_time) if sent.has_own_check => ownership.require_marker(put_time).await,
-                Some(put_time) => ownership.check_and_require_marker(put_time).await,
-                None => Ok(()),
+            let marker_result = match sent.has_own_check {
+                true => ownership.require_marker(put_time).await,
+                false => ownership.check_and_require_marker(put_time).await,
             };
             if let Err(error) = marker_result {
                 self.engine.store.packs.abandon_upload(sent).await;
@@ -110,8 +109,16 @@ impl Uploader {
         if packs.is_empty() {
             return Ok(());
         }
+        // The deletion of a pack with a row writes its tombstone.
+        let mut unused_packs = Vec::new();
+        for &pack in &packs {
+            let row = query::get_file(&self.engine.shard.take_snapshot().rows, FileId::Pack(pack));
+            if self.engine.member.check_index(row)?.is_none() {
+                unused_packs.push(pack);
+            }
+        }
         let requests =
-            stream::iter(packs.clone()).map(|pack| self.engine.store.packs.fence_upload(pack));
+            stream::iter(unused_packs).map(|pack| self.engine.store.packs.fence_upload(pack));
         requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
         // Some of the packs may have arrived before their fence.
         self.pack_registry

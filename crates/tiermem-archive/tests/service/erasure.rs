@@ -35,3 +35,13 @@ async fn tombstone_removes_the_staged_data_of_a_stalled_upload() {
     service.objects.put(&"a".into(), "".into()).await.unwrap();
     wait_until("the upload is removed", async || count_staged_files() == 0).await;
 }
+
+/// ERASE-47
+#[tokio::test]
+async fn pack_behind_a_delete_marker_is_told_from_a_lost_one() {
+    let (endpoint, bucket) = start_bucket().await;
+    let packs = connect_packs(&endpoint, "").unwrap();
+    assert!(!packs.is_behind_delete_marker(PACK).await.unwrap());
+    bucket.lock().versions = vec![(1, Some(100)), (2, None)];
+    assert!(packs.is_behind_delete_marker(PACK).await.unwrap());
+}

@@ -153,6 +153,9 @@ pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
         let (bucket, (head, body)) = (served_bucket.clone(), request.into_parts());
         async move {
             let body = body.collect().await.unwrap().to_bytes();
+            if head.uri.path().ends_with("/precondition-probe") {
+                return Ok(Response::builder().status(412).body(Body::empty()).unwrap());
+            }
             if head.method == "PUT" && !head.uri.path().ends_with("/checksum-probe") {
                 bucket.lock().upload = (head.uri.path().into(), body.clone());
             }
@@ -164,7 +167,11 @@ pub async fn start_bucket() -> (String, Arc<Mutex<Bucket>>) {
                 ("GET", "/maintenance") => create_object_response("maintenance".into()),
                 ("GET", requested) if requested == path => create_object_response(data),
                 ("HEAD", _) if bucket.lock().named_version_id.is_none() => {
-                    Response::builder().status(404).body(Body::empty()).unwrap()
+                    let mut response = Response::builder().status(404);
+                    if bucket.lock().list_sizes().last() == Some(&None) {
+                        response = response.header("x-amz-delete-marker", "true");
+                    }
+                    response.body(Body::empty()).unwrap()
                 }
                 _ => bucket.lock().handle_request(&head, body.len()).map(Body::from),
             })

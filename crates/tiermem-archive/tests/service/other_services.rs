@@ -320,6 +320,31 @@ async fn new_process_without_the_permissions_for_versions_hides_no_version() {
     }
 }
 
+/// ERASE-39. The object precedes the versioning, so no reply has a version ID.
+#[tokio::test]
+async fn sweep_hides_no_object_behind_a_delete_marker() {
+    let refuse_version_deletion: crate::mock_bucket::SelectRefusal = Box::new(|request| {
+        (!request.uri.query()?.ends_with("versions=")).then_some((403, "AccessDenied"))
+    });
+    let put_refusals = PUT_REFUSALS.into_iter().chain([Some((403, "AccessDenied"))]);
+    let refusals = put_refusals.map(refuse_version_requests).chain([refuse_version_deletion]);
+    let check_case = async |(index, select_refusal)| {
+        let (endpoint, bucket) = start_bucket().await;
+        let packs = connect_packs(&endpoint, "").unwrap();
+        let size = packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        bucket.lock().is_versioned = true;
+        bucket.lock().select_refusal = Some(select_refusal);
+        let sweep = || tiermem_storage::pack::run_sweep_deletions(packs.delete(PACK));
+        let message = sweep().await.unwrap_err().to_string();
+        assert!(message.contains("allow s3:"), "index={index}: {message}");
+        assert_eq!(bucket.lock().list_sizes(), [Some(size as usize)], "index={index}");
+        bucket.lock().select_refusal = None;
+        sweep().await.unwrap();
+        assert_eq!(bucket.lock().list_sizes(), [], "index={index}");
+    };
+    futures::future::join_all(refusals.enumerate().map(check_case)).await;
+}
+
 #[tokio::test]
 async fn redirected_put_or_delete_is_not_a_success() {
     let (endpoint, bucket) = start_bucket().await;

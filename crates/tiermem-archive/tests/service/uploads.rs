@@ -25,9 +25,10 @@ async fn bundled_service_proves_each_checksum_that_it_is_sent() {
         let packs = PackStore::new(store.unwrap(), PACK.boot).with_scheduler(Default::default());
         packs.upload(PACK, PackBuilder::default()).await.unwrap();
         let stats = service.get_stats().await;
+        // The second object is the probe of the precondition.
         assert_eq!(
             (stats.get_requests, stats.object_count),
-            (expected_get_count, 1),
+            (expected_get_count, 2),
             "{algorithm}"
         );
     }

@@ -44,6 +44,9 @@ async fn answer_request(
     state: Arc<Mutex<ServiceState>>,
     request: Request<Incoming>,
 ) -> hyper::http::Result<Response<Body>> {
+    if request.uri().path().ends_with("/precondition-probe") {
+        return Response::builder().status(412).body(Body::empty());
+    }
     let (time, max_skew) = (state.lock().time, Duration::from_secs(900));
     let [earliest, latest] = [time - max_skew, time + max_skew]
         .map(|time| format_time(time, TimestampFormat::DateTime).replace(['-', ':'], ""));

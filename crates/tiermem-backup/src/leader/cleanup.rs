@@ -3,7 +3,7 @@
 use tiermem_proto::{BackupObjectKind, PackId, Result};
 use tiermem_shard::backup::{BackupRecord, BackupStep, RESTORED_BACKUP_NUMBER, get_backups};
 use tiermem_shard::query;
-use tiermem_storage::pack::PackDeletion;
+use tiermem_storage::pack::{PackDeletion, run_sweep_deletions};
 
 use crate::calls::{BackupCall, call_owners};
 use crate::host::ShardHost;
@@ -103,7 +103,8 @@ pub(super) async fn sweep_unknown_objects(host: &ShardHost, schedule: Schedule) 
     let (packs, others): (Vec<_>, Vec<_>) = listed.into_iter().partition(|(object, _)| {
         object.get_backup_kind() == Some(BackupObjectKind::Payloads) && object.epoch.0 <= counter
     });
-    delete_objects(host, &record, others.into_iter().map(|(object, _)| object).collect()).await?;
+    let others = others.into_iter().map(|(object, _)| object).collect();
+    run_sweep_deletions(delete_objects(host, &record, others)).await?;
     for page in packs.chunks(PACK_PAGE_LENGTH) {
         host.propose_step(BackupStep::RegisterPacks(page.to_vec())).await?;
     }

@@ -83,5 +83,6 @@ async fn sweep_shard(manager: &Arc<ClaimManager>, shard: ShardId) -> Result<()> 
         return Err(Error::unavailable(format!("shard {shard} is being created")));
     }
     let deletions = packs.into_iter().map(|(pack, _)| pack.into()).collect();
-    Ok(manager.store.packs.delete_packs(deletions).await?)
+    Ok(tiermem_storage::pack::run_sweep_deletions(manager.store.packs.delete_packs(deletions))
+        .await?)
 }

@@ -4,9 +4,10 @@
 //! earlier changes by all nodes, so its requests do not grow with the number of packs.
 //!
 //! Invariants from cluster version 5 on:
-//! - A pack becomes the only copy of a payload only after these steps, in order: its PUT, an advance on
-//!   every service, and its verification. Without a control leader, or while a service refuses markers,
-//!   the migration fails and the previous copies stay.
+//! - A pack replaces a copy of a payload only after these steps, in order: its PUT, an advance on every
+//!   service, and its verification. Without a control leader, or while a service refuses markers, the
+//!   migration fails and the previous copies stay. No clock decides that order: the advance starts after
+//!   the arrival of a call that was sent after the PUT.
 //! - While advances succeed, each other change is followed by one within `MIN_ADVANCE_INTERVAL` and
 //!   `CHECK_INTERVAL`.
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_control::ArchiveCommand;
@@ -36,6 +38,9 @@ const MIN_ADVANCE_INTERVAL: Duration = Duration::from_secs(5);
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Limits a [`RecordMarkers`] call, which needs no archive request and blocks all advances of its caller.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(20);
+/// An unanswered [`AdvanceMarkers`] call may have been lost, so another one follows after this time. The
+/// first keeps waiting, because an advance on a slow archive takes longer.
+const CALL_REPETITION_INTERVAL: Duration = Duration::from_secs(20);
 /// The markers of this many advances share one listing for their deletion.
 const MAX_OBSOLETE_COUNT: u64 = 16;
 /// Limits the attempts of an advance that conflicts with those of other nodes.
@@ -44,7 +49,8 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 /// Asks the control leader for an advance.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct AdvanceMarkers {
-    /// The time since the change that the advance must follow.
+    /// The time since the change that the advance must follow, by the clock of the caller. A jump of that
+    /// clock inflates it, so it is 0 with `is_urgent`.
     change_age: Duration,
     /// A migration waits, so `MIN_ADVANCE_INTERVAL` does not apply.
     is_urgent: bool,
@@ -100,6 +106,15 @@ struct AdvanceState {
     last_success_time: Option<Instant>,
 }
 
+impl AdvanceState {
+    /// Whether a successful advance has followed the change of `request`, which has arrived at `call_time`.
+    fn covers_request(&self, request: &AdvanceMarkers, call_time: Instant) -> bool {
+        // The builds before cluster version 7 send an age in urgent calls too.
+        let change_age = if request.is_urgent { Duration::ZERO } else { request.change_age };
+        self.last_success_time.is_some_and(|time| time + change_age > call_time)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct SequenceState {
     /// The changes by this node, which an advance follows in the background.
@@ -107,6 +122,8 @@ pub(super) struct SequenceState {
     advances: tokio::sync::Mutex<AdvanceState>,
     /// A recorded advance has begun after this time.
     marked_time: Mutex<Option<Instant>>,
+    /// As `marked_time`, unless a clock has jumped. It only decides whether to make a call.
+    estimated_marked_time: Mutex<Option<Instant>>,
     /// When a migration first failed to get an advance. The outage has ended once that time is marked.
     outage_start_time: Mutex<Option<Instant>>,
 }
@@ -116,10 +133,14 @@ impl SequenceState {
         Some(change_time) <= *self.marked_time.lock()
     }
 
+    fn is_presumably_marked(&self, change_time: Instant) -> bool {
+        self.is_marked(change_time) || Some(change_time) <= *self.estimated_marked_time.lock()
+    }
+
     /// Records a failed call, and returns the duration of the current outage.
     fn record_failure(&self) -> Duration {
         let mut start_time = self.outage_start_time.lock();
-        start_time.take_if(|time| self.is_marked(*time));
+        start_time.take_if(|time| self.is_presumably_marked(*time));
         let duration = start_time.get_or_insert_with(Instant::now).elapsed();
         // The calls in the background then detect the end of the outage.
         self.last_change.record_change();
@@ -170,7 +191,9 @@ impl ClaimManager {
     /// retry of the upload would leave an orphan that cannot be deleted without a control leader.
     pub(crate) async fn authorize_marked_upload(self: &Arc<Self>) -> Result<(), StorageError> {
         let outage_start_time = *self.sequence.outage_start_time.lock();
-        if let Some(time) = outage_start_time {
+        if let Some(time) = outage_start_time
+            && !self.sequence.is_presumably_marked(time)
+        {
             self.check_and_require_marker(time).await?;
         }
         let result = authorize_upload(self).await;
@@ -188,13 +211,25 @@ async fn request_advance(
     change_time: Instant,
     is_urgent: bool,
 ) -> Result<(), ClaimError> {
-    if manager.sequence.is_marked(change_time)
+    let sequence = &manager.sequence;
+    if sequence.is_marked(change_time)
+        || !is_urgent && sequence.is_presumably_marked(change_time)
         || !supports_feature(manager, Feature::SEQUENCE_MARKERS)
     {
         return Ok(());
     }
-    let create_request = || AdvanceMarkers { change_age: change_time.elapsed(), is_urgent };
-    let reply = call_responsive_leader(manager, create_request(), UNRESPONSIVE_TIMEOUT).await?;
+    let create_request = || {
+        let change_age = if is_urgent { Duration::ZERO } else { change_time.elapsed() };
+        AdvanceMarkers { change_age, is_urgent }
+    };
+    let (send_time, mut calls) = (Instant::now(), FuturesUnordered::new());
+    let reply = loop {
+        calls.push(call_responsive_leader(manager, create_request(), UNRESPONSIVE_TIMEOUT));
+        if let Ok(reply) = timeout(CALL_REPETITION_INTERVAL, calls.select_next_some()).await {
+            break reply?;
+        }
+    };
+    drop(calls);
     let has_advanced = match reply {
         Ok(Some((sequence, markers))) => {
             manager.store.packs.require_markers(sequence, markers);
@@ -212,8 +247,11 @@ async fn request_advance(
     if !has_advanced {
         return Err(Error::unavailable("the next sequence marker is not due yet").into());
     }
-    let mut marked_time = manager.sequence.marked_time.lock();
-    *marked_time = Some(change_time).max(*marked_time);
+    let (mut marked_time, covered_time) = match is_urgent {
+        true => (sequence.marked_time.lock(), send_time),
+        false => (sequence.estimated_marked_time.lock(), change_time),
+    };
+    *marked_time = Some(covered_time).max(*marked_time);
     Ok(())
 }
 
@@ -239,11 +277,11 @@ pub(super) fn start(manager: &Arc<ClaimManager>) {
 /// Returns whether an advance has followed the change of `request`. Waiting callers share one.
 async fn advance_markers(
     manager: &ClaimManager,
-    AdvanceMarkers { change_age, is_urgent }: AdvanceMarkers,
+    request @ AdvanceMarkers { is_urgent, .. }: AdvanceMarkers,
     call_time: Instant,
 ) -> Result<bool, ClaimError> {
     let mut state = manager.sequence.advances.lock().await;
-    if state.last_success_time.is_some_and(|time| time + change_age > call_time) {
+    if state.covers_request(&request, call_time) {
         return Ok(true);
     }
     match &state.last_advance {
@@ -354,6 +392,28 @@ async fn run_maintenance(manager: Arc<ClaimManager>) {
                 let _ = packs.delete_markers_before(writer_id, &numbers).await;
             }
             cleaned_sequence = sequence;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// ARCHIVE-45. The clock of the caller has jumped by a minute since its PUT.
+    #[test]
+    fn urgent_call_is_covered_only_by_an_advance_that_began_after_its_arrival() {
+        let (start_time, second) = (Instant::now(), Duration::from_secs(1));
+        let state =
+            AdvanceState { last_success_time: Some(start_time + second), ..Default::default() };
+        // (is_urgent, arrival in seconds after `start_time`, expected)
+        for case in [(true, 0, true), (true, 1, false), (true, 2, false), (false, 2, true)] {
+            let request = AdvanceMarkers { change_age: 60 * second, is_urgent: case.0 };
+            assert_eq!(
+                state.covers_request(&request, start_time + case.1 * second),
+                case.2,
+                "{case:?}"
+            );
         }
     }
 }

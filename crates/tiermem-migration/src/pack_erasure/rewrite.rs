@@ -10,7 +10,7 @@ use tiermem_placement::PACK_BYTES;
 use tiermem_proto::{FileId, KeyRange, PackId, Result};
 use tiermem_shard::Command;
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::ArchiveOperation;
+use tiermem_storage::pack::{ArchiveOperation, format_pack_path};
 use tokio::time::{Instant, sleep};
 
 use super::MAX_POLLED_COUNT;
@@ -26,6 +26,15 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_EXCLUSIVE_INTERVAL: Duration = Duration::from_secs(60);
 /// The longest pause before a poll is repeated. The first is `RETRY_DELAY`.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// What the archive has of a pack with live payloads.
+#[derive(Clone, Copy, PartialEq)]
+enum Presence {
+    Present,
+    /// A noncurrent version may have the deleted payloads, and the only copies of the live ones.
+    BehindDeleteMarker,
+    Lost,
+}
 
 impl PackEraser {
     async fn wait_for_next_poll(&self, progress_time: Instant) {
@@ -77,9 +86,15 @@ impl PackEraser {
         let mut remaining =
             BTreeMap::from_iter(packs.into_iter().map(|pack| (pack, first_request)));
         let mut progress_time = Instant::now();
-        let mut max_bytes = PACK_BYTES;
+        let (mut max_bytes, mut hidden_pack) = (PACK_BYTES, None);
         while !remaining.is_empty() {
-            self.report_activity(format!("{} must be rewritten or deleted", remaining.len()));
+            self.report_activity(match hidden_pack.filter(|pack| remaining.contains_key(pack)) {
+                None => format!("{} must be rewritten or deleted", remaining.len()),
+                Some(pack) => format!(
+                    "{} is behind a delete marker; remove that marker, or delete the unreadable objects",
+                    format_pack_path(self.engine.member.get_map().cluster_id, pack)
+                ),
+            });
             let mut due_packs = Vec::new();
             let failure = self.engine.store.packs.get_health().get_failure(ArchiveOperation::Write);
             if matches!(failure, Some(StorageError::Full(_))) {
@@ -111,7 +126,13 @@ impl PackEraser {
             }
             let requests = stream::iter(due_packs.clone()).map(|pack| self.compact_pack(pack));
             let results: Vec<_> = requests.buffered(REQUEST_CONCURRENCY).try_collect().await?;
-            let is_present = BTreeMap::from_iter(due_packs.into_iter().zip(results));
+            let presences = BTreeMap::from_iter(due_packs.into_iter().zip(results));
+            for (&pack, &presence) in &presences {
+                hidden_pack.take_if(|hidden| *hidden == pack);
+                if presence == Presence::BehindDeleteMarker {
+                    hidden_pack = Some(pack);
+                }
+            }
             self.wait_for_next_poll(progress_time).await;
             let polled = Vec::from_iter(remaining.keys().copied().take(MAX_POLLED_COUNT));
             let (live_bytes, previous_count) =
@@ -120,7 +141,7 @@ impl PackEraser {
                 emptied.extend((live_bytes == Some(0)).then_some(pack));
                 // A lost pack keeps its row while it has live payloads.
                 if live_bytes
-                    .is_none_or(|bytes| bytes == 0 || is_present.get(&pack) == Some(&false))
+                    .is_none_or(|bytes| bytes == 0 || presences.get(&pack) == Some(&Presence::Lost))
                 {
                     remaining.remove(&pack);
                 }
@@ -133,18 +154,25 @@ impl PackEraser {
         self.wait_for_deletion(range, emptied, is_archive_full).await
     }
 
-    /// Starts to empty `pack`, and returns whether the archive has it.
-    async fn compact_pack(&self, pack: PackId) -> Result<bool> {
+    /// Starts to empty `pack`.
+    async fn compact_pack(&self, pack: PackId) -> Result<Presence> {
         let file = FileId::Pack(pack);
         match self.engine.store.packs.read_directory(pack).await {
             Ok(entries) => request_compaction(&self.engine.store, file, entries).await,
-            Err(StorageError::NotFound(_)) => return Ok(false),
+            Err(StorageError::NotFound(_)) => {
+                if !self.engine.store.packs.is_behind_delete_marker(pack).await? {
+                    return Ok(Presence::Lost);
+                }
+                // Repair uploads the payloads that have a local copy.
+                self.engine.shard.propose(&Command::MarkDamaged(vec![file])).await?;
+                return Ok(Presence::BehindDeleteMarker);
+            }
             // Repair finds the groups in a file without its directory.
             Err(StorageError::Corrupt(_)) => {
                 self.engine.shard.propose(&Command::MarkDamaged(vec![file])).await?;
             }
             Err(error) => return Err(error.into()),
         }
-        Ok(true)
+        Ok(Presence::Present)
     }
 }

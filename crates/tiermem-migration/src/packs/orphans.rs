@@ -15,6 +15,7 @@ use tiermem_shard::backup::BackupStep;
 use tiermem_shard::erasure::ErasureStep;
 use tiermem_shard::uploads::{UploadStep, find_oldest_uploading_epoch, is_inventory_complete};
 use tiermem_shard::{Command, is_pack_released, query};
+use tiermem_storage::pack::run_sweep_deletions;
 use tokio::time::Instant;
 
 use super::REQUEST_CONCURRENCY;
@@ -34,10 +35,8 @@ impl Leadership {
         let last_epoch = engine.get_shard_record()?.counter;
         self.components.pack_registry.register_orphans(&listed).await?;
         let packs = listed.into_iter().map(|(pack, _)| pack);
-        self.components
-            .pack_collector
-            .delete_packs(packs.filter(|pack| pack.epoch.0 > last_epoch).collect())
-            .await?;
+        let packs = packs.filter(|pack| pack.epoch.0 > last_epoch).collect();
+        run_sweep_deletions(self.components.pack_collector.delete_packs(packs)).await?;
         let version = engine.member.check_index(engine.shard.get_cluster_version())?;
         if version.supports(Feature::FOREIGN_WRITE_ERASURE) {
             engine.shard.propose(&Command::Erasure(ErasureStep::RecordForeignWrites)).await?;

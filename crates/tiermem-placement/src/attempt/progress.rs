@@ -224,8 +224,10 @@ impl Progress {
                 if !additions.is_empty() || verifies_pack {
                     budget.bytes += u64::from(payload.size);
                     let group = job.group.clone();
-                    let uploads_only_copy =
-                        verifies_pack || payload.is_cold() || goal.tier == DurableTier::Archive;
+                    let uploads_only_copy = verifies_pack
+                        || payload.is_cold()
+                        || goal.tier == DurableTier::Archive
+                        || context.topology.needs_rebuild(&payload);
                     tasks.push(CopyTask {
                         group,
                         slot,
@@ -251,8 +253,8 @@ impl Progress {
     pub fn record_copy(&mut self, task: CopyTask, added: Vec<Location>) {
         let planned_count = task.additions.holders.len() + usize::from(task.additions.upload);
         self.has_failed_copy |= added.len() < planned_count;
-        // A failed verification has planned an upload, and an upload includes a verification. The driver
-        // waits for a sequence marker only with `uploads_only_copy`.
+        // A failed verification has planned an upload, and an upload includes a verification. It is a
+        // read-back only with `uploads_only_copy`.
         if (task.verifies_pack && !task.additions.upload)
             || (task.uploads_only_copy && added.iter().any(|copy| copy.pack().is_some()))
         {

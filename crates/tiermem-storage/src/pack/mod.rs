@@ -1,8 +1,8 @@
 //! The archive tier: immutable, self-describing packs in an object store. Invariants:
 //! - An upload never replaces an object, and a name is derived from a [`PackId`], which is never
 //!   reused. So a late PUT or DELETE cannot affect another pack.
-//! - An upload succeeds only after the archive has returned the whole pack, or has proved that it
-//!   has verified its checksum.
+//! - An upload succeeds only after the archive has returned the whole pack. For a pack that is not
+//!   the only copy of a payload, a proof that the archive has verified its checksum suffices.
 //! - Every returned payload has passed its checksum.
 //! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
@@ -23,6 +23,7 @@ mod join_markers;
 mod latency;
 mod overload;
 mod pacing;
+mod precondition_probe;
 mod prefix_listing;
 mod retry;
 mod sequence;
@@ -68,6 +69,7 @@ use self::single_flight::SingleFlight;
 use self::striped::ServiceSelection;
 pub use self::tombstone::OpenRequests;
 pub use self::verification::SentPack;
+pub use self::versions::run_sweep_deletions;
 use crate::coalesce::{PlannedRange, RangeLimits, plan_ranges};
 use crate::scheduler::{Priority, Scheduler};
 use crate::{DirectoryEntry, Extent, Result, StorageError};
@@ -102,8 +104,8 @@ pub struct PackStore {
     identity: Option<identity::ArchiveIdentity>,
     /// The latest markers from the control leader, after their sequence number.
     received_markers: parking_lot::Mutex<(u64, SequenceMarkers)>,
-    /// The end and the result of the latest [`Self::require_recent_sequence_check`].
-    last_sequence_check: tokio::sync::Mutex<Option<(tokio::time::Instant, Result<()>)>>,
+    last_sequence_check: tokio::sync::Mutex<Option<sequence::SharedCheck>>,
+    precondition_probe: precondition_probe::PreconditionProbe,
     last_checksum_probe: tokio::sync::Mutex<Option<checksum_proof::ProbeResult>>,
     unconfirmed_packs: parking_lot::Mutex<Vec<confirmation::UnconfirmedPack>>,
 }
@@ -131,6 +133,7 @@ impl PackStore {
             identity: None,
             received_markers: Default::default(),
             last_sequence_check: Default::default(),
+            precondition_probe: Default::default(),
             last_checksum_probe: Default::default(),
             unconfirmed_packs: Default::default(),
             put_options: PutOptions {
@@ -183,6 +186,7 @@ impl PackStore {
         confirmation: Confirmation,
         open_requests: &OpenRequests,
     ) -> Result<SentPack> {
+        self.check_earlier_precondition_probe().await?;
         let mut options = self.put_options.clone();
         options.extensions.insert(open_requests.clone());
         let (body, footer) = builder.finish(pack);
@@ -196,14 +200,23 @@ impl PackStore {
             true => self.start_confirmed_upload(&path, put).await?,
             false => put.await?,
         };
-        Ok(SentPack { pack, size, footer, confirmation, has_matching_checksum, has_own_check })
+        Ok(SentPack {
+            pack,
+            size,
+            footer,
+            confirmation,
+            has_matching_checksum,
+            has_own_check,
+            is_only_copy: false,
+        })
     }
 
     /// Reads and verifies `extents`, in order. Neighboring extents share one ranged GET,
     /// concurrent readers of the same bytes share one fetch, and slow GETs are hedged.
     ///
     /// The results of an urgent read share a buffer if they fill half of it. Other urgent reads of
-    /// these bytes send no GET until the results are dropped.
+    /// these bytes send no GET until the results are dropped. Any other read sends its own GETs, so
+    /// it shows what the archive stores now.
     pub async fn read(
         &self,
         pack: PackId,
@@ -336,14 +349,11 @@ impl PackStore {
         if matches!(selection, ServiceSelection::Only(_)) {
             return Box::pin(fetch).await;
         }
-        let fetch = self.single_flight.join_or_start(
-            pack,
-            range,
-            is_urgent,
-            may_reuse,
-            accepts_any_service,
-            fetch,
-        );
+        if !is_urgent {
+            return self.confirm_absence(Box::pin(fetch).await).await;
+        }
+        let fetch =
+            self.single_flight.join_or_start(pack, range, may_reuse, accepts_any_service, fetch);
         self.confirm_absence(fetch.await).await
     }
 

@@ -28,6 +28,13 @@ pub type SequenceMarkers = BTreeMap<u64, Vec<u64>>;
 /// The number and the service index of a marker.
 type Marker = (u64, usize);
 
+/// The latest check of the markers that the callers of a node share.
+pub(super) struct SharedCheck {
+    start_time: Instant,
+    end_time: Instant,
+    result: Result<()>,
+}
+
 /// The markers that one process has written.
 #[derive(Default)]
 pub struct SequenceWriter {
@@ -158,15 +165,25 @@ impl PackStore {
     /// As [`Self::require_sequence`], but all callers share the result of a check for `MAX_CHECK_AGE`
     /// after its end. The requests therefore do not grow with the number of packs.
     pub async fn require_recent_sequence_check(&self) -> Result<()> {
+        self.share_sequence_check(|check| check.end_time.elapsed() < MAX_CHECK_AGE).await
+    }
+
+    /// As [`Self::require_sequence`], but the callers that wait for a running check share the next one.
+    pub async fn require_new_sequence_check(&self) -> Result<()> {
+        let call_time = Instant::now();
+        self.share_sequence_check(|check| check.start_time > call_time).await
+    }
+
+    async fn share_sequence_check(&self, is_usable: impl Fn(&SharedCheck) -> bool) -> Result<()> {
         let mut last_check = self.last_sequence_check.lock().await;
-        match &*last_check {
-            Some((end_time, result)) if end_time.elapsed() < MAX_CHECK_AGE => result.clone(),
-            _ => {
-                let result = self.require_sequence().await;
-                *last_check = Some((Instant::now(), result.clone()));
-                result
-            }
+        if let Some(check) = last_check.as_ref().filter(|check| is_usable(check)) {
+            return check.result.clone();
         }
+        let start_time = Instant::now();
+        let result = self.require_sequence().await;
+        *last_check =
+            Some(SharedCheck { start_time, end_time: Instant::now(), result: result.clone() });
+        result
     }
 
     /// Fails unless the archive has had the result of [`Self::get_recorded_markers`].
@@ -313,6 +330,19 @@ mod tests {
             let result = Leader::new(services, Some(&leader)).packs.check_sequence().await;
             assert_eq!(result.is_ok(), expected, "index={index}");
         }
+    }
+
+    /// ARCHIVE-40
+    #[tokio::test(start_paused = true)]
+    async fn new_check_notices_a_loss_of_markers_right_after_the_previous_check() {
+        let service = Arc::new(InMemory::new());
+        let mut leader = Leader::new(&[&service], None);
+        leader.advance_sequence(false).await.unwrap();
+        leader.packs.require_new_sequence_check().await.unwrap();
+        for object in service.list(None).try_collect::<Vec<_>>().await.unwrap() {
+            service.delete(&object.location).await.unwrap();
+        }
+        leader.packs.require_new_sequence_check().await.unwrap_err();
     }
 
     #[tokio::test(start_paused = true)]

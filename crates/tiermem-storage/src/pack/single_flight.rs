@@ -1,4 +1,4 @@
-//! Shares one GET among concurrent readers of the same bytes.
+//! Shares one GET among concurrent urgent readers of the same bytes.
 //!
 //! The readers drive the GET themselves, and it continues while any of them remains. Its result
 //! stays shared for as long as a reader has a slice of its buffer. That covers the time from the
@@ -23,7 +23,6 @@ type FlightKey = (PackId, u64);
 
 struct Flight {
     range: Range<u64>,
-    is_urgent: bool,
     accepts_any_service: bool,
     fetch: WeakShared<Fetch>,
     /// Set when the GET has succeeded.
@@ -76,14 +75,12 @@ impl FlightGuard {
 pub(super) struct SingleFlight(Arc<Mutex<FlightTable>>);
 
 impl SingleFlight {
-    /// Returns a GET that covers `range`, or else registers `fetch`. An urgent reader never joins a
-    /// background GET, which is not hedged. A completed GET is joined only if `may_reuse`, and one that may
-    /// return a duplicate of the pack only if `accepts_any_service`.
+    /// Returns a GET that covers `range`, or else registers `fetch`. A completed GET is joined only if
+    /// `may_reuse`, and one that may return a duplicate of the pack only if `accepts_any_service`.
     pub fn join_or_start(
         &self,
         pack: PackId,
         range: Range<u64>,
-        is_urgent: bool,
         may_reuse: bool,
         accepts_any_service: bool,
         fetch: impl Future<Output = Result<FetchedRange>> + Send + 'static,
@@ -94,7 +91,6 @@ impl SingleFlight {
             .range((pack, 0)..=(pack, u64::MAX))
             .map(|(_, flight)| flight)
             .filter(|flight| flight.range.start <= range.start && range.end <= flight.range.end)
-            .filter(|flight| flight.is_urgent || !is_urgent)
             .filter(|flight| accepts_any_service || !flight.accepts_any_service)
             .find_map(|flight| match may_reuse.then(|| flight.buffer.upgrade()).flatten() {
                 Some(buffer) => {
@@ -114,10 +110,9 @@ impl SingleFlight {
         let guarded_fetch = async move { Ok(guard.share_buffer(fetch.await?)) };
         let shared = guarded_fetch.boxed().shared();
         let fetch = shared.downgrade().expect("the future has not been polled");
-        table.flights.insert(
-            key,
-            Flight { range, is_urgent, accepts_any_service, fetch, buffer: Weak::new() },
-        );
+        table
+            .flights
+            .insert(key, Flight { range, accepts_any_service, fetch, buffer: Weak::new() });
         shared
     }
 }

@@ -356,3 +356,20 @@ async fn damaged_duplicate_does_not_hide_the_intact_pack_of_any_service() {
         }
     }
 }
+
+/// ARCHIVE-42
+#[tokio::test(start_paused = true)]
+async fn fence_of_a_stored_pack_writes_no_tombstone_to_another_service() {
+    let services = [(); 2].map(|()| Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
+    let packs = PackStore::new(stripe_stores(services.to_vec()), CLUSTER_ID);
+    let size = packs.upload(PACK, build_pack(&[100]).0).await.unwrap();
+    for (pack, expected_sizes) in [(PACK, vec![size]), (PackId { ordinal: 1, ..PACK }, vec![0, 0])]
+    {
+        packs.fence_upload(pack).await.unwrap();
+        let (path, mut sizes) = (format_pack_path(CLUSTER_ID, pack), Vec::new());
+        for service in &services {
+            sizes.extend(service.head(&path).await.map(|object| object.size));
+        }
+        assert_eq!(sizes, expected_sizes, "pack={pack:?}");
+    }
+}

@@ -99,6 +99,11 @@ impl PackStore {
     /// Writes a tombstone unless `pack` exists. No upload of `pack` takes effect afterwards, as long
     /// as each deletion of it sets [`super::PackDeletion::keeps_name`].
     pub async fn fence_upload(&self, pack: PackId) -> Result<()> {
+        // The precondition protects the pack only on its own service. A tombstone on another one would
+        // replace it when an operator merges the two.
+        if self.fetch_size(pack).await? > 0 {
+            return Ok(());
+        }
         let path = format_pack_path(self.cluster_id, pack);
         self.run_confirmed(
             ArchiveOperation::Write,

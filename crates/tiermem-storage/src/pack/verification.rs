@@ -20,6 +20,8 @@ pub struct SentPack {
     pub(super) has_matching_checksum: bool,
     /// The identity of the archive was checked beside its PUT.
     pub has_own_check: bool,
+    /// A payload in it keeps no other copy, so it is read back even after a proof of its checksum.
+    pub is_only_copy: bool,
 }
 
 impl PackStore {
@@ -30,10 +32,11 @@ impl PackStore {
     }
 
     /// Confirms that the archive of this cluster has a new pack intact, and returns its size. The pack
-    /// is read back unless the archive has proved that it has verified the checksum of the PUT.
+    /// is read back if it is an only copy, or without a proof that the archive has verified its checksum.
     pub async fn verify_upload(&self, sent: SentPack, open_requests: &OpenRequests) -> Result<u64> {
         let is_batched = sent.confirmation == Confirmation::Batched && self.has_other_uploads();
-        let is_intact = sent.has_matching_checksum && self.verifies_checksums().await;
+        let is_intact =
+            !sent.is_only_copy && sent.has_matching_checksum && self.verifies_checksums().await;
         let check_pack = async {
             match (is_intact, is_batched) {
                 (false, _) => self.compare_pack(&sent).await,
@@ -41,9 +44,17 @@ impl PackStore {
                 (true, true) => Ok(()),
             }
         };
-        let (pack_result, archive_result) =
-            futures::join!(check_pack, self.confirm_archive(&sent, is_batched));
+        // The probe must leave no object in another archive.
+        let check_archive = async {
+            self.confirm_archive(&sent, is_batched).await?;
+            self.require_preconditions().await
+        };
+        let (pack_result, archive_result) = futures::join!(check_pack, check_archive);
         archive_result.and(pack_result)?;
+        if sent.is_only_copy {
+            // A retry of the read-back may have reached another archive than the check beside it.
+            self.require_new_sequence_check().await?;
+        }
         open_requests.finish_verification();
         Ok(sent.size)
     }

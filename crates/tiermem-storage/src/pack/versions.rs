@@ -20,8 +20,10 @@ use object_store::client::{
 use reqwest::header::{CONTENT_LENGTH, IF_NONE_MATCH};
 use reqwest::{Method, StatusCode, Url};
 use serde::Deserialize;
+use tiermem_proto::PackId;
 use tokio::time::Instant;
 
+use super::PackStore;
 use super::checksum_proof::ChecksumService;
 use super::client::ArchiveClient;
 use super::prefix_listing::{filter_prefix_listing, is_prefix_listing};
@@ -32,6 +34,20 @@ const VERSIONING_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 tokio::task_local! {
     /// The requests of each [`RequestKind`] of the current call, beyond the one that its caller counts.
     static REQUEST_COUNTS: [Cell<i64>; 5];
+    /// It is set during [`run_sweep_deletions`].
+    static SWEEP_SCOPE: ();
+    /// Whether a reply within [`PackStore::is_behind_delete_marker`] has named a delete marker.
+    static HAS_DELETE_MARKER: Cell<bool>;
+}
+
+/// Runs `deletions` of objects that only a listing names. A delete marker would hide such an object from
+/// the next listing, so each needs a proof that its DELETE leaves no version.
+pub async fn run_sweep_deletions<T>(deletions: impl Future<Output = T>) -> T {
+    SWEEP_SCOPE.scope((), deletions).await
+}
+
+fn is_sweep() -> bool {
+    SWEEP_SCOPE.try_with(|()| ()).is_ok()
 }
 
 #[derive(Clone, Copy)]
@@ -45,6 +61,15 @@ enum RequestKind {
 
 fn add_request_count(kind: RequestKind, change: i64) {
     let _ = REQUEST_COUNTS.try_with(|counts| counts[kind as usize].update(|count| count + change));
+}
+
+impl PackStore {
+    /// Whether the current version of `pack` is a delete marker, so that an earlier one may have its bytes.
+    pub async fn is_behind_delete_marker(&self, pack: PackId) -> crate::Result<bool> {
+        let check =
+            async { Ok(self.fetch_size(pack).await? == 0 && HAS_DELETE_MARKER.with(Cell::get)) };
+        HAS_DELETE_MARKER.scope(Cell::new(false), check).await
+    }
 }
 
 impl ArchiveClient {
@@ -185,6 +210,9 @@ impl HttpService for VersionService {
             _ => {
                 let response = self.client.execute(request).await?;
                 self.bucket.has_version_ids.fetch_or(has_version(&response), Ordering::Relaxed);
+                if is_pack && has_delete_marker(&response) {
+                    let _ = HAS_DELETE_MARKER.try_with(|flag| flag.set(true));
+                }
                 return Ok(response);
             }
         };
@@ -226,9 +254,12 @@ impl HttpService for VersionService {
 }
 
 fn has_version(response: &HttpResponse) -> bool {
-    let get_header = |name| response.headers().get(name);
-    get_header("x-amz-version-id").is_some_and(|id| id != "null")
-        || get_header("x-amz-delete-marker").is_some_and(|value| value == "true")
+    response.headers().get("x-amz-version-id").is_some_and(|id| id != "null")
+        || has_delete_marker(response)
+}
+
+fn has_delete_marker(response: &HttpResponse) -> bool {
+    response.headers().get("x-amz-delete-marker").is_some_and(|value| value == "true")
 }
 
 impl VersionService {
@@ -305,6 +336,11 @@ impl VersionService {
                 let has_version_ids = has_version_ids || self.has_version_id(url).await?;
                 if self.probe_versioning(url, has_version_ids).await? { Err(error) } else { Ok(()) }
             }
+            // The object may precede the versioning.
+            Ok(_) if is_sweep() => match self.probe_versioning(url, false).await? {
+                true => self.delete_versions(url, selection).await,
+                false => Ok(()),
+            },
             Ok(_) | Err(VersionError::Refused { .. }) => Ok(()),
             Err(error) => Err(error),
         }
@@ -340,12 +376,19 @@ impl VersionService {
             200..300 if has_version_ids && !has_version(&response) => return record_result(true),
             200..300 => {}
             // Only enabled versioning keeps an object without a version ID, and the reply to its
-            // removal shows that.
-            400 | 403 | 507 if !has_version_ids => return Ok(false),
+            // removal shows that. A row then makes the removal repeat, which a sweep lacks.
+            400 | 403 | 507 if !has_version_ids && !is_sweep() => return Ok(false),
+            403 if !has_version_ids => {
+                return Err(describe_failure(
+                    "the bucket refuses an empty probe for versioning; allow s3:GetBucketVersioning",
+                ));
+            }
             // A policy that requires headers, such as those for encryption, refuses the probe.
             403 => return record_result(true),
             // Only deletions make space in a full bucket.
-            400 | 507 if self.bucket.has_passed_probe.load(Ordering::Relaxed) => return Ok(false),
+            400 | 507 if self.bucket.has_passed_probe.load(Ordering::Relaxed) && !is_sweep() => {
+                return Ok(false);
+            }
             400 | 507 => {
                 return Err(describe_failure(
                     "the bucket refuses an empty probe for versioning; allow s3:GetBucketVersioning, or add space",

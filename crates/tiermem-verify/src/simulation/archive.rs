@@ -13,7 +13,8 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
 };
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -43,6 +44,10 @@ pub struct ObjectFaults {
     pub accepts_empty_objects: bool,
     /// Larger uploads are refused as full.
     pub max_upload_bytes: Option<usize>,
+    /// The first byte of each pack changes after its checksum has been verified.
+    pub damages_stored_packs: bool,
+    /// A PUT replaces an object in spite of `If-None-Match`.
+    pub ignores_preconditions: bool,
 }
 
 /// What the archive does with the checksum of a PUT.
@@ -213,13 +218,17 @@ impl ObjectStore for SimulatedArchive {
     ) -> Result<PutResult> {
         let path = path.clone();
         self.perform(|shared| async move {
-            let mut data = data;
+            let (mut data, mut options) = (data, options);
+            if shared.object_faults.lock().ignores_preconditions {
+                options.mode = PutMode::Overwrite;
+            }
             let is_pack = data.content_length() > 0 && path.extension() == Some("pack");
             let checksum_support = *shared.checksum_support.lock();
-            if is_pack && shared.object_faults.lock().damages_uploads
-                || options.extensions.get::<DamagedBody>().is_some()
+            let is_damaged_in_transit = is_pack && shared.object_faults.lock().damages_uploads
+                || options.extensions.get::<DamagedBody>().is_some();
+            if is_damaged_in_transit || is_pack && shared.object_faults.lock().damages_stored_packs
             {
-                if checksum_support == ChecksumSupport::Verified {
+                if is_damaged_in_transit && checksum_support == ChecksumSupport::Verified {
                     let reply = "status code: 400: <Code>BadDigest</Code>".into();
                     return Err(create_error(StorageError::Unavailable(reply)));
                 }

@@ -1,6 +1,7 @@
 //! A local copy is dropped only after the right archive has returned the same bytes.
 
 mod missing_markers;
+mod read_backs;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -296,11 +297,23 @@ fn copy_from_before_the_upload_of_a_warm_group_is_refused_after_its_demotion() -
     })
 }
 
+/// Returns right after the PUT of a further pack, before any marker can follow it.
+async fn wait_for_next_pack(scenario: &Scenario) -> Result<()> {
+    let earlier_packs = scenario.list_stored_packs();
+    let wait = async {
+        while scenario.list_stored_packs().is_subset(&earlier_packs) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait).await.context("no pack was uploaded")
+}
+
 async fn check_copy_is_refused_after_demotion(scenario: &Scenario) -> Result<()> {
     let objects = scenario.cluster.archive.objects();
-    wait_until("the group is warm", 30, async || scenario.list_holders(0).len() == 1).await?;
+    wait_for_next_pack(scenario).await?;
     // No advance has followed the upload, and the audit requires its pack.
     let outdated_volume = objects.fork();
+    wait_until("the group is warm", 30, async || scenario.list_holders(0).len() == 1).await?;
     scenario.move_group(0, Tier::Archive).await?;
     let volume = objects.fork();
     replace_volume(scenario, &outdated_volume).await?;

@@ -17,12 +17,22 @@ async fn stop_control_group(scenario: &Scenario) -> Result<()> {
 
 #[test]
 fn lost_call_that_records_markers_delays_a_move_only_briefly() -> Result<()> {
+    check_move_after_lost_call("RecordMarkers")
+}
+
+/// ARCHIVE-41
+#[test]
+fn lost_call_that_asks_for_markers_delays_a_move_only_briefly() -> Result<()> {
+    check_move_after_lost_call("AdvanceMarkers")
+}
+
+fn check_move_after_lost_call(call_name: &'static str) -> Result<()> {
     run_script(async |scenario| {
         scenario.write_turns().await?;
         let (archive, network) = (&scenario.cluster.archive, &scenario.cluster.network);
         // The leader of the shard then writes the markers, and the control leader records them.
         archive.set_disconnected_machine(Some(separate_leaders(scenario).await?));
-        network.lock().lost_call_name = Some("RecordMarkers");
+        network.lock().lost_call_name = Some(call_name);
         let retried_move = async {
             while scenario.move_group(0, Tier::Archive).await.is_err() {
                 sleep_seconds(1).await;
@@ -35,7 +45,25 @@ fn lost_call_that_records_markers_delays_a_move_only_briefly() -> Result<()> {
     })
 }
 
-/// Requests a move of the warm `group`, which must fail with an error that has `expected_text`.
+/// ARCHIVE-40
+#[test]
+fn warm_upload_drops_no_copy_before_its_marker() -> Result<()> {
+    run_script_with_options(create_options(3600), async |scenario| {
+        sleep_seconds(30).await;
+        let get_sequence = || {
+            let node = scenario.get_service(scenario.find_leader()?)?.get_node()?.clone();
+            anyhow::Ok(node.store.packs.get_recorded_markers().0)
+        };
+        scenario.write_turn(0).await?;
+        wait_for_next_pack(scenario).await?;
+        let sequence = get_sequence()?;
+        wait_until("the group is warm", 30, async || scenario.list_holders(0).len() == 1).await?;
+        ensure!(get_sequence()? > sequence, "two copies were dropped before the next marker");
+        Ok(())
+    })
+}
+
+/// Requests a move of `group`, which must fail with an error that has `expected_text`.
 async fn check_refused_demotion(
     scenario: &Scenario,
     group: usize,
@@ -70,8 +98,13 @@ fn outdated_copy_of_the_archive_takes_no_pack_without_a_control_quorum() -> Resu
 #[test]
 fn warm_group_keeps_its_local_copy_without_a_control_quorum() -> Result<()> {
     run_script_with_options(create_six_node_options(create_options(3600)), async |scenario| {
-        stop_control_group(scenario).await?;
         write_warm_group(scenario, 0).await?;
+        stop_control_group(scenario).await?;
+        // Its upload gets no marker, which the demotions of the shard then need too.
+        scenario.write_turn(1).await?;
+        sleep_seconds(30).await;
+        let holders = scenario.list_holders(1);
+        ensure!(holders.len() >= 3, "holders={holders:?}");
         check_refused_demotion(scenario, 0, "sequence marker").await?;
         scenario.wait_until_healthy().await?;
         scenario.move_group(0, Tier::Archive).await
@@ -79,7 +112,7 @@ fn warm_group_keeps_its_local_copy_without_a_control_quorum() -> Result<()> {
 }
 
 #[test]
-fn warm_group_keeps_its_local_copy_if_its_service_refuses_the_marker() -> Result<()> {
+fn group_keeps_its_local_copies_if_its_service_refuses_the_marker() -> Result<()> {
     for service_count in [1, 2] {
         let mut options = create_options(3600);
         options.config.backup.enabled = false;
@@ -99,9 +132,10 @@ fn warm_group_keeps_its_local_copy_if_its_service_refuses_the_marker() -> Result
             wait_until("the pack exists", 30, async || find_service().is_some()).await?;
             let service = find_service().context("no service has the pack")?;
             service.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
-            let is_warm = async || scenario.list_holders(0).len() == 1;
-            wait_until("the group is warm", 30, is_warm).await?;
+            sleep_seconds(30).await;
             check_refused_demotion(scenario, 0, "507").await?;
+            let holders = scenario.list_holders(0);
+            ensure!(holders.len() >= 3, "holders={holders:?}");
             service.set_faults(ArchiveFaults::default());
             scenario.move_group(0, Tier::Archive).await?;
             scenario.read(0).await?;

@@ -23,7 +23,10 @@ fn erasure_removes_a_dropped_shard_that_no_claim_has_recorded() -> Result<()> {
         scenario.get_service(leader)?.split_shard(&request).await?;
         let writer = Workload::new(scenario.workload.options.clone());
         writer.commit(&*scenario.client, 1, scenario.build_turn()).await;
+        // The move must end before the control leader records the split in a new claim.
+        cluster.archive.set_latency(50..100);
         writer.move_group(&*scenario.client, 1, Tier::Archive).await?;
+        cluster.archive.set_latency(100..200);
         ensure!(get_claim() == known_claim, "the claim was replaced before the loss");
         cluster.accept_payload_loss();
         cluster.skip_deletion_audits();
