@@ -1,11 +1,12 @@
 //! The handles with which the leader of a shard works on its backups.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tiermem_holder::PayloadStore;
-use tiermem_proto::Result;
+use tiermem_proto::{PackId, Result};
 use tiermem_replica::Shard;
 use tiermem_shard::backup::{BackupRecord, BackupStep, get_backups};
 use tiermem_shard::{Command, Outcome};
@@ -33,6 +34,8 @@ pub(crate) struct VerificationState {
     pub last_number: u64,
     /// Why a restore would not return all data of the newest backup.
     pub defect: Option<String>,
+    /// The sizes with which the objects of the newest backup were uploaded, or found intact.
+    pub object_sizes: BTreeMap<PackId, u64>,
 }
 
 /// The replica of a shard on its leader.

@@ -1,5 +1,6 @@
 //! Compares backups with listings of the archive.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::{PackId, ShardId};
@@ -15,6 +16,14 @@ pub(crate) async fn list_objects(packs: &PackStore, shard: ShardId) -> Result<BT
     Ok(packs.list_backup_objects(shard).await?.into_iter().map(|(object, _)| object).collect())
 }
 
+/// As [`list_objects`], with their sizes. Of the duplicates on several services, the largest counts.
+pub(crate) async fn list_object_sizes(
+    packs: &PackStore,
+    shard: ShardId,
+) -> Result<BTreeMap<PackId, u64>> {
+    Ok(packs.list_backup_objects(shard).await?.into_iter().collect())
+}
+
 /// Reads the packs in which `rows` have live payloads.
 pub(crate) async fn read_live_packs(rows: &Keyspace) -> Result<BTreeMap<PackId, FileRecord>> {
     let (mut packs, mut after) = (BTreeMap::new(), None);
@@ -27,20 +36,41 @@ pub(crate) async fn read_live_packs(rows: &Keyspace) -> Result<BTreeMap<PackId, 
     }
 }
 
-/// Selects those of `expected` that the archive does not list.
+/// The sizes of the packs in the archive. Each prefix is listed at its first use.
+pub(crate) struct PackListing<'a> {
+    packs: &'a PackStore,
+    prefixes: BTreeMap<(ShardId, bool), BTreeMap<PackId, u64>>,
+}
+
+impl<'a> PackListing<'a> {
+    pub fn new(packs: &'a PackStore) -> Self {
+        Self { packs, prefixes: BTreeMap::new() }
+    }
+
+    /// Whether the archive lists `pack` with at least `min_size` bytes.
+    pub async fn has_pack(&mut self, pack: PackId, min_size: u64) -> Result<bool> {
+        let is_backup = pack.get_backup_kind().is_some();
+        let sizes = match self.prefixes.entry((pack.shard, is_backup)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(match is_backup {
+                true => list_object_sizes(self.packs, pack.shard).await?,
+                false => self.packs.list_packs(pack.shard).await?.into_iter().collect(),
+            }),
+        };
+        Ok(sizes.get(&pack).is_some_and(|size| *size >= min_size))
+    }
+}
+
+/// Selects those of `expected` that the archive does not list, or lists as shorter than their rows.
 pub(crate) async fn select_missing_packs(
     packs: &PackStore,
-    mut expected: BTreeSet<PackId>,
+    expected: &BTreeMap<PackId, FileRecord>,
 ) -> Result<BTreeSet<PackId>> {
-    let prefixes = expected.iter().map(|pack| (pack.shard, pack.get_backup_kind().is_some()));
-    for (writer, is_backup) in BTreeSet::from_iter(prefixes) {
-        let listed = match is_backup {
-            true => packs.list_backup_objects(writer).await?,
-            false => packs.list_packs(writer).await?,
-        };
-        for (pack, _) in listed {
-            expected.remove(&pack);
+    let (mut listing, mut missing) = (PackListing::new(packs), BTreeSet::new());
+    for (pack, file) in expected {
+        if !listing.has_pack(*pack, file.length).await? {
+            missing.insert(*pack);
         }
     }
-    Ok(expected)
+    Ok(missing)
 }

@@ -4,6 +4,7 @@
 //! itself, and all start as members once all have loaded.
 
 mod damaged_rows;
+mod fallback;
 mod load;
 mod selection;
 
@@ -23,7 +24,7 @@ use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, PackBuilder, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::damaged_rows::DamagedRows;
+pub use self::damaged_rows::{BackupReplacement, DamagedRows};
 pub use self::load::{LoadError, load_replica};
 use self::selection::{Selection, select_backups};
 pub use self::selection::{find_source_cluster, read_source_version};

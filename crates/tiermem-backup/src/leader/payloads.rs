@@ -27,7 +27,7 @@ const PRIORITY: Priority = Priority::Demotion;
 /// The limits of one call of `fetch_payloads`.
 const FETCH_BYTES: u64 = 2 << 20;
 const FETCH_PAYLOAD_COUNT: usize = 256;
-const DIRECTORY_CONCURRENCY: usize = 8;
+pub(super) const DIRECTORY_CONCURRENCY: usize = 8;
 /// A backup retains all packs from its oldest used one on. Above this ratio of their size to the
 /// fresh bytes of the shard, it copies all payloads again.
 const MAX_SPACE_AMPLIFICATION: u64 = 4;

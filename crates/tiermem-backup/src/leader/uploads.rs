@@ -66,6 +66,7 @@ impl<'a> Uploader<'a> {
         if open_requests.is_empty() {
             self.host.propose_step(BackupStep::EndUpload(object)).await?;
         }
-        Ok(result.map(|_| object)?)
+        self.host.verification.lock().object_sizes.insert(object, result?);
+        Ok(object)
     }
 }

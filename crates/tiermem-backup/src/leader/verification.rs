@@ -1,17 +1,20 @@
 //! Checks that a restore would select the newest backup of a shard, and find all its objects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::backup::{
     BackupRecord, BackupStep, Demand, ObjectRun, RESTORED_BACKUP_NUMBER, Threshold,
 };
 use tiermem_shard::{Command, query};
+use tiermem_storage::StorageError;
 use tiermem_storage::index::Keyspace;
 
+use super::payloads::DIRECTORY_CONCURRENCY;
 use crate::format::is_manifest;
 use crate::host::ShardHost;
-use crate::listing::{list_objects, read_live_packs, select_missing_packs};
+use crate::listing::{list_object_sizes, read_live_packs, select_missing_packs};
 
 /// The files of one `Command::MarkDamaged`.
 const FILE_BATCH_LENGTH: usize = 256;
@@ -23,39 +26,64 @@ pub(super) async fn demand_backup(host: &ShardHost, is_full: bool) -> Result<()>
     host.propose_step(BackupStep::Request(Demand { newest, ..Demand::default() })).await.map(drop)
 }
 
-fn find_missing_object(record: &BackupRecord, listed: &BTreeSet<PackId>) -> Option<PackId> {
-    let newest = record.backups.last()?;
-    let is_used = |run: &ObjectRun| {
+/// Finds an object of the newest backup that is absent from `listed`, or has another size than at its
+/// upload. The record has no such sizes, so an object of an earlier leader must have a valid directory.
+async fn find_lost_object(
+    host: &ShardHost,
+    record: &BackupRecord,
+    listed: &BTreeMap<PackId, u64>,
+) -> Result<Option<PackId>> {
+    let Some(newest) = record.backups.last() else { return Ok(None) };
+    let is_used = |run: &&ObjectRun| {
         newest.uses_run(run) && !record.abandoned_numbers.contains(&run.first.epoch.0)
     };
-    let runs = record.runs.iter().copied().filter(is_used);
-    runs.flat_map(ObjectRun::list_objects).find(|object| !listed.contains(object))
+    let objects =
+        BTreeSet::from_iter(record.runs.iter().filter(is_used).flat_map(|run| run.list_objects()));
+    host.verification.lock().object_sizes.retain(|object, _| objects.contains(object));
+    let check_object = |object: PackId| async move {
+        let Some(&size) = listed.get(&object) else { return Ok(Some(object)) };
+        if let Some(&expected_size) = host.verification.lock().object_sizes.get(&object) {
+            return Ok((size != expected_size).then_some(object));
+        }
+        match host.store.packs.read_directory(object).await {
+            Ok(_) => drop(host.verification.lock().object_sizes.insert(object, size)),
+            Err(StorageError::Corrupt(_) | StorageError::NotFound(_)) => return Ok(Some(object)),
+            Err(error) => return Err(error),
+        }
+        Ok(None)
+    };
+    let checks = stream::iter(objects).map(check_object).buffered(DIRECTORY_CONCURRENCY);
+    Ok(checks.try_collect::<Vec<_>>().await?.into_iter().flatten().next())
 }
 
 /// Lists the backups of the shard, and demands a full one if the newest has lost an object. Returns the
 /// manifests of discarded histories of the cluster.
 pub(super) async fn verify_objects(host: &ShardHost) -> Result<Vec<PackId>> {
     let record = host.read_record()?;
-    let listed = list_objects(&host.store.packs, host.shard.id).await?;
-    if let Some(object) = find_missing_object(&record, &listed) {
+    let listed = list_object_sizes(&host.store.packs, host.shard.id).await?;
+    if let Some(object) = find_lost_object(host, &record, &listed).await? {
         demand_backup(host, true).await?;
-        tracing::warn!(?object, "the archive has lost an object of the newest backup of a shard");
+        tracing::warn!(
+            ?object,
+            "the archive has lost or truncated an object of the newest backup of a shard"
+        );
         let mut verification = host.verification.lock();
         verification.needs_pack_check = true;
-        verification.defect = Some(format!("the archive has lost its object {object:?}"));
+        verification.defect =
+            Some(format!("the archive has lost or truncated its object {object:?}"));
     }
     let restored = record.backups.first().filter(|backup| backup.number == RESTORED_BACKUP_NUMBER);
     let source_counter = restored.map_or(0, |backup| backup.counter);
     let is_foreign =
         |object: &PackId| object.epoch.0 > source_counter && !record.has_object(*object);
-    Ok(listed.into_iter().filter(is_manifest).filter(is_foreign).collect())
+    Ok(listed.into_keys().filter(is_manifest).filter(is_foreign).collect())
 }
 
-/// Marks the packs that the archive has lost as damaged. A running backup must pin the live ones.
+/// Marks the packs that the archive has lost or truncated as damaged. A running backup must pin the live ones.
 pub(super) async fn verify_packs(host: &ShardHost) -> Result<()> {
     let mut packs = read_live_packs(&host.take_snapshot()).await?;
     packs.retain(|_, file| !file.is_damaged);
-    let missing = select_missing_packs(&host.store.packs, packs.into_keys().collect()).await?;
+    let missing = select_missing_packs(&host.store.packs, &packs).await?;
     for files in Vec::from_iter(missing.into_iter().map(FileId::Pack)).chunks(FILE_BATCH_LENGTH) {
         host.shard.propose(&Command::MarkDamaged(files.into())).await?;
     }

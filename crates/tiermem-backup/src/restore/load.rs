@@ -17,7 +17,8 @@ use tiermem_storage::pack::PackStore;
 use tiermem_storage::{Result, StorageError};
 use tokio::task::yield_now;
 
-use super::{RestorePlan, convert_error};
+use super::fallback::BackupComparison;
+use super::{BackupReplacement, RestorePlan, convert_error};
 use crate::format::{Manifest, decode_block, is_manifest, read_manifest, read_row_blocks};
 use crate::listing::{list_objects, read_live_packs, select_missing_packs};
 
@@ -62,6 +63,7 @@ struct Replica<'a> {
 
 /// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `checks_packs`, it fails
 /// unless the archive has the packs to which they refer. `InvalidArgument` means that `plan` is unusable.
+/// If `plan` accepts the loss of packs, it returns an earlier backup that loses less, if there is one.
 pub async fn load_replica(
     packs: &PackStore,
     index: &dyn Index,
@@ -69,7 +71,7 @@ pub async fn load_replica(
     plan: &RestorePlan,
     shard: ShardId,
     checks_packs: bool,
-) -> Result<(), LoadError> {
+) -> Result<Option<BackupReplacement>, LoadError> {
     let mut replica = Replica { index, prefix, unflushed_bytes: 0 };
     replica.load_shard(packs, plan, shard).await.map_err(
         |RowError { cause, damaged_object }| LoadError {
@@ -95,13 +97,39 @@ pub async fn load_replica(
             )).into());
         }
     }
-    Ok(())
+    let Some(&selected) = plan.manifests.get(&shard) else { return Ok(None) };
+    if !(checks_packs && plan.options.accepts_data_loss) {
+        return Ok(None);
+    }
+    let find_better_backup = async {
+        let rows = replica.take_snapshot();
+        let missing = list_missing_packs(packs, &rows).await?;
+        if missing.is_empty() {
+            return Ok(None);
+        }
+        let mut comparison = BackupComparison::new(packs, &plan.map.shards[&shard].range, &missing);
+        comparison.find_better_backup(selected, &rows).await
+    };
+    let earlier = find_better_backup.await.map_err(Error::from)?;
+    Ok(earlier.map(|earlier| BackupReplacement { shard, selected, earlier }))
 }
 
-/// Lists the packs with live payloads that are absent, or that the source found damaged and still are.
+/// Reads the payload rows after `cursor`, and advances it. The page is empty after the last row.
+pub(super) fn read_payload_page(
+    rows: &Keyspace,
+    cursor: &mut Option<Bytes>,
+) -> Result<Vec<(Bytes, Bytes)>> {
+    let start = cursor.as_ref().map_or(PAYLOAD_KEYS[0].to_vec(), |key| [&key[..], &[0]].concat());
+    let page = rows.scan(&start, PAYLOAD_KEYS[1], Direction::Forward).take(SCAN_PAGE_LENGTH);
+    let page: Vec<_> = page.collect::<Result<_>>()?;
+    *cursor = page.last().map(|(key, _)| key.clone()).or(cursor.take());
+    Ok(page)
+}
+
+/// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and still are.
 async fn list_missing_packs(packs: &PackStore, rows: &Keyspace) -> Result<BTreeSet<PackId>> {
     let files = read_live_packs(rows).await?;
-    let mut missing = select_missing_packs(packs, files.keys().copied().collect()).await?;
+    let mut missing = select_missing_packs(packs, &files).await?;
     for (pack, file) in files {
         if file.is_damaged && missing.is_empty() {
             match packs.verify_in_one_request(pack, packs.fetch_size(pack).await?).await {
@@ -233,19 +261,13 @@ impl Replica<'_> {
     }
 
     async fn count_references(&mut self, pack_sizes: &BTreeMap<PackId, u64>) -> Result<()> {
-        let (mut references, mut start) =
-            (BackupPackReferences::default(), PAYLOAD_KEYS[0].to_vec());
+        let (mut references, mut cursor) = (BackupPackReferences::default(), None);
         loop {
-            let (rows, mut last_key) = (self.take_snapshot(), None);
-            for row in rows.scan(&start, PAYLOAD_KEYS[1], Direction::Forward).take(SCAN_PAGE_LENGTH)
-            {
-                let (key, value) = row?;
-                references.count_payload(&key, &value)?;
-                last_key = Some(key);
+            let page = read_payload_page(&self.take_snapshot(), &mut cursor)?;
+            if page.is_empty() {
+                break;
             }
-            let Some(last_key) = last_key else { break };
-            start = [&last_key[..], &[0]].concat();
-            drop(rows);
+            page.iter().try_for_each(|(key, value)| references.count_payload(key, value))?;
             yield_now().await;
         }
         self.update_rows(|rows| references.write_rows(rows, pack_sizes)).await

@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tiermem_backup::restore::{DamagedRows, LoadError, RestoreOptions, RestorePlan, load_replica};
+use tiermem_backup::restore::{
+    BackupReplacement, DamagedRows, LoadError, RestoreOptions, RestorePlan, load_replica,
+};
 use tiermem_control::{ClusterMap, RestoreOrigin};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{RESTORE_KEY, encode_row, load_row};
@@ -56,12 +58,14 @@ pub(super) struct Progress {
     pub extension: Extension<ProgressExtension>,
 }
 
-/// The fields that version 6 has added to [`Progress`].
+/// The fields that versions 6 and 7 have added to [`Progress`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct ProgressExtension {
     /// The object whose damaged rows have caused `failure`.
     pub damaged_object: Option<PackId>,
+    /// With `is_loaded`, the backups of the plan that earlier ones should replace.
+    pub replacements: Vec<BackupReplacement>,
 }
 
 /// Starts or resumes the load, if the node has a plan.
@@ -135,7 +139,7 @@ enum Load {
     Stopped,
     Running(Tasks),
     Failed(LoadError),
-    Complete,
+    Complete(Vec<BackupReplacement>),
 }
 
 pub(super) fn count_replicas(map: &ClusterMap) -> u32 {
@@ -235,7 +239,7 @@ impl NodeService {
             claim_id: row.plan.get_claim_id(),
             cluster_replica_count: count_replicas(&row.plan.map),
             loaded_count: row.loaded_shards.len() as u32,
-            is_loaded: matches!(*load, Load::Complete),
+            is_loaded: matches!(*load, Load::Complete(_)),
             failure: None,
             extension: Extension::default(),
         };
@@ -252,16 +256,23 @@ impl NodeService {
                     let result = service.load_replicas(row, &tasks).await;
                     let mut load = service.restore_state.load.lock().await;
                     if !tasks.is_stopped() {
-                        *load = result.map_or_else(Load::Failed, |()| Load::Complete);
+                        *load = result.map_or_else(Load::Failed, Load::Complete);
                     }
                 });
             }
-            Load::Running(_) | Load::Complete => {}
+            Load::Running(_) => {}
+            Load::Complete(replacements) => {
+                progress.extension.0.replacements = replacements.clone()
+            }
         }
         Ok(Some(progress))
     }
 
-    async fn load_replicas(&self, row: RestoreRow, tasks: &Tasks) -> Result<(), LoadError> {
+    async fn load_replicas(
+        &self,
+        row: RestoreRow,
+        tasks: &Tasks,
+    ) -> Result<Vec<BackupReplacement>, LoadError> {
         let _keyspaces = self.restore_state.keyspaces.lock().await;
         let RestoreRow { loaded_shards, plan, .. } = row;
         let node = plan.map.resolve_node(&self.options.info.name)?;
@@ -271,7 +282,13 @@ impl NodeService {
         let loads =
             stream::iter(replicas).map(|replica| self.load_keyspace(&packs, &plan, node, replica));
         let mut loads = loads.buffer_unordered(REPLICA_CONCURRENCY);
-        while let Some(shard) = loads.try_next().await? {
+        let mut replacements = Vec::new();
+        while let Some((shard, replacement)) = loads.try_next().await? {
+            // The shard does not count as loaded in the row, so a later boot finds the replacement again.
+            if let Some(replacement) = replacement {
+                replacements.push(replacement);
+                continue;
+            }
             let _load = self.restore_state.load.lock().await;
             let row = self.read_restore_row().map_err(Error::from)?;
             if let Some(mut row) = row.filter(|_| !tasks.is_stopped()) {
@@ -279,7 +296,8 @@ impl NodeService {
                 self.environment.index.write(vec![encode_row(RESTORE_KEY, &row)]);
             }
         }
-        Ok(self.environment.index.flush().await.map_err(Error::from)?)
+        self.environment.index.flush().await.map_err(Error::from)?;
+        Ok(replacements)
     }
 
     async fn load_keyspace(
@@ -288,14 +306,15 @@ impl NodeService {
         plan: &RestorePlan,
         node: NodeId,
         (shard, keyspace): (ShardId, KeyspaceId),
-    ) -> Result<ShardId, LoadError> {
+    ) -> Result<(ShardId, Option<BackupReplacement>), LoadError> {
         let index = &*self.environment.index;
         delete_keyspace(index, keyspace).await.map_err(Error::from)?;
-        if shard != ShardId::CONTROL {
-            let checks_packs = plan.map.shards[&shard].replicas[0] == node;
-            load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs).await?;
+        if shard == ShardId::CONTROL {
+            return Ok((shard, None));
         }
-        Ok(shard)
+        let checks_packs = plan.map.shards[&shard].replicas[0] == node;
+        let load = load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs);
+        Ok((shard, load.await?))
     }
 
     async fn finish_restore(&self, restore_id: u64) -> Result<()> {
@@ -306,7 +325,7 @@ impl NodeService {
         let (row, name) = (self.read_restore_row()?, &self.options.info.name);
         let map =
             row.map(|row| row.plan.map).filter(|map| map.get_restore_id() == Some(restore_id));
-        let (Some(map), Load::Complete) = (map, &*load) else {
+        let (Some(map), Load::Complete(_)) = (map, &*load) else {
             return Err(Error::unavailable(format!("node {name:?} has not loaded its replicas")));
         };
         let node = map.resolve_node(name)?;

@@ -217,3 +217,92 @@ fn restarts_do_not_postpone_the_first_backup() -> Result<()> {
         check_current_backup(scenario).await
     })
 }
+
+/// Removes the last byte of the object at `path`, or half of its bytes.
+async fn truncate_object(cluster: &Cluster, path: &str, keeps_half: bool) -> Result<()> {
+    let (objects, path) = (cluster.archive.objects(), path.into());
+    let data = objects.get(&path).await?.bytes().await?;
+    let length = if keeps_half { data.len() / 2 } else { data.len() - 1 };
+    Ok(objects.put(&path, data.slice(..length).into()).await.map(drop)?)
+}
+
+/// BACKUP-55
+#[test]
+fn backup_replaces_each_truncated_object_of_its_chain() -> Result<()> {
+    run_script_once(create_options(900, 0).without_inline_commits(), async |scenario| {
+        let cluster = &scenario.cluster;
+        for (index, restarts_nodes) in [(0, false), (1, false), (0, true)] {
+            scenario.write_turns().await?;
+            cluster.create_backup().await?;
+            sleep_seconds(20).await;
+            let (path, _) = list_backup_objects(cluster).remove(index);
+            truncate_object(cluster, &path, index == 0).await?;
+            if restarts_nodes {
+                cluster.power_off_all();
+                scenario.wait_until_healthy().await?;
+            }
+            cluster.create_backup().await?;
+            check_current_backup(scenario).await.context(path)?;
+        }
+        Ok(())
+    })
+}
+
+/// BACKUP-55
+#[test]
+fn backup_and_restore_with_a_truncated_pack_are_not_confirmed() -> Result<()> {
+    run_script_once(create_options(900, 0), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.move_group(0, Tier::Archive).await?;
+        scenario.cluster.create_backup().await?;
+        scenario.cluster.accept_payload_loss();
+        scenario.cluster.skip_deletion_audits();
+        let path = scenario.list_referenced_packs().pop_first().context("no pack")?;
+        truncate_object(&scenario.cluster, &path, true).await?;
+        let target = create_isolated_nodes(scenario);
+        expect_refusal(&target, CLONE, "the archive lacks 1 packs").await?;
+        target.power_off_all();
+        expect_incomplete_backup(scenario).await?;
+        scenario.delete_group(0).await?;
+        scenario.cluster.create_backup().await
+    })
+}
+
+/// BACKUP-54. The pack of the latest write of one group is lost.
+#[test]
+fn accepted_loss_restores_a_complete_backup_unless_an_intact_group_has_changed() -> Result<()> {
+    for (changed_count, expects_earlier_backup) in [(0, true), (1, false)] {
+        run_script_once(create_options(900, 3600), async |scenario| {
+            let (cluster, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
+            scenario.write_turns().await?;
+            cluster.create_backup().await?;
+            let earlier = read_groups(scenario, cluster).await?;
+            scenario.write_turn(lost_group).await?;
+            scenario.move_group(lost_group, Tier::Archive).await?;
+            for group in 0..changed_count {
+                scenario.write_turn(group).await?;
+            }
+            cluster.create_backup().await?;
+            let later = read_groups(scenario, cluster).await?;
+
+            let (target, packs) =
+                (create_isolated_nodes(scenario), scenario.list_referenced_packs());
+            target.accept_payload_loss();
+            target.skip_deletion_audits();
+            delete_objects(&target, |path| packs.contains(path)).await?;
+            target.restore(api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
+            let expected = if expects_earlier_backup { earlier } else { later };
+            ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+            let (reader, client) = (
+                Workload::new(scenario.workload.options.clone()),
+                SimulatedClient::new(target.clone()),
+            );
+            let result = reader.read(&client, lost_group, None, false).await;
+            ensure!(result.is_ok() == expects_earlier_backup, "result={result:?}");
+            target.power_off_all();
+            Ok(())
+        })
+        .with_context(|| format!("changed_count={changed_count}"))?;
+    }
+    Ok(())
+}
