@@ -89,7 +89,9 @@ def check_runbook(is_control):
         time.sleep(8)
 
         if has_declaration_step():
-            resume_shards(source, lost_nodes, [id_ for id_, count in survivor_counts.items() if count])
+            resume_shards(
+                source, lost_nodes, [id_ for id_, count in survivor_counts.items() if count]
+            )
             # No backup can have a payload whose three copies were on the lost nodes.
             expected_count = count_bad_reads(source)
         result = source.run_command("backup")
