@@ -23,7 +23,7 @@ const HTTP_PORT_OFFSET: u16 = 2;
 pub struct ServerOptions {
     /// Unique in the cluster.
     pub name: String,
-    /// The failure domain; it may be empty.
+    /// The failure domain; it may be empty. White space around it is ignored.
     pub zone: String,
     /// Holds all state of the node. It is created if it is absent.
     pub data_directory: PathBuf,
@@ -64,6 +64,11 @@ impl ServerOptions {
                  space or control character"
             ));
         }
+        // Zones that look the same would hide a majority in one of them.
+        let zone = Vec::from_iter(self.zone.split_whitespace()).join(" ");
+        if zone.contains(char::is_control) {
+            return Err(format!("zone {zone:?} must have no control character"));
+        }
         let port = listen_address.port();
         let endpoint = match &self.advertise_host {
             Some(host) if host.parse::<Ipv6Addr>().is_ok() => format!("[{host}]:{port}"),
@@ -84,7 +89,7 @@ impl ServerOptions {
         }
         let seed_addresses = self.seed_endpoints.iter().map(|seed| derive_peer_address(seed));
         Ok(NodeOptions {
-            info: NodeInfo { name: name.clone(), zone: self.zone.clone(), endpoint, peer_address },
+            info: NodeInfo { name: name.clone(), zone, endpoint, peer_address },
             boot: BootId::default(),
             stored_addresses: Vec::new(),
             seed_addresses: seed_addresses.collect::<Result<_, _>>()?,
@@ -191,6 +196,35 @@ fn split_address(address: &str) -> Result<(&str, u16), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn zones_that_look_the_same_are_equal() {
+        let cases = [
+            ("rack-1 ", Some("rack-1")),
+            ("\track-1\r", Some("rack-1")),
+            ("rack\u{a0} 1", Some("rack 1")),
+            (" ", Some("")),
+            ("rack-1\u{1b}", None),
+        ];
+        for (zone, expected) in cases {
+            let options = ServerOptions {
+                name: "node-1".into(),
+                zone: zone.into(),
+                data_directory: PathBuf::new(),
+                listen_address: ([127, 0, 0, 1], 7400).into(),
+                advertise_host: None,
+                advertise_peer_address: None,
+                seed_endpoints: Vec::new(),
+                moved_from: None,
+                archive_addresses: Vec::new(),
+                config: Config::default(),
+                memory_budget_bytes: None,
+                credentials: None,
+            };
+            let actual = options.resolve().ok().map(|options| options.info.zone);
+            assert_eq!(actual.as_deref(), expected, "zone={zone:?}");
+        }
+    }
 
     #[test]
     fn derive_peer_address_returns_the_next_port() {
