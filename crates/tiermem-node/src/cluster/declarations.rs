@@ -27,7 +27,8 @@ use super::attachment_reports::{AttachmentReport, check_attached_copies};
 use super::heartbeat::send_heartbeat;
 use super::prepared_losses::commit_loss;
 use super::unknown_nodes::{
-    check_unknown_nodes, delete_join_markers, fetch_node_names, require_no_other_quorum,
+    check_unknown_nodes, delete_join_markers, fetch_node_names, require_complete_listing,
+    require_no_other_quorum,
 };
 use crate::node::Node;
 
@@ -367,7 +368,11 @@ async fn execute_declaration(
     if accept_data_loss && floors.0.values().any(|floor| floor.is_resuming) {
         // `plan_floors` has required the answers of the nodes in the map.
         if map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS) {
-            check_unknown_nodes(&earlier_map, listing.map(|listing| listing.names), unknown_names)?;
+            let names = listing.as_ref().map(|listing| listing.names.clone());
+            check_unknown_nodes(&earlier_map, names, unknown_names)?;
+        }
+        if !assume_no_other_quorum {
+            require_complete_listing(node, &earlier_map, listing.as_ref())?;
         }
     } else if !assume_no_other_quorum {
         let is_accounted_for = |id: &NodeId| named.contains(id) || first_reports.contains_key(id);

@@ -5,8 +5,9 @@
 //!
 //! Invariant: a durable archive has the join marker of a node before the map has that node.
 //!
-//! If the archive has lost its markers and a partition hides the heartbeats, the survivors stop once
-//! such a node calls them, because clients follow the map from one quorum to the other.
+//! If the archive may lack markers, an accepted loss needs `--assume-no-other-quorum`. If that assumption
+//! is wrong, the survivors stop once such a node calls them, because clients follow the map from one
+//! quorum to the other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ use crate::node::Node;
 /// Covers a listing and a read, within the timeout of the operator's call.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(4);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const OVERRIDE: &str = "if you are certain that the reachable nodes have not been replaced, repeat with \
+                        --assume-no-other-quorum";
 
 /// Asks a node, which need not know the caller, for the result of [`read_committed_map`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,8 +148,6 @@ pub(super) fn require_no_other_quorum(
     listing: Option<NodeListing>,
     is_accounted_for: impl Fn(&NodeId) -> bool,
 ) -> Result<()> {
-    const OVERRIDE: &str = "if you are certain that the reachable nodes have not been replaced, \
-                            repeat with --assume-no-other-quorum";
     let mut names = match listing {
         Some(listing) if listing.is_from_leader => return Ok(()),
         // An archive without a claim was emptied or is the wrong one, so it lacks the join markers too.
@@ -174,6 +175,28 @@ pub(super) fn require_no_other_quorum(
          the reachable ones; start or reconnect them, or send the command to one of them, or name \
          those that will never return in the same command; or, {OVERRIDE}",
         Vec::from_iter(names)
+    )))
+}
+
+/// Fails unless `listing` has every node that has joined, also those that `map` lacks.
+pub(super) fn require_complete_listing(
+    node: &Node,
+    map: &ClusterMap,
+    listing: Option<&NodeListing>,
+) -> Result<()> {
+    let cause = match listing {
+        Some(listing) if listing.is_from_leader => return Ok(()),
+        _ if !map.extension.cluster_version.supports(Feature::JOIN_MARKERS) => {
+            "records no joins before `tiermem upgrade finalize`"
+        }
+        None => "does not answer",
+        Some(listing) if listing.claim_ids.is_empty() => "has no claim of this cluster",
+        Some(_) if !node.member.policy.get_config().archive.is_durable() => "is not durable",
+        Some(_) => return Ok(()),
+    };
+    Err(Error::invalid_argument(format!(
+        "the control group has no leader and the archive {cause}, so nodes that have joined later may \
+         have a quorum; send the command to such a node; or, {OVERRIDE}"
     )))
 }
 

@@ -35,6 +35,18 @@ pub async fn declare_lost(
     Ok(scenario.get_service(via)?.declare_lost(&request).await?)
 }
 
+/// Accepts the loss of `machines`, also if the archive cannot prove that no other node has joined.
+pub async fn force_accepted_loss(
+    scenario: &Scenario,
+    via: usize,
+    machines: &[usize],
+) -> Result<()> {
+    let names = machines.iter().map(|index| scenario.cluster.get_machine(*index).name()).collect();
+    let request =
+        api::DeclareLostRequest { names, accept_data_loss: true, assume_no_other_quorum: true };
+    Ok(scenario.get_service(via)?.declare_lost(&request).await?)
+}
+
 /// Checks for `seconds` that none of `machines` answers a read. An answer enters the history.
 async fn ensure_unavailable(scenario: &Scenario, machines: &[usize], seconds: u64) -> Result<()> {
     for _ in 0..seconds {

@@ -50,13 +50,17 @@ pub(super) async fn drop_backed_up_group(
     cluster.accept_payload_loss();
     cluster.skip_deletion_audits();
     (2..5).for_each(|machine| cluster.destroy(machine));
-    let has_version_4 =
-        scenario.get_service(0)?.get_map()?.extension.cluster_version < ClusterVersion::V5;
+    let version = scenario.get_service(0)?.get_map()?.extension.cluster_version;
+    let has_version_4 = version < ClusterVersion::V5;
     if has_version_4 {
         cluster.accept_entry_loss();
     }
     let names = (2..5).map(|machine| cluster.get_machine(machine).name()).collect();
-    let request = api::DeclareLostRequest { names, accept_data_loss: true, ..Default::default() };
+    let request = api::DeclareLostRequest {
+        names,
+        accept_data_loss: true,
+        assume_no_other_quorum: version < ClusterVersion::V6,
+    };
     scenario.get_service(0)?.declare_lost(&request).await?;
     (0..3).for_each(|_| drop(cluster.add_machine()));
     if has_version_4 {

@@ -297,7 +297,7 @@ fn upgrade_is_finalized_as_soon_as_the_cluster_is_healthy_after_an_accepted_loss
     let options = ClusterOptions { initial_version: ClusterVersion(4), ..ClusterOptions::new(0) };
     run_script_with_options(options, async |scenario| {
         (2..5).for_each(|machine| scenario.cluster.destroy(machine));
-        declare_lost(scenario, 0, &[2, 3, 4], true).await?;
+        super::force_accepted_loss(scenario, 0, &[2, 3, 4]).await?;
         sleep_seconds(10).await;
         let result = scenario.get_service(0)?.finalize_upgrade().await;
         ensure!(format!("{result:?}").contains("is replaced"), "result: {result:?}");

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use tiermem_control::Command;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{ShardId, api};
@@ -12,9 +14,11 @@ use tiermem_storage::pack::{Claim, PackStore};
 use tiermem_verify::simulation::{ArchiveFaults, Cluster, ClusterOptions, CopyKind, ObjectFaults};
 
 use super::declarations::run_with_spares;
-use super::declare_lost;
+use super::{declare_lost, force_accepted_loss};
+use crate::archive_verification::list_claims;
 use crate::fixture::{
-    DATA_SHARD, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+    DATA_SHARD, Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds,
+    wait_until,
 };
 
 pub(super) const OUTAGE: ArchiveFaults =
@@ -83,6 +87,47 @@ fn accepted_loss_needs_answers_from_nodes_that_only_the_archive_lists() -> Resul
         scenario.cluster.archive.set_faults(OUTAGE);
         ensure_refusal(&scenario.cluster, "archive").await
     })
+}
+
+#[test]
+fn accepted_loss_needs_an_explicit_option_if_the_archive_may_lack_joins() -> Result<()> {
+    let options = ClusterOptions::new(0);
+    let mut not_durable = options.clone();
+    not_durable.config.archive.durable = Some(false);
+    let old = ClusterOptions { initial_version: ClusterVersion::V5, ..options.clone() };
+    let oldest = ClusterOptions { initial_version: ClusterVersion(4), ..options.clone() };
+    let cases = [
+        ("upgrade finalize", oldest),
+        ("is not durable", not_durable),
+        ("upgrade finalize", old),
+        ("has no claim", options),
+    ];
+    for (expected, options) in cases {
+        run_script_once(options, async |scenario| {
+            let cluster = &scenario.cluster;
+            sleep_seconds(10).await;
+            (2..5).for_each(|machine| cluster.destroy(machine));
+            sleep_seconds(5).await;
+            let (objects, mut deleted_claims) = (cluster.archive.objects(), Vec::new());
+            if expected == "has no claim" {
+                for path in list_claims(objects).await?.into_iter().map(Path::from) {
+                    deleted_claims.push((objects.get(&path).await?.bytes().await?, path.clone()));
+                    objects.delete(&path).await?;
+                }
+            }
+            ensure_refusal(cluster, expected).await?;
+            ensure_refusal(cluster, "--assume-no-other-quorum").await?;
+            // No node could join without the claims.
+            for (data, path) in deleted_claims {
+                objects.put(&path, data.into()).await?;
+            }
+            force_accepted_loss(scenario, 0, &[2, 3, 4]).await?;
+            (0..3).for_each(|_| drop(cluster.add_machine()));
+            Ok(())
+        })
+        .with_context(|| format!("expected={expected:?}"))?;
+    }
+    Ok(())
 }
 
 #[test]
