@@ -19,7 +19,8 @@ pub(crate) enum Change {
 }
 
 impl Change {
-    pub fn to_raft(self) -> ConfChangeV2 {
+    /// The change as raft-rs sees it in `membership`.
+    pub fn to_raft(self, membership: &Membership) -> ConfChangeV2 {
         use ConfChangeTransition::{Auto, Explicit};
         use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
         let (transition, changes) = match self {
@@ -29,7 +30,9 @@ impl Change {
                 (Explicit, vec![(AddNode, promoted), (RemoveNode, removed)])
             }
             Self::LeaveJoint => (Auto, vec![]),
-            // raft-rs only orders this entry among the other changes, and never applies it.
+            // raft-rs only orders this entry among the other changes, and never applies it. In a joint
+            // configuration, it drops each entry that does not look like `LeaveJoint`.
+            Self::SetCore(_) if !membership.outgoing_voters.is_empty() => (Auto, vec![]),
             Self::SetCore(_) => (Auto, vec![(RemoveNode, NodeId(raft::INVALID_ID as u32))]),
         };
         let changes = changes.into_iter().map(|(change_type, node)| ConfChangeSingle {

@@ -50,7 +50,10 @@ pub(crate) struct Peer {
     pub instance: u64,
     pub recovery_state: RecoveryState,
     pub first_contact_tick: u64,
-    pub last_contact_tick: u64,
+    /// The tick of its latest response. Other messages do not show that it receives anything.
+    pub last_response_tick: Option<u64>,
+    /// While it lacks entries of this leader: its acknowledged index, and the tick since which it has it.
+    pub stall_start: Option<(u64, u64)>,
     /// The tick of its latest heartbeat response in this term.
     pub heartbeat_tick: Report,
     /// The fsynced log index that it acknowledged in this term, before any clamping.
@@ -70,7 +73,8 @@ impl Peer {
             instance,
             recovery_state: RecoveryState::Empty,
             first_contact_tick: tick,
-            last_contact_tick: tick,
+            last_response_tick: None,
+            stall_start: None,
             heartbeat_tick: Report::default(),
             acknowledged: Report::default(),
             read_round: Report::default(),
@@ -82,7 +86,7 @@ impl Peer {
 
     /// Forgets what belongs to an earlier term or role.
     pub fn reset_reports(&mut self) {
-        (self.attachments, self.rejoin_index) = Default::default();
+        (self.attachments, self.rejoin_index, self.stall_start) = Default::default();
         (self.acknowledged, self.heartbeat_tick, self.read_round, self.vote) = Default::default();
     }
 }

@@ -7,6 +7,7 @@
 mod activity;
 mod addresses;
 mod client_identity;
+mod client_port;
 mod cluster_time;
 mod environment;
 mod history;
@@ -25,6 +26,7 @@ mod warnings;
 
 pub use activity::{Activity, Ticker};
 pub use addresses::{AddressBook, MAX_LEADER_INACTIVITY};
+pub use client_port::ClientPortMonitor;
 pub use cluster_time::{
     ClusterClock, MAX_STORED_TIME_LEAD, ReadClocks, create_unconfirmed_error, start_clock_sampling,
 };

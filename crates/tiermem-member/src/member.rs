@@ -16,6 +16,7 @@ use tiermem_transport::{CallRouter, PeerLatencies, PeerState};
 use tokio::time::Instant;
 
 use crate::activity::Activity;
+use crate::client_port::ClientPortMonitor;
 use crate::cluster_time::ClusterClock;
 use crate::environment::{Environment, NodeOptions};
 use crate::history::DirectoryHistory;
@@ -61,6 +62,8 @@ pub struct Member {
     pub peer_latencies: PeerLatencies,
     /// Whether this node is slow.
     pub slowness: SlownessMonitor,
+    /// Whether other nodes reach the client port of this one.
+    pub client_port: ClientPortMonitor,
     pub(crate) segments: Arc<SegmentStore>,
     pub(crate) peer_contacts: Mutex<BTreeMap<NodeId, (Instant, PeerState)>>,
     random: Mutex<StdRng>,
@@ -98,6 +101,7 @@ impl Member {
             warnings: Warnings::default(),
             peer_latencies: PeerLatencies::default(),
             slowness: SlownessMonitor::default(),
+            client_port: ClientPortMonitor::default(),
             segments,
             peer_contacts: Mutex::default(),
             random: Mutex::new(StdRng::from_seed(seed)),

@@ -55,12 +55,14 @@ struct Prober {
     round_trips: Mutex<BTreeMap<NodeId, Duration>>,
 }
 
-/// Serves the probes of other nodes, sends those of `member`, and updates `Member::slowness`.
+/// Serves the probes of other nodes, sends those of `member`, and updates `Member::slowness` and
+/// `Member::client_port`.
 pub fn start_probing(member: &Arc<Member>) {
     member.calls.register(member, answer_probe);
     let (running_probes, round_trips) = Default::default();
     let prober = Arc::new(Prober { member: member.clone(), running_probes, round_trips });
     member.tasks.spawn(prober.run_windows());
+    crate::client_port::start_port_checks(member);
 }
 
 async fn answer_probe(member: Arc<Member>, probe: Probe) -> Result<(LatencyReport, Bytes)> {

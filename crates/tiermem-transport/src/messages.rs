@@ -119,7 +119,7 @@ pub struct PeerState {
     pub leader_load: f32,
     /// Its latencies are several times those of its peers.
     pub is_slow: bool,
-    /// Its replicas have caught up since its start.
+    /// It may lead: its replicas have caught up since its start, and its client port is reachable.
     pub has_caught_up: bool,
 }
 

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tiermem_proto::{Error, Result};
+use tokio::net::{TcpStream, lookup_host};
 
 use crate::calls::{PeerCall, PeerRequest, PeerResponse};
 use crate::messages::RaftBatch;
@@ -49,6 +52,10 @@ pub trait Network: Send + Sync {
     /// Sends `request` and returns the response, or `Unavailable` if the connection fails. The
     /// caller sets the timeout by dropping the future.
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse, CallError>;
+
+    /// Whether a TCP connection to `endpoint` is refused, or does not open within `timeout`. A name that
+    /// cannot be resolved says nothing about the port, so the result is then false.
+    async fn is_port_unreachable(&self, endpoint: &str, timeout: Duration) -> bool;
 }
 
 impl dyn Network {
@@ -114,6 +121,13 @@ impl Network for Transport<PeerProtocol> {
         let response = Transport::call(self, address, lane, request).await?;
         Ok(response?)
     }
+
+    async fn is_port_unreachable(&self, endpoint: &str, timeout: Duration) -> bool {
+        let Ok(addresses) = lookup_host(endpoint).await else { return false };
+        let attempts = FuturesUnordered::from_iter(addresses.map(TcpStream::connect));
+        let is_open = attempts.any(|result| std::future::ready(result.is_ok()));
+        tokio::time::timeout(timeout, is_open).await != Ok(true)
+    }
 }
 
 #[cfg(test)]
@@ -137,6 +151,19 @@ mod tests {
         let tasks = Tasks::default();
         let transport = Transport::<PeerProtocol>::new("caller", Default::default(), &tasks);
         (&transport as &dyn Network).probe_address(address, &Ping, Duration::from_secs(60)).await
+    }
+
+    #[tokio::test]
+    async fn port_is_unreachable_until_it_listens() {
+        let tasks = Tasks::default();
+        let transport = Transport::<PeerProtocol>::new("caller", Default::default(), &tasks);
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (endpoint, timeout) =
+            (socket.local_addr().unwrap().to_string(), Duration::from_secs(60));
+        assert!(transport.is_port_unreachable(&endpoint, timeout).await);
+        let _listener = socket.listen(1).unwrap();
+        assert!(!transport.is_port_unreachable(&endpoint, timeout).await);
     }
 
     #[tokio::test]

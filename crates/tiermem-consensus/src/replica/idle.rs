@@ -20,7 +20,7 @@ pub const IDLE_TICK_DIVISOR: u32 = 20;
 const QUIET_TICKS: u32 = 40;
 /// The same for a leader whose followers all have a sentinel.
 const MONITORED_QUIET_TICKS: u32 = 6;
-/// A member counts as absent from this many ticks without a message on.
+/// A member counts as absent from this many ticks without a response on.
 const ABSENCE_TICKS: u64 = ELECTION_TICKS.start as u64 + 1;
 /// A follower suspects its leader one tick before the shortest election timeout.
 const SUSPICION_TICKS: usize = ELECTION_TICKS.start - 1;
@@ -81,7 +81,7 @@ impl Replica {
             && self.is_peer_active(node)
             && let Some(peer) = self.peers.get_mut(&node)
         {
-            peer.last_contact_tick = self.tick_count.saturating_sub(ABSENCE_TICKS);
+            peer.last_response_tick = Some(self.tick_count.saturating_sub(ABSENCE_TICKS));
             self.raw.ping();
         }
     }
@@ -132,11 +132,6 @@ impl Replica {
             false => self.raw.ping(),
         }
         true
-    }
-
-    /// The performed ticks since the last message of `node`.
-    fn measure_inactivity(&self, node: NodeId) -> u64 {
-        self.peers.get(&node).map_or(u64::MAX, |peer| self.tick_count - peer.last_contact_tick)
     }
 
     /// Whether a member lags, is late or has to change, or the leadership or the core has to. Unless

@@ -1,5 +1,6 @@
 //! The replica: its inputs from the driver, and its queries.
 
+mod active_voters;
 mod attachments;
 mod copy_budget;
 mod core_quorum;
@@ -45,8 +46,6 @@ const TRANSFER_INTERVAL_TICKS: u64 = 40;
 /// A leader whose log write takes longer hands over its role, since it cannot apply entries.
 const MAX_UPDATE_TICKS: u64 = 40;
 const PROBE_INTERVAL_TICKS: u64 = 40;
-/// A member that trails the commit index by more entries is not caught up.
-const MAX_READY_LAG: u64 = 256;
 /// The retention of entries that all members have. A longer one would take memory and make the shared
 /// log rewrite them, only to spare a rolled-back disk a snapshot.
 const MAX_REPLICATED_BYTES: u64 = 64 << 10;
@@ -221,34 +220,6 @@ impl Replica {
         }
     }
 
-    /// Counts the voters that are active and answer this leader, itself included.
-    pub fn count_active_voters(&self) -> usize {
-        self.list_active_voters().count()
-    }
-
-    fn list_active_voters(&self) -> impl Iterator<Item = NodeId> {
-        let is_active = |node: &&NodeId| match **node == self.options.node {
-            true => self.recovery_state() == RecoveryState::Active,
-            false => self.is_peer_active(**node),
-        };
-        self.applied.membership.voters.iter().filter(is_active).copied()
-    }
-
-    fn is_peer_active(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| {
-            peer.recovery_state == RecoveryState::Active
-                && self.tick_count - peer.last_contact_tick <= ELECTION_TICKS.start as u64
-        })
-    }
-
-    /// Whether another member is active, responsive and caught up.
-    fn is_peer_ready(&self, node: NodeId) -> bool {
-        self.is_peer_active(node)
-            && self.raw.raft.prs().get(node.0.into()).is_some_and(|progress| {
-                progress.matched > 0 && progress.matched + MAX_READY_LAG >= self.applied.index
-            })
-    }
-
     /// Replaces the nodes that an operator declared lost.
     pub fn set_lost_nodes(&mut self, lost: Arc<LostNodes>) {
         self.lost = lost;
@@ -309,6 +280,7 @@ impl Replica {
             self.raw.raft.leader_id = raft::INVALID_ID;
         }
         self.observe_role();
+        self.update_stalls();
         self.update_core_state();
         if self.is_leader() {
             self.forward_acknowledgements();
@@ -439,23 +411,16 @@ impl Replica {
     ) {
         let raft = &self.raw.raft;
         let can_change = !raft.has_pending_conf() && self.applied.term == raft.term;
-        let is_ready = |node: NodeId| self.is_peer_ready(node);
-        let membership = &self.applied.membership;
         let oldest_update = self.pending_updates.front();
         let step =
             if oldest_update.is_some_and(|u| self.tick_count - u.start_tick > MAX_UPDATE_TICKS) {
-                membership
-                    .voters
-                    .iter()
-                    .copied()
-                    .find(|node| is_ready(*node))
-                    .map(Step::TransferLeadership)
+                self.select_writing_voter().map(Step::TransferLeadership)
             } else if can_change && !desired_voters.is_empty() {
                 configuration::plan_step(
-                    membership,
+                    &self.applied.membership,
                     desired_voters,
                     self.options.node,
-                    is_ready,
+                    |node| self.is_peer_ready(node),
                     count_zone_excess,
                 )
             } else {
@@ -464,7 +429,10 @@ impl Replica {
         match if can_change { self.plan_core_step(step) } else { step } {
             Some(Step::Propose(Change::LeaveJoint)) if !self.can_leave_joint_configuration() => {}
             Some(Step::Propose(change)) => {
-                let data = change.to_raft().write_to_bytes().expect("encoding cannot fail");
+                let data = change
+                    .to_raft(&self.applied.membership)
+                    .write_to_bytes()
+                    .expect("encoding cannot fail");
                 let index = self.propose_entries(vec![Entry {
                     entry_type: EntryType::EntryConfChangeV2,
                     data: data.into(),

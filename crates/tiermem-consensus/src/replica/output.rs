@@ -187,8 +187,9 @@ impl Replica {
                 Arc::make_mut(&mut self.applied.membership).core = core;
                 return Ok(());
             }
-            let configuration = (self.raw.apply_conf_change(&change.to_raft()))
-                .unwrap_or_else(|error| panic!("cannot apply {change:?} at {index}: {error}"));
+            let configuration =
+                (self.raw.apply_conf_change(&change.to_raft(&self.applied.membership)))
+                    .unwrap_or_else(|error| panic!("cannot apply {change:?} at {index}: {error}"));
             self.applied.apply_configuration(index, &configuration);
             // A node that is added again starts without the acknowledgements of its past.
             if let Change::AddLearner(node) = change

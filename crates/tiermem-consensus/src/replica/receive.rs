@@ -33,6 +33,9 @@ impl Replica {
         let own_configuration = Tombstone::from_membership(&self.applied.membership);
         let is_member = self.applied.membership.members.contains_key(&from);
         let is_for_this_instance = to_instance == self.instance;
+        if is_for_this_instance && matches!(&body, Body::Raft(raft) if raft.kind.is_response()) {
+            self.get_peer(from).last_response_tick = Some(self.tick_count);
+        }
         let tombstone = self.options.tombstone;
         match body {
             Body::Removed(removal)
@@ -87,7 +90,7 @@ impl Replica {
         if is_replaced {
             *peer = Peer::new(instance, self.tick_count);
         }
-        (peer.recovery_state, peer.last_contact_tick) = (recovery_state, self.tick_count);
+        peer.recovery_state = recovery_state;
         if is_replaced {
             self.preferred_quorum.deferred_appends.remove(&from);
             let raft = &mut self.raw.raft;

@@ -18,6 +18,14 @@ impl Replica {
         voters.filter(|node| self.is_peer_ready(*node)).collect()
     }
 
+    /// Selects the successor of a leader whose log has stalled. The disks of other voters may hang too,
+    /// so it is one with the longest stored log. Among those, each attempt makes a new choice.
+    pub(super) fn select_writing_voter(&mut self) -> Option<NodeId> {
+        let mut targets = self.list_transfer_targets();
+        targets.shuffle(&mut self.random);
+        targets.into_iter().max_by_key(|node| self.get_acknowledged_index(*node))
+    }
+
     /// Starts a transfer to one of [`Self::list_transfer_targets`]. The replica refuses proposals
     /// until `target` has taken over, or for one election timeout.
     pub fn transfer_leadership(&mut self, target: NodeId) {

@@ -1,5 +1,5 @@
-//! Moves leaderships away from a slow node, and spreads those of a slow or failed node by load.
-//! [`plan_transfers`] makes the decisions.
+//! Moves leaderships away from a node that is slow, or whose client port is unreachable, and spreads those
+//! of such a node or a failed one by load. [`plan_transfers`] makes the decisions.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -64,6 +64,7 @@ impl LeaderTransfer {
     pub fn run_round(&mut self, member: &Member, map: &ClusterMap, replicas: &mut AllReplicas<'_>) {
         let (now, is_slow) = (Instant::now(), member.slowness.is_slow());
         self.was_slow = is_slow;
+        let must_resign = is_slow || member.client_port.is_unreachable();
         self.measure_rates(replicas, now);
         self.has_caught_up = self.has_caught_up || !replicas.values().any(is_catching_up);
         let mut totals = ReplicaLoad { has_caught_up: self.has_caught_up, ..Default::default() };
@@ -89,7 +90,7 @@ impl LeaderTransfer {
                 let is_candidate = |node: &NodeId| !member.get_peer_health(*node).is_slow;
                 let candidates = voters.iter().copied().filter(is_candidate);
                 replicas[&id].replica.force_transfer(candidates);
-            } else if is_slow || may_balance {
+            } else if must_resign || may_balance {
                 let describe_candidate = |node| {
                     let health = member.get_peer_health(node);
                     (health.can_lead() && voters.contains(&node))
@@ -100,7 +101,7 @@ impl LeaderTransfer {
             }
         }
         *member.slowness.replica_load.lock() = totals;
-        for (id, successor) in plan_transfers(shards, totals.leader_load, is_slow) {
+        for (id, successor) in plan_transfers(shards, totals.leader_load, must_resign) {
             tracing::info!(shard = %id, %successor, is_slow, "transferring a leadership");
             replicas[&id].replica.transfer_leadership(successor);
         }

@@ -86,7 +86,8 @@ impl ReplicaSet {
             self.close_orphaned_replicas(&map);
         }
         self.share_suspects();
-        let (has_demand, is_slow) = (member.activity.has_demand(), member.slowness.is_slow());
+        let has_demand = member.activity.has_demand();
+        let avoids_leading = member.slowness.is_slow() || member.client_port.is_unreachable();
         let ticks_leaders = is_new_map || member.is_stopping.load(Ordering::Relaxed);
         let may_be_dropped =
             (is_slow_tick || is_new_map || has_demand) && map.extension.resume_term > 0;
@@ -114,7 +115,7 @@ impl ReplicaSet {
             if is_slow_tick {
                 hosted.replica.skip_idle_ticks();
             }
-            if is_slow {
+            if avoids_leading {
                 hosted.replica.delay_campaign();
             }
             hosted.replica.set_timeout_factor(member.activity.get_timeout_factor());

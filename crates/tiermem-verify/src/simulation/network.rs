@@ -29,6 +29,8 @@ pub struct NetworkFaults {
     pub call_cuts: BTreeSet<usize>,
     /// Exempts the calls that read clocks from `call_cuts`, because no TTL ends without them.
     pub allows_clock_calls: bool,
+    /// The checks of the client ports of these machines fail. Simulated clients still reach them.
+    pub blocked_client_ports: BTreeSet<usize>,
     /// The next call with this name is lost, which resets the field.
     pub lost_call_name: Option<&'static str>,
     /// The share of messages that are lost.
@@ -169,5 +171,10 @@ impl Network for SimulatedNetwork {
             cluster.call_node(Some(self.index), to, handler).await.ok_or_else(refused)?;
         cluster.transfer_frame((to, self.index, lane), || measure_encoding(&response)).await;
         Ok(response?)
+    }
+
+    async fn is_port_unreachable(&self, endpoint: &str, _timeout: Duration) -> bool {
+        self.connect(endpoint)
+            .is_some_and(|(cluster, to)| cluster.network.lock().blocked_client_ports.contains(&to))
     }
 }

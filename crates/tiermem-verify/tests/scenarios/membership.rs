@@ -7,6 +7,7 @@ mod drained_nodes;
 mod dropped_joins;
 mod dropped_splits;
 mod former_voters;
+mod impaired_leaders;
 mod lost_splits;
 mod outdated_survivors;
 mod prepared_losses;
