@@ -21,7 +21,7 @@ at once, or a partition that changes sides within a heartbeat; the case that the
 
 - The leader proposes the end of a core only while a plain quorum answers. Otherwise that entry would block the `Rejoin` of a restarted voter for good.
 - raft-rs commits on any three acknowledgements, so with a core it sees only clamped ones.
-- `Membership` is embedded in released encodings and cannot grow. A core is encoded as an outgoing half that is a subset of the voters, so it ends before a voter is replaced.
+- `Membership` is embedded in released encodings and cannot grow. A core is encoded as an outgoing half that is a subset of the voters, or in a joint configuration as flagged IDs in that half.
 
 ## Checks
 
@@ -32,9 +32,15 @@ On 15 processes in three zones, a zone was killed, and another node restarted 5 
 | `--core` | 1 | 2 | 2 older disks | 5,237,828 | safe |
 | `--initial-core` | 1 | 1 | 2 losses of any kind and a restart | 4,401,654 | safe |
 | `--initial-core` | 2 | 1 | 1 older disk | 1,565,284 | safe |
-| `--initial-core --replacement` | 1 | 2 | 1 older disk | 12,717,356 | safe; the core ends and the joint configuration begins |
+| `--initial-core --replacement` | 1 | 2 | 1 older disk | 25,349,779 | safe; the core may outlast the whole replacement |
+| `--initial-core --replacement` | 1 | 1 | 2 older disks | 2,349,674 | safe |
+| `--initial-core --replacement` | 0 | 2 | 2 older disks | 1,710,443 | safe |
+| `--initial-core --replacement --initial-joint` | 1 | 1 | 2 older disks | 4,744,968 | safe |
+| `--core --replacement --initial-joint` | 1 | 1 | 1 older disk | 641,994 | safe; a core starts in the joint configuration |
+| The same with `--initial-core --outgoing-core` | 1 | 1 | 1 older disk | 3,164,037 | safe; another core replaces it |
+| The same | 1 | 2 | none | 15,775,448 | safe; the joint configuration then ends |
 | `--initial-core` | 1 | 2 | 2 older disks | unknown | stopped after about a minute of CPU time; no violation so far |
 | `--core --replacement` | 0 | 4 | 1 older disk | unknown | the same |
 
-No finished run has both a replacement and two older disks, or a core after a replacement. `each_removed_core_rule_has_a_counterexample` finds a violation without each of the seven rules.
+No finished run has a whole replacement, an election and two older disks, or the start of a core after a replacement. `each_removed_core_rule_has_a_counterexample` finds a violation without each of the seven rules.
 The random simulation has no planted bug for the core, and does not count how often it forms one.

@@ -32,7 +32,12 @@ A leader steps down after a second without the heartbeat responses of a quorum. 
 With two voters down, as in a zone outage, the restart of a third would stop the shard until one of the two returns. Once exactly three voters have been
 active for two seconds, the leader therefore commits them as the *core*. The first form of quorum is then two active voters of the core, and any third
 voter. Those two have every committed entry, so the restarted one catches up from them. While the entry that starts or ends a core is in the log
-and not applied, a quorum must satisfy both rules. The core ends when another voter is active again, or before a voter is replaced.
+and not applied, a quorum must satisfy both rules. The core ends when another voter is active again.
+
+A core outlasts the replacement of a voter, and can start during it. A quorum then needs a majority of each half, in any recovery state, and the core ends once each half has
+another active voter. If the replaced voter is in the core, its successor takes its place first. Before cluster version 7, the core ends before the replacement.
+
+For these rules, and for the choice of a leader's successor, a voter is active only while it responds to the leader. It is not once it has lacked entries for 5 s without acknowledging any.
 
 The price is that one voter of the core and the two others are no quorum until that end is committed.
 

@@ -18,7 +18,7 @@ pub type LostNodes = BTreeMap<NodeId, bool>;
 ///
 /// A quorum is a majority of active voters in each half of the configuration, or else all voters
 /// of both halves, in any recovery state, less the lost ones. With a core, the first form is
-/// instead two active voters of the core, and a third voter in any recovery state.
+/// instead two active voters of the core, and a majority of each half in any recovery state.
 pub fn compute_quorum_value(
     membership: &Membership,
     lost: &LostNodes,
@@ -61,8 +61,7 @@ pub fn compute_extended_quorum_value(
         }
         value.filter(|_| missing_count <= MAX_MISSING_VOTERS || is_loss_accepted).unwrap_or(0)
     };
-    let halves = [&membership.voters, &membership.outgoing_voters];
-    let halves = || halves.into_iter().filter(|half| !half.is_empty());
+    let halves = || membership.list_halves();
     let compute_active_value = |core: Option<Core>| {
         let value = halves().map(|half| compute_half_value(half, core.is_none())).min();
         let core_values = core.map(|core| core.map(|node| get_value(&node, true)).into());

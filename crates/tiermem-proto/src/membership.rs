@@ -10,6 +10,9 @@ use crate::{BootId, NodeId};
 /// The number of voters of every Raft group.
 pub const VOTER_COUNT: usize = 5;
 
+/// No node has an ID with this bit, because IDs count the nodes that have joined.
+const JOINT_CORE_FLAG: u32 = 1 << 31;
+
 /// The rejoin state of one voter or learner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -20,7 +23,8 @@ pub struct Member {
 }
 
 /// The three voters that have stayed active while the other two were absent, in ascending order.
-pub type Core = [NodeId; 3];
+pub type Core = [NodeId; CORE_SIZE];
+const CORE_SIZE: usize = 3;
 
 /// The members of a Raft group as of one applied index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -36,12 +40,13 @@ pub struct Membership {
     pub outgoing_voters: BTreeSet<NodeId>,
     /// All voters and learners.
     pub members: BTreeMap<NodeId, Member>,
-    /// The voters of which each quorum needs two. A joint configuration has no core.
+    /// The voters of which each quorum needs two.
     pub core: Option<Core>,
 }
 
 /// The released encoding of [`Membership`], which other encodings embed, so it cannot grow. A core is
 /// stored as `outgoing_voters`. That is unambiguous, because a real outgoing half has a removed voter.
+/// In a joint configuration, the core is added to that half, with `JOINT_CORE_FLAG` in its IDs.
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Membership")]
 struct EncodedMembership<'a> {
@@ -54,12 +59,16 @@ struct EncodedMembership<'a> {
 
 impl Serialize for Membership {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let core = self.core.map(|core| Cow::Owned(core.into()));
+        let mut outgoing_voters = Cow::Borrowed(&self.outgoing_voters);
+        if let Some(core) = self.core {
+            let flag = if self.outgoing_voters.is_empty() { 0 } else { JOINT_CORE_FLAG };
+            outgoing_voters.to_mut().extend(core.map(|node| NodeId(node.0 | flag)));
+        }
         let encoded = EncodedMembership {
             configuration_index: self.configuration_index,
             configuration_term: self.configuration_term,
             voters: Cow::Borrowed(&self.voters),
-            outgoing_voters: core.unwrap_or(Cow::Borrowed(&self.outgoing_voters)),
+            outgoing_voters,
             members: Cow::Borrowed(&self.members),
         };
         encoded.serialize(serializer)
@@ -68,16 +77,20 @@ impl Serialize for Membership {
 
 impl From<EncodedMembership<'_>> for Membership {
     fn from(encoded: EncodedMembership<'_>) -> Self {
-        let (voters, half) = (encoded.voters.into_owned(), encoded.outgoing_voters.into_owned());
-        let core = Core::try_from(Vec::from_iter(half.iter().copied())).ok();
-        let core = core.filter(|_| half.is_subset(&voters));
+        let (voters, mut half) =
+            (encoded.voters.into_owned(), encoded.outgoing_voters.into_owned());
+        let core = match half.len() == CORE_SIZE && half.is_subset(&voters) {
+            true => std::mem::take(&mut half),
+            false => half.split_off(&NodeId(JOINT_CORE_FLAG)),
+        };
+        let core = Vec::from_iter(core.iter().map(|node| NodeId(node.0 & !JOINT_CORE_FLAG)));
         Self {
             configuration_index: encoded.configuration_index,
             configuration_term: encoded.configuration_term,
             voters,
-            outgoing_voters: if core.is_some() { BTreeSet::new() } else { half },
+            outgoing_voters: half,
             members: encoded.members.into_owned(),
-            core,
+            core: core.try_into().ok(),
         }
     }
 }
@@ -91,6 +104,11 @@ impl Membership {
     /// Whether `node` votes in either half.
     pub fn is_voter(&self, node: NodeId) -> bool {
         self.voters.contains(&node) || self.outgoing_voters.contains(&node)
+    }
+
+    /// The voters, and during joint consensus the outgoing half. An empty replica has neither.
+    pub fn list_halves(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
+        [&self.voters, &self.outgoing_voters].into_iter().filter(|half| !half.is_empty())
     }
 
     /// The members that do not vote.
@@ -109,7 +127,8 @@ mod tests {
         let plain = Membership { voters: (1..=5).map(NodeId).collect(), ..Membership::default() };
         let joint = Membership { outgoing_voters: (2..=6).map(NodeId).collect(), ..plain.clone() };
         let with_core = Membership { core: Some([1, 3, 5].map(NodeId)), ..plain.clone() };
-        for expected in [plain, joint, with_core] {
+        let joint_with_core = Membership { core: Some([2, 3, 6].map(NodeId)), ..joint.clone() };
+        for expected in [plain, joint, with_core, joint_with_core] {
             assert_eq!(codec::decode::<Membership>(&codec::encode(&expected)).unwrap(), expected);
         }
     }

@@ -195,6 +195,9 @@ impl HostedReplica {
         if map.extension.cluster_version.supports(Feature::CORE_QUORUMS) {
             self.replica.allow_core();
         }
+        if map.extension.cluster_version.supports(Feature::JOINT_CORES) {
+            self.replica.allow_joint_core();
+        }
         let desired_voters = map.shards.get(&self.shard.id).map_or(&[][..], |s| &s.replicas);
         if host.member.is_stopping.load(Ordering::Relaxed) {
             let running = desired_voters.iter().filter(|node| !map.has_planned_stop(**node));

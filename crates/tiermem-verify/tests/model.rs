@@ -17,6 +17,8 @@ const RESTART_BOUNDS: restart::Bounds = restart::Bounds {
     replacement: false,
     core: false,
     initial_core: false,
+    outgoing_core: false,
+    initial_joint: false,
 };
 const REPLACEMENT_BOUNDS: restart::Bounds =
     restart::Bounds { entries: 2, older_disks_only: true, replacement: true, ..RESTART_BOUNDS };
@@ -126,6 +128,18 @@ fn each_removed_core_rule_has_a_counterexample() {
 fn replacement_of_a_voter_is_safe() {
     let bounds = restart::Bounds { data_losses: 0, ..REPLACEMENT_BOUNDS };
     assert_safe(&[check_restart(bounds, None)]);
+}
+
+#[test]
+fn core_is_safe_during_a_replacement() {
+    let entry =
+        restart::Bounds { entries: 1, data_losses: 1, initial_core: true, ..REPLACEMENT_BOUNDS };
+    let exit = restart::Bounds { initial_joint: true, ..entry };
+    let change = restart::Bounds { core: true, outgoing_core: true, data_losses: 0, ..exit };
+    for bounds in [entry, exit, change] {
+        let report = check_restart(bounds, None);
+        assert!(report.counterexamples.is_empty(), "{bounds:?}: {report:#?}");
+    }
 }
 
 /// The search for this counterexample takes millions of states, so the test replays it.

@@ -4,11 +4,14 @@
 //!
 //! Invariant: a quorum is valid under the applied core, and under that of each unapplied entry in the
 //! log. As in joint consensus, the quorums before and after a change therefore intersect.
+//!
+//! A core outlasts the replacement of a voter. If that voter is in the core, its successor takes its place
+//! before the joint configuration ends. Invariant: outside a joint configuration, a core has only voters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::{Entry, EntryType};
-use tiermem_proto::{Core, LogPosition, codec};
+use tiermem_proto::{Core, LogPosition, Membership, NodeId, codec};
 
 use super::{ELECTION_TICKS, Replica};
 use crate::configuration::{Change, Step};
@@ -20,6 +23,7 @@ const CORE_DELAY_TICKS: u64 = 40;
 #[derive(Default)]
 pub(super) struct CoreState {
     is_allowed: bool,
+    is_allowed_while_joint: bool,
     /// The changes that this replica has proposed or received. Its log may not have them.
     changes: BTreeMap<LogPosition, Option<Core>>,
     /// The only active voters of this leader, and for how many ticks they have been.
@@ -55,6 +59,12 @@ impl Replica {
         self.core.is_allowed = true;
     }
 
+    /// Lets this replica, as the leader, keep or start a core while it replaces a voter. All members must
+    /// support that.
+    pub fn allow_joint_core(&mut self) {
+        self.core.is_allowed_while_joint = true;
+    }
+
     /// The applied core, and then that of each unapplied entry in the log.
     pub(super) fn list_cores(&self) -> impl Iterator<Item = Option<Core>> {
         let unapplied = self.core.changes.iter().filter(|(LogPosition { term, index }, _)| {
@@ -71,9 +81,9 @@ impl Replica {
     /// Runs in each tick.
     pub(super) fn update_core_state(&mut self) {
         self.core.changes.retain(|position, _| position.index > self.applied.index);
-        let has_three_voters = self.is_leader() && self.count_active_voters() == 3;
-        let active = has_three_voters.then(|| Vec::from_iter(self.list_active_voters()));
-        let core = active.and_then(|voters| Core::try_from(voters).ok());
+        let is_active = |node| self.is_member_active(node);
+        let core =
+            self.is_leader().then(|| select_core(&self.applied.membership, is_active)).flatten();
         self.core.advance_delay(1);
         if core != self.core.candidate.map(|(core, _)| core) {
             self.core.candidate = core.map(|core| (core, 0));
@@ -84,25 +94,91 @@ impl Replica {
     pub(super) fn plan_core_step(&self, step: Option<Step>) -> Option<Step> {
         let membership = &self.applied.membership;
         let is_swap = matches!(step, Some(Step::Propose(Change::EnterJoint { .. })));
+        let is_joint = !membership.outgoing_voters.is_empty();
+        let propose_core = |core| Some(Step::Propose(Change::SetCore(core)));
         let Some(core) = membership.core else {
             let may_start =
-                self.core.is_allowed && membership.outgoing_voters.is_empty() && !is_swap;
+                self.core.is_allowed && (self.core.is_allowed_while_joint || !is_joint && !is_swap);
             return match self.core.candidate {
                 Some((core, age_ticks)) if may_start && age_ticks >= CORE_DELAY_TICKS => {
-                    Some(Step::Propose(Change::SetCore(Some(core))))
+                    propose_core(Some(core))
                 }
                 _ => step,
             };
         };
-        let is_obsolete = is_swap || self.list_active_voters().any(|node| !core.contains(&node));
-        // Without a plain quorum, the entry would block the rejoin that restores one.
-        let compute_plain_quorum_tick =
-            || self.compute_quorum_under([None], self.tick_count, |peer| peer.heartbeat_tick);
-        if is_obsolete
-            && self.tick_count - compute_plain_quorum_tick() < ELECTION_TICKS.start as u64
-        {
-            return Some(Step::Propose(Change::SetCore(None)));
+        // Without a quorum under the next core, its entry would block the rejoin that restores one.
+        let has_quorum_under = |core: Option<Core>| {
+            let tick =
+                self.compute_quorum_under([core], self.tick_count, |peer| peer.heartbeat_tick);
+            self.tick_count - tick < ELECTION_TICKS.start as u64
+        };
+        let blocks_swap = is_swap && !self.core.is_allowed_while_joint;
+        let is_obsolete = is_core_obsolete(membership, core, |node| self.is_member_active(node));
+        if (blocks_swap || is_obsolete) && has_quorum_under(None) {
+            return propose_core(None);
         }
-        step.filter(|_| !is_swap)
+        match (step, replace_outgoing_voter(membership, core)) {
+            (_, Some(next)) if has_quorum_under(Some(next)) => propose_core(Some(next)),
+            (Some(Step::Propose(Change::LeaveJoint)), Some(_)) => None,
+            _ => step.filter(|_| !blocks_swap),
+        }
+    }
+}
+
+/// The active voters of the half of `membership` that has exactly three, if the other has no fewer.
+/// They are all incoming voters, because an active outgoing one makes its half the larger.
+fn select_core(membership: &Membership, is_active: impl Fn(NodeId) -> bool) -> Option<Core> {
+    let list_active = |half: &BTreeSet<NodeId>| {
+        Vec::from_iter(half.iter().copied().filter(|node| is_active(*node)))
+    };
+    let halves = membership.list_halves().map(list_active);
+    halves.min_by_key(Vec::len)?.try_into().ok()
+}
+
+/// Whether each half of `membership` has an active voter outside `core`.
+fn is_core_obsolete(
+    membership: &Membership,
+    core: Core,
+    is_active: impl Fn(NodeId) -> bool,
+) -> bool {
+    let is_spare = |node: &NodeId| !core.contains(node) && is_active(*node);
+    membership.list_halves().all(|half| half.iter().any(is_spare))
+}
+
+/// If `core` has the voter that `membership` removes, returns it with the promoted voter instead.
+fn replace_outgoing_voter(membership: &Membership, mut core: Core) -> Option<Core> {
+    let removed = core.iter_mut().find(|node| !membership.voters.contains(node))?;
+    *removed = *membership.voters.difference(&membership.outgoing_voters).next()?;
+    core.sort_unstable();
+    Some(core)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn core_of_a_joint_configuration_follows_its_smaller_half() {
+        let membership = Membership {
+            voters: [1, 2, 3, 4, 6].map(NodeId).into(),
+            outgoing_voters: [1, 2, 3, 4, 5].map(NodeId).into(),
+            ..Membership::default()
+        };
+        let cases: [(_, &[u32], _, _); 5] = [
+            ("an absent voter leaves", &[1, 2, 3, 6], Some([1, 2, 3]), false),
+            ("an absent voter enters", &[1, 2, 3, 5], Some([1, 2, 3]), false),
+            ("an active voter leaves", &[1, 2, 5, 6], Some([1, 2, 6]), true),
+            ("each half has four", &[1, 2, 3, 5, 6], None, true),
+            ("one half has two", &[1, 2, 6], None, false),
+        ];
+        for (case_name, active, expected, expected_is_obsolete) in cases {
+            let is_active = |node: NodeId| active.contains(&node.0);
+            let expected = expected.map(|core| core.map(NodeId));
+            assert_eq!(select_core(&membership, is_active), expected, "case: {case_name}");
+            let is_obsolete = is_core_obsolete(&membership, [1, 2, 3].map(NodeId), is_active);
+            assert_eq!(is_obsolete, expected_is_obsolete, "case: {case_name}");
+        }
+        let replace = |core: [u32; 3]| replace_outgoing_voter(&membership, core.map(NodeId));
+        assert_eq!([replace([1, 2, 3]), replace([1, 2, 5])], [None, Some([1, 2, 6].map(NodeId))]);
     }
 }

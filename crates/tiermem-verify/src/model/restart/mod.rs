@@ -8,7 +8,8 @@
 //!   log has a committed entry that is younger than its boot.
 //! - An older disk is the initial one. Delayed appends then lead to every state in between.
 //! - A node that is declared lost keeps running, and each decision may or may not know of it.
-//! - A leader may start a core with any two other voters, and end it, at any time.
+//! - A leader may start a core with any two other voters, and end it, at any time. In a joint
+//!   configuration, it may also set any three of the incoming voters as the core.
 //! - Only reads that would be stale are started, so none may ever be confirmed.
 //!
 //! [`compute_extended_quorum_value`]: tiermem_consensus::quorum::compute_extended_quorum_value
@@ -19,7 +20,9 @@ mod transitions;
 
 use anyhow::{Result, ensure};
 pub use state::State;
-use state::{INCOMING_REPLICA, Log, MAX_ELECTION_COUNT, MAX_ENTRY_COUNT, OUTGOING_REPLICA};
+use state::{
+    Configuration, INCOMING_REPLICA, Log, MAX_ELECTION_COUNT, MAX_ENTRY_COUNT, OUTGOING_REPLICA,
+};
 use stateright::{Model, Property};
 use tiermem_consensus::{RecoveryState, VOTER_COUNT};
 use tiermem_proto::{Membership, NodeId};
@@ -32,7 +35,7 @@ pub const COMMITTED_ENTRIES_SURVIVE: &str = "no committed entry is lost or repla
 /// The name of a safety property.
 pub const NO_STALE_READ: &str = "no stale read";
 
-/// The initial core consists of the replicas before this one.
+/// The initial core consists of the replicas before this one, unless it has the outgoing voter.
 const INITIAL_CORE_END: usize = 3;
 
 /// The limits of one run. It starts with an elected leader and one committed entry.
@@ -63,6 +66,12 @@ pub struct Bounds {
     /// Starts with a committed core, which leaves the entries for its end and what follows.
     #[arg(long)]
     pub initial_core: bool,
+    /// Puts the voter that the replacement removes into the initial core.
+    #[arg(long, requires_all = ["initial_core", "replacement"])]
+    pub outgoing_core: bool,
+    /// Starts with the committed joint configuration of the replacement.
+    #[arg(long, requires = "replacement")]
+    pub initial_joint: bool,
 }
 
 /// A rule that a variant removes.
@@ -135,13 +144,15 @@ impl RestartModel {
             history: Default::default(),
         };
         let (history, log) = (&mut state.history, Log::INITIAL);
+        let Bounds { initial_core: has_core, outgoing_core, initial_joint, .. } = self.bounds;
+        let configuration = if initial_joint { Configuration::Joint } else { Configuration::Old };
         history.entries[0] =
-            state::Entry { term: 1, log, has_core: self.bounds.initial_core, ..Default::default() };
+            state::Entry { term: 1, log, has_core, configuration, ..Default::default() };
         history.elections[0] =
             state::Election { term: 1, log, committed: log, is_won: true, ..Default::default() };
         (history.entry_count, history.election_count, history.committed) = (1, 1, log);
-        for replica in &mut state.replicas[..INITIAL_CORE_END] {
-            replica.cores = self.bounds.initial_core.into();
+        for index in [0, 1, if outgoing_core { OUTGOING_REPLICA } else { INITIAL_CORE_END - 1 }] {
+            state.replicas[index].cores = has_core.into();
         }
         match leader {
             Some(leader) => state.replicas[leader].role = Some(0),

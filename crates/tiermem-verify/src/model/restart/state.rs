@@ -59,7 +59,7 @@ pub(super) struct Entry {
     pub configuration: Configuration,
     /// The last entry of that log that changes the configuration or the core; 0 if none does.
     pub last_change: u8,
-    /// Whether that entry starts a core. [`Replica::cores`] has its voters.
+    /// Whether that entry starts or keeps a core. [`Replica::cores`] has its voters.
     pub has_core: bool,
     /// The term of the leader that committed it first.
     pub commit_term: Option<u8>,
@@ -136,7 +136,7 @@ pub(super) struct Replica {
     pub role: Option<u8>,
     /// One bit for each election that this node started. Only variants record it.
     pub campaigns: u8,
-    /// One bit for each entry that starts a core with this node.
+    /// One bit for each change that starts or keeps a core with this node.
     pub cores: u8,
     pub votes: [Replies; MAX_ELECTION_COUNT],
     /// The values are entry numbers.

@@ -101,7 +101,8 @@ impl RestartModel {
             let may_change = has_committed && record.applied_change == last_change;
             if may_change && has_core {
                 actions.push(Action::ProposeCore { election, voters: 0 });
-            } else if may_change {
+            }
+            if may_change {
                 self.list_changes(state, election, configuration, actions);
             }
         }
@@ -124,16 +125,23 @@ impl RestartModel {
         configuration: Configuration,
         actions: &mut Vec<Action>,
     ) {
-        if self.bounds.replacement && configuration != Configuration::New {
+        let record = &state.history.elections[usize::from(election)];
+        let is_in_core = |replica: &Replica| replica.cores >> record.applied_change & 1 == 1;
+        let is_joint = configuration == Configuration::Joint;
+        if self.bounds.replacement
+            && configuration != Configuration::New
+            && !(is_joint && is_in_core(&state.replicas[OUTGOING_REPLICA]))
+        {
             actions.push(Action::Propose { election, changes_configuration: true });
         }
-        if self.bounds.core && configuration != Configuration::Joint {
+        if self.bounds.core && (is_joint || !state.replicas.iter().any(is_in_core)) {
             let bits = self.memberships[configuration as usize].voters.iter().map(|id| 1 << id.0);
             let all_voters: u8 = bits.sum();
             let cores =
                 (0..all_voters).filter(|set| set.count_ones() == 3 && set & !all_voters == 0);
             let leader = state.replicas.iter().position(|replica| replica.role == Some(election));
-            let cores = cores.filter(|set| leader.is_some_and(|leader| set >> leader & 1 == 1));
+            let cores =
+                cores.filter(|set| is_joint || leader.is_some_and(|leader| set >> leader & 1 == 1));
             actions.extend(cores.map(|voters| Action::ProposeCore { election, voters }));
         }
     }
@@ -225,6 +233,12 @@ impl RestartModel {
             }
             Action::Vote { replica, election } => self.grant_vote(state, replica, election),
             Action::Propose { election, changes_configuration } => {
+                if changes_configuration {
+                    let kept_core = history.elections[usize::from(election)].applied_change;
+                    for replica in &mut state.replicas {
+                        replica.cores |= (replica.cores >> kept_core & 1) << history.entry_count;
+                    }
+                }
                 let entry = add_entry(history, election, changes_configuration);
                 if changes_configuration {
                     entry.configuration = entry.configuration.get_successor();

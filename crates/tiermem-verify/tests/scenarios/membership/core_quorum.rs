@@ -1,11 +1,15 @@
 //! The core of a group whose other two voters are absent.
 
-use anyhow::{Context, Result};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_verify::simulation::ClusterOptions;
 
 use super::{declare_lost, ensure_unavailable, wait_for_replacement};
-use crate::fixture::{Scenario, run_script, run_script_with_options, sleep_seconds};
+use crate::fixture::{
+    DATA_SHARD, Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds,
+};
 
 const CORE: [usize; 3] = [0, 1, 2];
 const ABSENT: [usize; 2] = [3, 4];
@@ -93,6 +97,91 @@ fn core_ends_when_the_absent_voters_return_or_are_replaced() -> Result<()> {
         .with_context(|| format!("are_replaced={are_replaced}"))?;
     }
     Ok(())
+}
+
+/// Restarts `machine` as soon as the data shard has a joint configuration, and then commits.
+async fn restart_during_replacement(scenario: &Scenario, machine: usize) -> Result<()> {
+    wait_until_joint(scenario).await?;
+    scenario.cluster.power_off(machine);
+    sleep_seconds(1).await;
+    scenario.cluster.power_on(machine);
+    scenario.write_turn(0).await
+}
+
+/// Returns within a millisecond after a replica of the data shard has applied a joint configuration.
+async fn wait_until_joint(scenario: &Scenario) -> Result<()> {
+    let is_joint = |machine| {
+        let status = scenario.get_replica_status(machine, DATA_SHARD);
+        status.is_some_and(|status| status.voter_ids.len() > 5)
+    };
+    let poll = async {
+        while !(0..5).any(is_joint) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.context("no voter was replaced")
+}
+
+/// Only a drain changes the voters.
+fn create_drain_options() -> ClusterOptions {
+    let mut options = ClusterOptions::new(0);
+    options.config.cluster.failure_timeout = Duration::from_secs(600);
+    options.config.cluster.balance_interval = Duration::from_secs(600);
+    options
+}
+
+#[test]
+fn voter_of_a_core_restarts_while_an_absent_one_is_replaced() -> Result<()> {
+    CORE.into_iter().try_for_each(|machine| {
+        run_script_once(ClusterOptions::new(0), async |scenario| {
+            form_core(scenario).await?;
+            scenario.cluster.add_machine();
+            scenario.cluster.partition(&ABSENT);
+            restart_during_replacement(scenario, machine).await
+        })
+        .with_context(|| format!("machine={machine}"))
+    })
+}
+
+#[test]
+fn voter_of_a_core_restarts_while_another_one_is_replaced() -> Result<()> {
+    run_script_once(create_drain_options(), async |scenario| {
+        let cluster = &scenario.cluster;
+        form_core(scenario).await?;
+        cluster.add_machine();
+        cluster.partition(&ABSENT);
+        sleep_seconds(5).await;
+        scenario.get_service(0)?.drain(&cluster.get_machine(2).name()).await?;
+        restart_during_replacement(scenario, 1).await?;
+        // The new voter has taken the place of the drained one in the core.
+        sleep_seconds(10).await;
+        let status = scenario.get_replica_status(0, DATA_SHARD).unwrap_or_default();
+        ensure!(status.voter_ids == [1, 2, 4, 5, 6], "status={status:?}");
+        cluster.power_off(0);
+        cluster.power_on(0);
+        scenario.write_turn(0).await
+    })
+}
+
+#[test]
+fn voter_restarts_after_two_others_have_failed_in_a_joint_configuration() -> Result<()> {
+    run_script_once(create_drain_options(), async |scenario| {
+        let cluster = &scenario.cluster;
+        cluster.add_machine();
+        (0..3).for_each(|_| scenario.spawn_load());
+        sleep_seconds(5).await;
+        scenario.get_service(0)?.drain(&cluster.get_machine(2).name()).await?;
+        wait_until_joint(scenario).await?;
+        // Without calls, no payload gets its locations, so the joint configuration lasts.
+        cluster.partition(&ABSENT);
+        cluster.network.lock().call_cuts.extend(0..6);
+        sleep_seconds(5).await;
+        wait_until_joint(scenario).await?;
+        cluster.power_off(1);
+        cluster.network.lock().call_cuts.clear();
+        cluster.power_on(1);
+        scenario.write_turn(0).await
+    })
 }
 
 #[test]
