@@ -43,6 +43,14 @@ impl Envelope {
         self.recovery_state == RecoveryState::Active
     }
 
+    /// Whether the sender may receive nothing: it only campaigns, or asks whether it is a member.
+    pub fn is_unsolicited(&self) -> bool {
+        match &self.body {
+            Body::Raft(message) => message.kind == MessageKind::PreVote,
+            body => *body == Body::Probe,
+        }
+    }
+
     /// Whether the message is an append. Appends may be large, and one that overtakes another is
     /// rejected. All other messages are small, and may overtake appends.
     pub fn is_append(&self) -> bool {

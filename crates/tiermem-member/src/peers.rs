@@ -66,8 +66,13 @@ impl Member {
     }
 
     /// Records a Raft batch of `peer`. A peer whose replicas are idle may be unresponsive for
-    /// longer.
+    /// longer. Pre-votes and probes do not count, because a peer that receives nothing sends them too.
     pub fn record_contact(&self, batch: &RaftBatch) {
+        if !batch.messages.is_empty()
+            && batch.messages.iter().all(|(_, envelope)| envelope.is_unsolicited())
+        {
+            return;
+        }
         let is_idle = batch.messages.iter().all(|(_, envelope)| envelope.is_idle());
         let min_factor = if is_idle { tiermem_consensus::IDLE_TICK_DIVISOR / 2 } else { 1 };
         let factor = self.activity.get_timeout_factor().max(min_factor);

@@ -37,6 +37,7 @@ impl NodeService {
             }
             return Err(create_sender_error(node, from));
         }
+        node.peer_contact.record_call();
         node.member.calls.serve_request(request).await
     }
 }

@@ -39,18 +39,31 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Three times `IDLE_ROTATION_INTERVAL`.
 const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// When the control leader last answered a heartbeat of this node.
-pub(crate) struct PeerContact(parking_lot::Mutex<Instant>);
+/// When this node last had contact with its peers, in each direction.
+pub(crate) struct PeerContact {
+    /// The latest answer of the control leader to a heartbeat.
+    reply_time: parking_lot::Mutex<Instant>,
+    /// The latest call of another node. Its probe peers, and the nodes before it, call a node regularly.
+    call_time: parking_lot::Mutex<Instant>,
+}
 
 impl Default for PeerContact {
     fn default() -> Self {
-        Self(Instant::now().into())
+        Self { reply_time: Instant::now().into(), call_time: Instant::now().into() }
     }
 }
 
 impl PeerContact {
     pub fn is_disconnected(&self) -> bool {
-        self.0.lock().elapsed() > DISCONNECTION_TIMEOUT
+        self.reply_time.lock().elapsed() > DISCONNECTION_TIMEOUT || self.is_peer_port_blocked()
+    }
+
+    pub fn record_call(&self) {
+        *self.call_time.lock() = Instant::now();
+    }
+
+    fn is_peer_port_blocked(&self) -> bool {
+        self.call_time.lock().elapsed() > DISCONNECTION_TIMEOUT
     }
 }
 
@@ -72,6 +85,8 @@ struct HeartbeatExtension {
     is_exhausted: bool,
     /// Omits the default value.
     progress: BTreeMap<ShardId, RepairProgress>,
+    /// Cluster version 6 ignores it too.
+    is_peer_port_blocked: bool,
 }
 
 impl PeerCall for Heartbeat {
@@ -110,14 +125,25 @@ pub(super) fn compute_idle_heartbeat_interval(node: &Node) -> Duration {
     compute_heartbeat_interval(node).max(IDLE_HEARTBEAT_INTERVAL.min(limit))
 }
 
-fn answer_heartbeat(node: &Node, heartbeat: Heartbeat) -> HeartbeatReply {
+fn answer_heartbeat(node: &Arc<Node>, heartbeat: Heartbeat) -> HeartbeatReply {
     let Heartbeat { from, info, map_version, mut node_report, mut reports, extension } = heartbeat;
     node_report.is_exhausted = extension.is_exhausted;
+    let is_registered = || node.member.get_map().nodes.get(&from).is_some_and(|r| r.info == info);
+    // A node that no peer can connect to has failed, unless it has yet to announce a new address.
+    let is_working = !(extension.is_peer_port_blocked && is_registered());
     for report in &mut reports {
         report.progress = extension.progress.get(&report.shard).copied().unwrap_or_default();
     }
     node.failure_detector.record_reports(reports);
-    node.failure_detector.record_heartbeat(from, info, node_report);
+    if is_working {
+        node.failure_detector.record_heartbeat(from, info, node_report);
+    } else {
+        // After a partition or a pause, no other node may be calling it.
+        let caller = node.clone();
+        node.member
+            .tasks
+            .spawn(async move { drop(send_heartbeat(&caller, from, Vec::new()).await) });
+    }
     HeartbeatReply {
         decided_history: node
             .migrator
@@ -149,12 +175,13 @@ pub(super) async fn send_heartbeat(
     let extension = Extension(HeartbeatExtension {
         is_exhausted: node_report.is_exhausted,
         progress: stalled.map(|report| (report.shard, report.progress)).collect(),
+        is_peer_port_blocked: to != node.member.id && node.peer_contact.is_peer_port_blocked(),
     });
     let request =
         Heartbeat { from: node.member.id, info, map_version, node_report, reports, extension };
     let reply: HeartbeatReply = node.member.call(to, request, HEARTBEAT_TIMEOUT).await?;
     if reply.control_leader == Some(to) {
-        *node.peer_contact.0.lock() = Instant::now();
+        *node.peer_contact.reply_time.lock() = Instant::now();
     }
     node.member.cluster.adopt_delta(reply.delta);
     if reply.decided_history == Some(get_ownership(&node.member.get_map()).lineage.position) {

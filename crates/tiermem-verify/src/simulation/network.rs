@@ -31,6 +31,8 @@ pub struct NetworkFaults {
     pub allows_clock_calls: bool,
     /// The checks of the client ports of these machines fail. Simulated clients still reach them.
     pub blocked_client_ports: BTreeSet<usize>,
+    /// No connection to these machines opens, while their own messages arrive and their calls are answered.
+    pub blocked_peer_ports: BTreeSet<usize>,
     /// The next call with this name is lost, which resets the field.
     pub lost_call_name: Option<&'static str>,
     /// The share of messages that are lost.
@@ -126,7 +128,8 @@ pub(super) struct SimulatedNetwork {
 impl SimulatedNetwork {
     fn connect(&self, address: &str) -> Option<(Arc<Cluster>, usize)> {
         self.boot.upgrade().filter(|boot| boot.is_powered.load(Ordering::Relaxed))?;
-        self.cluster.upgrade()?.resolve_address(address)
+        let target = self.cluster.upgrade()?.resolve_address(address);
+        target.filter(|(cluster, to)| !cluster.network.lock().blocked_peer_ports.contains(to))
     }
 }
 

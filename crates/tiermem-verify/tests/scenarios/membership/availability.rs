@@ -166,3 +166,26 @@ fn scrub_keeps_the_metadata_right_after_two_voters_of_an_idle_shard_fail() -> Re
         Ok(())
     })
 }
+
+#[test]
+fn voter_that_receives_nothing_is_inactive_and_replaced() -> Result<()> {
+    crate::fixture::run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (cluster, leader) = (&scenario.cluster, scenario.find_leader()?);
+        let (blocked, service) = (scenario.list_followers()?[0], scenario.get_service(leader)?);
+        let blocked_id = scenario.get_service(blocked)?.get_node()?.member.id;
+        scenario.spawn_load();
+        cluster.network.lock().blocked_peer_ports.insert(blocked);
+        sleep_seconds(3).await;
+        for _ in 0..100 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let status = scenario.get_replica_status(leader, DATA_SHARD).unwrap_or_default();
+            ensure!(status.active_voter_count == 4, "status={status:?}");
+            ensure!(!service.get_node()?.member.get_peer_health(blocked_id).is_responsive);
+        }
+        cluster.add_machine();
+        super::wait_for_replacement(scenario, blocked).await?;
+        cluster.heal();
+        let is_up = async || service.get_map().is_ok_and(|map| map.is_up(blocked_id));
+        wait_until("the node is up again", 5, is_up).await
+    })
+}
