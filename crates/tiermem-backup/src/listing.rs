@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::{PackId, ShardId};
-use tiermem_shard::{FileRecord, query};
+use tiermem_shard::{FileRecord, query, search};
 use tiermem_storage::Result;
 use tiermem_storage::index::Keyspace;
 use tiermem_storage::pack::PackStore;
@@ -32,6 +32,20 @@ pub(crate) async fn read_live_packs(rows: &Keyspace) -> Result<BTreeMap<PackId, 
         let Some((last_pack, _)) = page.last() else { return Ok(packs) };
         after = Some(*last_pack);
         packs.extend(page.into_iter().filter(|(_, file)| file.live_bytes > 0));
+        tokio::task::yield_now().await;
+    }
+}
+
+/// As [`read_live_packs`], without the packs that have only index pages, whose loss loses no data.
+pub(crate) async fn read_required_packs(rows: &Keyspace) -> Result<BTreeMap<PackId, FileRecord>> {
+    let (mut packs, mut page_bytes, mut cursor) =
+        (read_live_packs(rows).await?, BTreeMap::new(), None);
+    loop {
+        search::count_archived_page_bytes(rows, &mut cursor, PACK_PAGE_LENGTH, &mut page_bytes)?;
+        if cursor.is_none() {
+            packs.retain(|pack, file| page_bytes.get(pack) != Some(&file.live_bytes));
+            return Ok(packs);
+        }
         tokio::task::yield_now().await;
     }
 }

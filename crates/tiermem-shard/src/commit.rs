@@ -121,10 +121,16 @@ impl Writer<'_> {
                 Err(error) => return Ok(Execution::Refused(error)),
             }
         }
-        if let Err(error) =
-            editor.record.get_search_state().check_dimensions(editor.allows_mixed_dimensions)
-        {
-            return Ok(Execution::Refused(error));
+        match editor.writer.check_dimension_counts(
+            &group,
+            &editor.record,
+            editor.allows_mixed_dimensions,
+        )? {
+            Ok(()) => {}
+            Err(error) if error.kind() == ErrorKind::Unavailable => {
+                return Ok(Execution::Malformed(error));
+            }
+            Err(error) => return Ok(Execution::Refused(error)),
         }
         let GroupEditor { mut record, receipt, stale_segments, has_deleted_objects, .. } = editor;
         if !stale_segments.is_empty() {

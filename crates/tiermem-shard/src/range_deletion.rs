@@ -85,6 +85,11 @@ impl GroupRecord {
         })
     }
 
+    /// Whether the latest commit has recorded a range deletion.
+    pub(crate) fn has_new_range_deletion(&self) -> bool {
+        self.range_deletions.iter().any(|deletion| deletion.version == self.version)
+    }
+
     /// Must be called for each object that is written, so that scans find it.
     pub(crate) fn record_object_write(&mut self, key: &Key) {
         for deletion in self.range_deletions.iter_mut().filter(|d| d.rows.contains(key)) {

@@ -11,10 +11,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::codec::{self, is_default};
 use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, check_limit};
 use tiermem_proto::tags::TAG_PREFIX;
-use tiermem_proto::{AgingTime, Epoch, Error, GroupKey};
+use tiermem_proto::{AgingTime, Epoch, Error, GroupKey, PackId};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
@@ -29,6 +30,8 @@ use crate::{DurableTier, GroupRecord, NewPayload, PayloadRecord, Slot, rows, spl
 const RECENT_REMOVAL_COUNT: usize = 16;
 /// Bounds the size of a group row.
 const MAX_DISTINCT_DIMENSION_COUNTS: u64 = 8;
+/// The objects that a commit visits to find out whether its group has visible embeddings of several lengths.
+const MAX_DIMENSION_SCAN_COUNT: usize = 16_384;
 
 static EMPTY_STATE: SearchState = SearchState {
     document_count: 0,
@@ -107,7 +110,7 @@ impl SearchState {
     }
 
     /// Refuses a commit that leaves embeddings of several dimension counts, unless `allows_mix`.
-    pub(crate) fn check_dimensions(&self, allows_mix: bool) -> Result<(), Error> {
+    fn check_dimensions(&self, allows_mix: bool) -> Result<(), Error> {
         let count = self.counts_by_dimension.len() as u64;
         if count > 1 && !allows_mix {
             return Err(Error::invalid_argument(format!(
@@ -241,6 +244,31 @@ pub fn list_stored_pages(
     list_overlapping_pages(index, group, record, record.get_document_slots())
 }
 
+/// Adds the sizes of up to `limit` stored pages after `cursor` to `bytes_by_pack`, and advances `cursor`.
+/// It is `None` after the last page of the shard.
+pub fn count_archived_page_bytes(
+    index: &dyn IndexRead,
+    cursor: &mut Option<bytes::Bytes>,
+    limit: usize,
+    bytes_by_pack: &mut BTreeMap<PackId, u64>,
+) -> Result<()> {
+    let rows = RowRange::of_table(Table::SearchPages)
+        .starting_after(cursor.take().as_ref().map(Key::from));
+    for (row_index, row) in rows.scan(index).take(limit).enumerate() {
+        let (key, value) = row?;
+        let (group, page) =
+            (KeyReader::new(&key).read_group()?, codec::decode::<StoredPage>(&value)?);
+        // The rows of a deleted group are collected one table after the other.
+        let locations =
+            query::get_payload(index, &group, page.slot)?.map(|payload| payload.locations);
+        for pack in locations.iter().flatten().filter_map(|location| location.pack()) {
+            *bytes_by_pack.entry(pack).or_default() += u64::from(page.size);
+        }
+        *cursor = (row_index + 1 == limit).then_some(key);
+    }
+    Ok(())
+}
+
 /// Whether the group has an object that is neither a document nor a tag. Hidden objects count.
 pub fn has_other_objects(
     index: &dyn IndexRead,
@@ -286,6 +314,56 @@ fn list_overlapping_pages(
 }
 
 impl Writer<'_> {
+    /// Refuses a commit that leaves visible embeddings of several dimension counts, unless `allows_mix`.
+    /// `record` is the group after the commit. After `Unavailable`, a later attempt can succeed.
+    pub(crate) fn check_dimension_counts(
+        &self,
+        group: &GroupKey,
+        record: &GroupRecord,
+        allows_mix: bool,
+    ) -> Result<Result<(), Error>> {
+        let state = record.get_search_state();
+        let result = state.check_dimensions(allows_mix);
+        if result.is_ok()
+            || allows_mix
+            || record.range_deletions.is_empty()
+            || !self.extension.cluster_version.supports(Feature::VISIBLE_DIMENSION_COUNTS)
+        {
+            return Ok(result);
+        }
+        let ranges = record.list_visible_ranges(keys::select_objects(
+            group,
+            record.created_version,
+            [""; 3],
+        ));
+        let mut rows = ranges.iter().flat_map(|range| range.scan(&self.rows));
+        let mut visible_count = None;
+        for row in rows.by_ref().take(MAX_DIMENSION_SCAN_COUNT) {
+            let (key, value) = row?;
+            let object: rows::ObjectRow = codec::decode(&value)?;
+            if let rows::ObjectRow::Value { document, .. } = &object
+                && let count @ 1.. = document.dimension_count
+                && !record.is_object_hidden(&key, &object)
+                && *visible_count.get_or_insert(count) != count
+            {
+                return Ok(result);
+            }
+        }
+        if rows.next().is_none() {
+            return Ok(state.check_dimensions(true));
+        }
+        let message = format!(
+            "group {group:?} has embeddings of {:?} dimensions until its deleted ranges are collected",
+            state.counts_by_dimension.keys()
+        );
+        Ok(Err(match record.has_new_range_deletion() {
+            true => Error::invalid_argument(format!(
+                "{message}; delete the ranges in an earlier commit, or set allow_mixed_dimensions"
+            )),
+            false => Error::unavailable(message),
+        }))
+    }
+
     /// Subtracts the document in `slot` from `record`, and removes its page.
     pub(crate) fn remove_document(
         &mut self,

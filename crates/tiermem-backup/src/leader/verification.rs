@@ -14,7 +14,9 @@ use tiermem_storage::index::Keyspace;
 use super::payloads::DIRECTORY_CONCURRENCY;
 use crate::format::is_manifest;
 use crate::host::ShardHost;
-use crate::listing::{list_object_sizes, read_live_packs, select_missing_packs};
+use crate::listing::{
+    list_object_sizes, read_live_packs, read_required_packs, select_missing_packs,
+};
 
 /// The files of one `Command::MarkDamaged`.
 const FILE_BATCH_LENGTH: usize = 256;
@@ -101,6 +103,7 @@ pub(super) async fn describe_defect(
     if query::get_shard(rows)?.damaged_file_count == 0 {
         return Ok(None);
     }
-    let pack_count = read_live_packs(rows).await?.values().filter(|file| file.is_damaged).count();
+    let pack_count =
+        read_required_packs(rows).await?.values().filter(|file| file.is_damaged).count();
     Ok((pack_count > 0).then(|| format!("{pack_count} of its packs are damaged or missing")))
 }

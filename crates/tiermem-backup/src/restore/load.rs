@@ -20,7 +20,7 @@ use tokio::task::yield_now;
 use super::fallback::BackupComparison;
 use super::{BackupReplacement, RestorePlan, convert_error};
 use crate::format::{Manifest, decode_block, is_manifest, read_manifest, read_row_blocks};
-use crate::listing::{list_objects, read_live_packs, select_missing_packs};
+use crate::listing::{list_objects, read_required_packs, select_missing_packs};
 
 const OBJECT_CONCURRENCY: usize = 4;
 /// Bounds the memory of a load, because [`Index::write`] never waits for the disk.
@@ -128,7 +128,7 @@ pub(super) fn read_payload_page(
 
 /// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and still are.
 async fn list_missing_packs(packs: &PackStore, rows: &Keyspace) -> Result<BTreeSet<PackId>> {
-    let files = read_live_packs(rows).await?;
+    let files = read_required_packs(rows).await?;
     let mut missing = select_missing_packs(packs, &files).await?;
     for (pack, file) in files {
         if file.is_damaged && missing.is_empty() {

@@ -167,4 +167,7 @@ impl Feature {
 
     /// Map: a Raft group keeps its core while it replaces a voter.
     pub const JOINT_CORES: Self = Self(ClusterVersion::V7);
+
+    /// Shard: the embeddings that a range deletion hides do not restrict the dimension count of a commit.
+    pub const VISIBLE_DIMENSION_COUNTS: Self = Self(ClusterVersion::V7);
 }

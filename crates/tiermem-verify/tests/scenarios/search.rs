@@ -236,6 +236,26 @@ fn search_fields_are_refused_before_the_upgrade_is_finalized() -> Result<()> {
 }
 
 #[test]
+fn only_visible_embeddings_restrict_the_dimension_count() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        scenario.client.commit(build_commit(&create_model(1500))).await?;
+        for (prefix, is_accepted) in [("0", false), ("", true)] {
+            let mut request = build_commit(&create_model(1));
+            request.puts[0].search.as_mut().unwrap().embeddings[0].values.push(1.0);
+            request
+                .delete_ranges
+                .push(api::NameRange { prefix: prefix.into(), ..Default::default() });
+            let result = scenario.client.commit(request).await;
+            ensure!(result.is_ok() == is_accepted, "prefix={prefix:?}: {result:?}");
+        }
+        let (namespace, vector) = (NAMESPACE.into(), vec![1.0; 3]);
+        let request = api::SearchRequest { namespace, vector, ..Default::default() };
+        ensure!(scenario.client.search(request).await?.hits.len() == 1);
+        Ok(())
+    })
+}
+
+#[test]
 fn new_leader_searches_payloads_without_locations() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
         let (model, _locators) = (create_model(20), scenario.suspend_locators());

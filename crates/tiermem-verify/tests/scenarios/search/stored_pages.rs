@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Context;
+use object_store::ObjectStoreExt;
 use tiermem_proto::GroupKey;
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_shard::search::{NewPage, PageWrite, scan_documents};
 use tiermem_shard::{Command, NewPayload, PayloadRecord, query};
 use tiermem_storage::Payload;
+use tiermem_storage::pack::format_pack_path;
 use tiermem_storage::segment::{Lifetime, SegmentWrite};
 
 use super::*;
@@ -117,6 +119,66 @@ fn damaged_archived_page_blocks_no_move_erasure_or_backup() -> Result<()> {
         let kinds = find_bytes(scenario, b"secret7x").await?;
         ensure!(kinds.is_empty(), "the dropped page remains in {kinds:?}");
         check_search(&*scenario.client, &model, 100).await.map(drop)
+    })
+}
+
+#[test]
+fn restore_needs_no_pack_that_has_only_pages() -> Result<()> {
+    run_script_once(crate::placement::create_options(3600), async |scenario| {
+        let model = create_model(20);
+        scenario.client.commit(build_commit(&model)).await?;
+        sleep_seconds(30).await;
+        let document_packs = scenario.list_referenced_packs();
+        // The search of a simulated client makes the leader store a page for few documents.
+        check_search(&*scenario.client, &model, 1).await?;
+        let find_pack =
+            || list_pages(scenario).first()?.locations.iter().find_map(|copy| copy.pack());
+        wait_until("the page is uploaded", 60, async || find_pack().is_some()).await?;
+        ensure!(document_packs.len() == 1 && scenario.list_referenced_packs().len() == 2);
+        scenario.cluster.create_backup().await?;
+        let pack = find_pack().context("the page has no pack")?;
+        let clone = scenario.cluster.create_empty_nodes(5, scenario.cluster.archive.fork(0));
+        let path = format_pack_path(scenario.cluster.get_cluster_id(), pack);
+        clone.archive.objects().delete(&path).await?;
+        let request =
+            api::RestoreRequest { is_clone: true, archive_service_count: 1, ..Default::default() };
+        clone.restore(request).await?;
+        check_search(&SimulatedClient::new(clone.clone()), &model, 20).await?;
+        clone.wait_until_healthy(Duration::from_secs(60)).await?;
+        clone.power_off_all();
+        Ok(())
+    })
+}
+
+#[test]
+fn search_of_local_documents_does_not_wait_for_their_archived_page() -> Result<()> {
+    run_script_once(crate::placement::create_options(30), async |scenario| {
+        let (model, service) = (create_model(64), scenario.get_service(scenario.find_leader()?)?);
+        let mut commit = build_commit(&model);
+        commit.puts.push(api::Put {
+            name: "log".into(),
+            data: vec![7; 1_000_000].into(),
+            ..Default::default()
+        });
+        scenario.client.commit(commit).await?;
+        for name in model.keys() {
+            let request = api::SetOverridesRequest {
+                namespace: NAMESPACE.into(),
+                group: Some(GROUP.into()),
+                object: Some(name.clone()),
+                target: Some(tiermem_shard::Target::PinNvme.into()),
+                ..Default::default()
+            };
+            service.set_overrides(DEFAULT_TENANT, &request).await?;
+        }
+        let is_archived =
+            async || list_pages(scenario).iter().filter(|page| page.is_cold()).count() == 2;
+        wait_until("the page and the log are only in the archive", 120, is_archived).await?;
+        scenario.cluster.archive.set_latency(3000..3001);
+        let search = check_search(&*scenario.client, &model, 10);
+        let result = tokio::time::timeout(Duration::from_secs(2), search).await;
+        scenario.cluster.archive.set_latency(10..20);
+        result?.map(drop)
     })
 }
 
