@@ -57,6 +57,16 @@ fn verify_chain(
     trust_store.verify_client_cert(&chain[0], &chain[1..], time).map(drop)
 }
 
+/// rustls reports the dates of a certificate only in its errors.
+fn extract_expiry_time(result: Result<(), Error>) -> Option<UnixTime> {
+    match result {
+        Err(Error::InvalidCertificate(CertificateError::ExpiredContext { not_after, .. })) => {
+            Some(not_after)
+        }
+        _ => None,
+    }
+}
+
 impl Identity {
     /// An identity that this process has issued for itself.
     pub(crate) fn from_pem(
@@ -97,16 +107,27 @@ impl Identity {
         Ok(Self { certified_key: Arc::new(certified_key), trust_store })
     }
 
-    /// The Unix time in seconds at which the present certificate expires.
+    /// The Unix time in seconds at which the present certificate, an intermediate or their root expires.
+    /// Of several roots that verify the chain, the one with the latest such time counts.
     pub fn get_expiry_time(&self) -> Option<u64> {
-        // rustls reports the dates of a certificate only in its errors.
-        let end_of_time = UnixTime::since_unix_epoch(Duration::MAX);
-        match verify_chain(&self.trust_store, &self.certified_key.get().cert, end_of_time) {
-            Err(Error::InvalidCertificate(CertificateError::ExpiredContext {
-                not_after, ..
-            })) => Some(not_after.as_secs()),
-            _ => None,
-        }
+        let chain = &self.certified_key.get().cert;
+        let roots = parse_certificates(&self.trust_store.get_pem(), "ca.pem").ok()?;
+        let get_path_expiry = |root: &CertificateDer<'static>| {
+            let trust_store = self.trust_store.select_root(root).ok()?;
+            let find_expiry = |chain: &[CertificateDer<'_>], time| {
+                extract_expiry_time(verify_chain(&trust_store, chain, time))
+            };
+            let mut time = UnixTime::since_unix_epoch(Duration::MAX);
+            // rustls ignores the dates of a root, but OpenSSL does not.
+            let root_expiry = find_expiry(std::slice::from_ref(root), time);
+            // Each error names one expired certificate.
+            while let Some(not_after) = find_expiry(chain, time).filter(|expiry| *expiry < time) {
+                time = not_after;
+            }
+            verify_chain(&trust_store, chain, time).ok()?;
+            Some(root_expiry.map_or(time, |expiry| expiry.min(time)))
+        };
+        roots.iter().filter_map(get_path_expiry).max().map(|time| time.as_secs())
     }
 
     /// An acceptor for clients, which prove their identity above TLS.
@@ -167,5 +188,46 @@ impl ResolvesClientCert for Identity {
 
     fn has_certs(&self) -> bool {
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{
+        BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd,
+    };
+
+    use super::*;
+    use crate::SERVER_NAME;
+
+    fn create_parameters(name: &str, expiry_year: i32) -> CertificateParams {
+        let mut parameters = CertificateParams::new([name.to_owned()]).unwrap();
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.not_after = date_time_ymd(expiry_year, 1, 1);
+        if name != SERVER_NAME {
+            parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        }
+        parameters
+    }
+
+    #[test]
+    fn expiry_time_is_the_earliest_of_the_chain_and_its_root() {
+        for years in [[2100, 2200, 2300], [2200, 2100, 2300], [2200, 2300, 2100]] {
+            let [leaf_key, intermediate_key, root_key] =
+                [(); 3].map(|()| KeyPair::generate().unwrap());
+            let unused_root = create_parameters("unused", 2090).self_signed(&leaf_key).unwrap();
+            let root = create_parameters("root", years[2]);
+            let roots = unused_root.pem() + &root.self_signed(&root_key).unwrap().pem();
+            let intermediate = create_parameters("intermediate", years[1]);
+            let signed = intermediate.signed_by(&intermediate_key, &Issuer::new(root, root_key));
+            let leaf = create_parameters(SERVER_NAME, years[0])
+                .signed_by(&leaf_key, &Issuer::new(intermediate, intermediate_key));
+            let chain = leaf.unwrap().pem() + &signed.unwrap().pem();
+            let key = Secret::from(leaf_key.serialize_pem());
+            let identity =
+                Identity::from_pem(TrustStore::from_pem(roots).unwrap(), chain, key).unwrap();
+            let expected = date_time_ymd(2100, 1, 1).unix_timestamp() as u64;
+            assert_eq!(identity.get_expiry_time(), Some(expected), "years={years:?}");
+        }
     }
 }

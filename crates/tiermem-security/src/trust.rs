@@ -57,10 +57,18 @@ struct Roots {
 
 impl Roots {
     fn parse(pem: &str, origin: &str) -> Result<Self, SecurityError> {
+        Self::new(parse_certificates(pem, origin)?, pem, origin)
+    }
+
+    fn new(
+        certificates: Vec<CertificateDer<'_>>,
+        pem: &str,
+        origin: &str,
+    ) -> Result<Self, SecurityError> {
         let create_error =
             |error: &dyn Display| SecurityError::invalid(origin, format!("is unusable: {error}"));
         let mut roots = RootCertStore::empty();
-        for certificate in parse_certificates(pem, origin)? {
+        for certificate in certificates {
             roots.add(certificate).map_err(|error| create_error(&error))?;
         }
         let roots = Arc::new(roots);
@@ -110,6 +118,17 @@ impl TrustStore {
             SecurityError::invalid(SERVER_NAME_VARIABLE, format!("is {name:?}, not a DNS name"))
         })?;
         Ok(Self { roots: Arc::new(roots), server_name })
+    }
+
+    /// A store that verifies with `root` alone, and has no PEM text.
+    pub(crate) fn select_root(
+        &self,
+        root: &CertificateDer<'static>,
+    ) -> Result<Self, SecurityError> {
+        let root = root.clone();
+        let roots =
+            Watched::new(Vec::new(), move |_| Roots::new(vec![root.clone()], "", "ca.pem"))?;
+        Ok(Self { roots: Arc::new(roots), server_name: self.server_name.clone() })
     }
 
     /// The present CA certificates, in PEM format.

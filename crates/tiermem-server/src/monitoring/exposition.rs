@@ -343,7 +343,8 @@ pub(super) fn encode_metrics(
 pub(super) fn encode_certificate_metrics(identity: Option<&Identity>) -> String {
     let mut families = Families(Vec::new());
     if let Some(time) = identity.and_then(Identity::get_expiry_time) {
-        let help = "Unix time at which the TLS certificate of the node expires.";
+        let help =
+            "Unix time at which the TLS certificate of the node, or an issuer of it, expires.";
         families.add_value(("certificate_expiry_time_seconds", help), time as f64);
     }
     TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
