@@ -76,11 +76,13 @@ pub enum Resource {
     /// The bytes of the other resources that streams may keep on a saturated node while they wait for
     /// their clients.
     StalledMemory,
+    /// The open pipeline streams beyond the first of each connection. Each takes about 40 KB while it is idle.
+    PipelineStreams,
 }
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -102,6 +104,7 @@ impl Resource {
         Self::BackgroundArchiveRequests,
         Self::ResponseMemory,
         Self::StalledMemory,
+        Self::PipelineStreams,
     ];
 
     /// The value of the label `resource` in the metrics.
@@ -128,6 +131,7 @@ impl Resource {
             Self::BackgroundArchiveRequests => "background_archive_requests",
             Self::ResponseMemory => "response_memory",
             Self::StalledMemory => "stalled_memory",
+            Self::PipelineStreams => "pipeline_streams",
         }
     }
 
@@ -232,6 +236,7 @@ impl Resource {
             Self::SearchSteps => {
                 Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * SEARCH_STEP_COST) }
             }
+            Self::PipelineStreams => Limits { hard_limit: 12_288, ..Limits::new(8192) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

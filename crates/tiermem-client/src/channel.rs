@@ -1,4 +1,5 @@
 //! Channels that carry the credentials of a client: TLS below them, and the token in each request.
+//! Without TLS, each call has checksums.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,15 +8,19 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, DEFAULT_TENANT, TENANT_METADATA_KEY};
-use tiermem_security::{ClientCredentials, SERVER_NAME, TrustStore, is_loopback_host};
+use tiermem_security::{ClientCredentials, Resolver, SERVER_NAME, TrustStore, is_loopback_host};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{HeaderValue, Request, Response};
 use tonic::transport::{self, ClientTlsConfig, Endpoint};
 
+use crate::checksum::{CallChecksum, create_mismatch_status};
 use crate::locks::Mutex;
 use crate::{Error, Result};
 
@@ -26,6 +31,7 @@ pub(crate) type ActivityTime = Arc<Mutex<Option<Instant>>>;
 #[derive(Clone)]
 pub(crate) struct ChannelFactory {
     trust_store: Option<TrustStore>,
+    resolver: Resolver,
     authorization: Option<HeaderValue>,
     /// The tenant of the token, or the default one.
     pub tenant: Arc<str>,
@@ -47,6 +53,7 @@ impl ChannelFactory {
         let tenant = token.and_then(|token| token.get_parts().tenant).unwrap_or(DEFAULT_TENANT);
         Self {
             trust_store: credentials.ca_certificate.clone(),
+            resolver: Resolver::default(),
             authorization,
             tenant: tenant.into(),
             is_forwarding: false,
@@ -90,9 +97,19 @@ impl ChannelFactory {
             let result = endpoint.tls_config_with_verifier(tls, Arc::new(trust_store));
             endpoint = result.expect("`tls` has nothing but a valid name");
         }
+        let resolver = self.resolver.clone();
+        let resolve_host = tower::service_fn(move |name: Name| {
+            let resolver = resolver.clone();
+            async move { resolver.resolve_host(name.as_str()).await.map(Vec::into_iter) }
+        });
+        let mut connector = HttpConnector::new_with_resolver(resolve_host);
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(endpoint.get_connect_timeout());
         let authorization = self.authorization.clone();
         Channel {
-            inner: endpoint.connect_lazy(),
+            inner: endpoint.connect_with_connector_lazy(connector),
+            checksum_mismatch: self.trust_store.is_none().then(CancellationToken::new),
             authorization,
             tenant: None,
             activity_time,
@@ -113,6 +130,9 @@ impl ChannelFactory {
 #[derive(Clone)]
 pub(crate) struct Channel {
     inner: transport::Channel,
+    /// `None` with TLS. After a changed response, all calls fail, so that a probe replaces the channel:
+    /// its table of headers may have changed too.
+    checksum_mismatch: Option<CancellationToken>,
     authorization: Option<HeaderValue>,
     tenant: Option<HeaderValue>,
     /// Each received frame sets it, because a whole message may take seconds on a slow link.
@@ -137,6 +157,9 @@ impl Service<Request<Body>> for Channel {
     }
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        if self.checksum_mismatch.as_ref().is_some_and(CancellationToken::is_cancelled) {
+            return futures::future::ok(create_mismatch_status().into_http()).boxed();
+        }
         if let Some(authorization) = &self.authorization {
             request.headers_mut().insert(AUTHORIZATION, authorization.clone());
         }
@@ -151,6 +174,14 @@ impl Service<Request<Body>> for Channel {
             frame
         };
         let observe_body = |body: Body| Body::new(body.map_frame(record_frame));
-        self.inner.call(request).map_ok(|response| response.map(observe_body)).boxed()
+        let Some(mismatch) = self.checksum_mismatch.clone() else {
+            return self.inner.call(request).map_ok(|response| response.map(observe_body)).boxed();
+        };
+        let checksum = CallChecksum::generate_seed();
+        checksum.add_to_metadata(request.headers_mut());
+        let response = self.inner.call(request.map(|body| checksum.add_to_messages(body)));
+        response
+            .map_ok(move |response| checksum.verify_response(response.map(observe_body), mismatch))
+            .boxed()
     }
 }

@@ -24,6 +24,8 @@ mod archive_claims;
 mod backup;
 mod call;
 mod channel;
+#[doc(hidden)]
+pub mod checksum;
 mod client;
 mod cluster_time;
 mod commit;

@@ -28,6 +28,10 @@ const MAX_INACTIVITY_DOUBLINGS: u32 = 4;
 const INACTIVITY_BACKOFF_PERIOD: Duration = Duration::from_secs(300);
 /// The limit for connecting and answering the first probe.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A channel that may have reached the wrong node is replaced at this age, which resolves its name again.
+const MIN_CHANNEL_AGE: Duration = Duration::from_secs(1);
+/// A node reports a failed probe to its clients for this long. It exceeds `CONNECT_TIMEOUT`.
+const FAILURE_REPORT_TTL: Duration = Duration::from_secs(10);
 const FRAME_BYTES: u32 = 64 << 10;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// A node buffers this much of each download that it forwards.
@@ -66,6 +70,14 @@ struct PeerState {
     unconfirmed_channel: Option<Channel>,
     /// Replaced together with `channel`.
     pipeline: Arc<Pipeline>,
+    /// When `channel` answered its first probe.
+    channel_time: Option<Instant>,
+    /// The node that answered the latest probe, or 0 if its build does not report that.
+    node_id: u32,
+    /// The nodes to which that node could not forward calls.
+    unreachable_node_ids: Vec<u32>,
+    /// Since the latest probe, a call has expected another node than that of `channel`.
+    has_wrong_node: bool,
     generation: u64,
     /// Set from a failure, or from the first probe, until the selected cluster answers a probe.
     unreachable_since: Option<Instant>,
@@ -136,7 +148,6 @@ impl Peer {
     pub fn new(address: &str, channels: &ChannelFactory) -> Result<Self> {
         let endpoint = channels
             .create_endpoint(address)?
-            .tcp_nodelay(true)
             .connect_timeout(CONNECT_TIMEOUT)
             .max_frame_size(FRAME_BYTES)
             .initial_stream_window_size(match channels.is_forwarding {
@@ -160,6 +171,30 @@ impl Peer {
         let channel = state.channel.as_ref().filter(|_| state.unreachable_since.is_none())?.clone();
         let pipeline = state.pipeline.clone();
         Some(Connection { channel, pipeline, peer: self.clone(), generation: state.generation })
+    }
+
+    /// Whether the connection is known to lead to another node than `node_id`, as after a stale DNS
+    /// record. If so, a later probe replaces it.
+    pub fn detect_wrong_node(&self, node_id: u32) -> bool {
+        let mut state = self.state.lock();
+        let is_wrong = ![0, node_id].contains(&state.node_id);
+        state.has_wrong_node |= is_wrong;
+        is_wrong
+    }
+
+    /// Notes a `NotLeader` reply that names the node that was called. Only that shows a wrong node whose
+    /// build does not report its ID.
+    pub fn record_own_redirect(&self) {
+        let mut state = self.state.lock();
+        state.has_wrong_node |= state.node_id == 0;
+    }
+
+    /// Whether the channel may lead to a wrong node, or to one in another cluster or in none.
+    fn needs_new_channel(&self) -> bool {
+        let state = self.state.lock();
+        let id = state.cluster_identity;
+        (state.has_wrong_node || id.is_none() || self.is_foreign_identity(id))
+            && state.channel_time.is_some_and(|time| time.elapsed() >= MIN_CHANNEL_AGE)
     }
 
     /// Creates the connection that the first probe will use. Returns `None` if it exists already.
@@ -206,6 +241,16 @@ impl Peer {
 
     pub fn get_unreachable_duration(&self) -> Duration {
         self.state.lock().unreachable_since.map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// Whether the latest probe is recent. Probes run only on demand, so older knowledge may be outdated.
+    pub fn has_recent_probe(&self) -> bool {
+        self.state.lock().probe_start.is_some_and(|time| time.elapsed() < FAILURE_REPORT_TTL)
+    }
+
+    /// Whether the peer has reported that it cannot forward calls to `node_id`.
+    pub fn reports_unreachable(&self, node_id: u32) -> bool {
+        self.state.lock().unreachable_node_ids.contains(&node_id)
     }
 
     /// Why the peer cannot serve calls.
@@ -272,14 +317,17 @@ impl Probe {
         let peer = &self.0;
         let start = Instant::now();
         let timeout_count = peer.state.lock().count_recent_timeouts();
-        let (channel, timeout) = match &mut *peer.state.lock() {
-            PeerState { channel: Some(channel), round_trip_time: Some(time), .. } => {
-                (channel.clone(), INACTIVITY_TIMEOUT * (1 << timeout_count) + 4 * *time)
+        let needs_new_channel = peer.needs_new_channel();
+        let (channel, timeout, is_new_channel) = match &mut *peer.state.lock() {
+            PeerState { channel: Some(channel), round_trip_time: Some(time), .. }
+                if !needs_new_channel =>
+            {
+                (channel.clone(), INACTIVITY_TIMEOUT * (1 << timeout_count) + 4 * *time, false)
             }
             PeerState { unconfirmed_channel, .. } => {
                 let connect =
                     || peer.channels.connect_lazily(&peer.endpoint, peer.activity_time.clone());
-                (unconfirmed_channel.take().unwrap_or_else(connect), CONNECT_TIMEOUT)
+                (unconfirmed_channel.take().unwrap_or_else(connect), CONNECT_TIMEOUT, true)
             }
         };
         let mut stub =
@@ -300,6 +348,9 @@ impl Probe {
         if state.cluster_identity != id {
             (state.cluster_identity, state.identity_change_time) = (id, Some(Instant::now()));
         }
+        state.node_id = routing.map_or(0, |routing| routing.node_id);
+        state.unreachable_node_ids =
+            routing.map(|routing| routing.unreachable_node_ids.clone()).unwrap_or_default();
         state.finished_probe_start = Some(start);
         state.last_error = result.as_ref().err().map(describe_status);
         let error = result.as_ref().err().map(Error::from_status);
@@ -324,7 +375,14 @@ impl Probe {
         }
         let elapsed = start.elapsed();
         state.round_trip_time = Some(state.round_trip_time.map_or(elapsed, |t| t.min(elapsed)));
-        (state.channel, state.probe_failure) = (Some(channel), None);
+        if is_new_channel {
+            // The calls in progress keep the previous channel and its pipeline.
+            if state.channel.replace(channel).is_some() {
+                state.pipeline = Arc::default();
+            }
+            state.channel_time = Some(Instant::now());
+        }
+        (state.has_wrong_node, state.probe_failure) = (false, None);
         state.unreachable_since =
             peer.is_foreign_identity(id).then(|| state.unreachable_since.unwrap_or(start));
         result.ok().map(tonic::Response::into_inner)

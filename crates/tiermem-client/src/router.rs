@@ -70,17 +70,21 @@ impl RouterState {
         replica_ids.filter_map(|id| Some((*id, self.peers_by_node.get(id)?)))
     }
 
-    /// The connections to the nodes that report a leader of `target`, and so are not cut off from it.
+    /// The connections to the nodes that report a leader of `target`, and no failure to reach it.
     fn list_forwarders(&self, target: Target<'_>) -> Vec<Connection> {
         let reports = self.map.list_reports(target).iter().filter(|report| report.leader_id != 0);
         reports
-            .filter_map(|report| self.peers.iter().find(|peer| peer.address == report.reporter))
+            .filter_map(|report| {
+                let peer = self.peers.iter().find(|peer| peer.address == report.reporter)?;
+                (!peer.reports_unreachable(report.leader_id)).then_some(peer)
+            })
             .filter_map(Peer::get_connection)
             .collect()
     }
 
-    /// Whether `forwarder` knows no leader of `target`, while another reachable node does.
+    /// Whether `forwarder` knows or reaches no leader of `target`, while another reachable node does.
     fn has_better_forwarder(&self, target: Target<'_>, forwarder: &Peer) -> bool {
+        let leader_id = self.map.find_shard(target).map_or(0, |shard| shard.leader_id);
         let mut reports = self.map.list_reports(target).iter();
         let may_know_leader = match reports.find(|report| report.reporter == forwarder.address) {
             Some(report) => report.leader_id != 0,
@@ -89,7 +93,23 @@ impl RouterState {
                 self.iterate_replicas(target).any(|(_, peer)| peer.address == forwarder.address)
             }
         };
-        !may_know_leader && !self.list_forwarders(target).is_empty()
+        let is_other = |connection: &Connection| connection.peer.address != forwarder.address;
+        (!may_know_leader || forwarder.reports_unreachable(leader_id))
+            && self.list_forwarders(target).iter().any(is_other)
+    }
+}
+
+/// Whether calls to `node_id` at `peer` need a forwarder.
+fn is_cut_off(node_id: u32, peer: &Peer) -> bool {
+    peer.get_unreachable_duration() >= FORWARDING_DELAY || peer.detect_wrong_node(node_id)
+}
+
+impl crate::Client {
+    /// For a node that forwards calls: the nodes that it has lately failed to reach.
+    pub fn list_unreachable_node_ids(&self) -> Vec<u32> {
+        let state = self.router.state.read();
+        let peers = state.peers_by_node.iter().filter(|(_, peer)| peer.has_recent_probe());
+        peers.filter(|(id, peer)| is_cut_off(**id, peer)).map(|(id, _)| *id).collect()
     }
 }
 
@@ -194,6 +214,9 @@ impl Router {
     /// Applies a `NotLeader` reply, and refreshes the map in case the shard has moved or split.
     pub fn record_hint(self: &Arc<Self>, target: Target<'_>, route: &Route, leader_id: u32) {
         self.state.write().map.record_hint(target, leader_id);
+        if route.leader_id == Some(leader_id) {
+            route.connection.peer.record_own_redirect();
+        }
         self.start_probe(&route.connection.peer, PROBE_INTERVAL);
     }
 
@@ -261,7 +284,8 @@ impl Router {
             return select_forwarder();
         }
         let select_direct = |(leader_id, peer): (u32, &Arc<Peer>)| {
-            let connection = peer.get_connection()?;
+            let connection =
+                peer.get_connection().filter(|_| !peer.detect_wrong_node(leader_id))?;
             if state.clock.is_some_and(|(_, time)| time.elapsed() > REFRESH_INTERVAL) {
                 self.start_probe(peer, REFRESH_INTERVAL);
             }
@@ -278,8 +302,7 @@ impl Router {
         if let Some(route) = rotate(&candidates, attempt_index).copied().find_map(select_direct) {
             return Some(route);
         }
-        let is_cut_off = |peer: &Peer| peer.get_unreachable_duration() >= FORWARDING_DELAY;
-        if !self.allows_forwarding || !candidates.iter().all(|(_, peer)| is_cut_off(peer)) {
+        if !self.allows_forwarding || !candidates.iter().all(|(id, peer)| is_cut_off(*id, peer)) {
             return None;
         }
         let route = select_forwarder()?;
@@ -303,7 +326,7 @@ impl Router {
         let Some(presumed_leader_id) = route.leader_id else {
             return state
                 .has_better_forwarder(target, peer)
-                .then(|| format!("{} knows no leader to forward the call to", peer.address));
+                .then(|| format!("{} reaches no leader to forward the call to", peer.address));
         };
         let leader_id = state.map.find_shard(target)?.leader_id;
         (leader_id != 0 && leader_id != presumed_leader_id)

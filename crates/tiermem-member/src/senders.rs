@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tiermem_control::ClusterMap;
 use tiermem_identity::SenderVerdict;
-use tiermem_transport::{Sender, SenderExtension};
+use tiermem_transport::{Route, Sender, SenderExtension};
 
 use crate::member::Member;
 use crate::warnings::Warning;
@@ -49,6 +49,13 @@ impl Member {
             self.clock.record_message_time(time_us);
         }
         is_accepted
+    }
+
+    /// Whether `route` names this node, and not the one with the same ID in a copy of the cluster, whose
+    /// peers have other addresses.
+    pub fn is_recipient(&self, route: &Route) -> bool {
+        (route.cluster_id, route.to) == (self.cluster.cluster_id, self.id)
+            && self.cluster.addresses.is_known_sender(&self.get_map(), route.from)
     }
 
     /// Whether `sender` runs in the same copy of the cluster as this node, whose map is `map`.

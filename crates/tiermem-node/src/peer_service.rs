@@ -14,6 +14,10 @@ impl NodeService {
         }
     }
 
+    fn is_recipient(&self, route: &Route) -> bool {
+        self.node.get().is_some_and(|node| node.member.is_recipient(route))
+    }
+
     /// Serves a call of another node.
     pub async fn handle_peer_request(&self, request: PeerRequest) -> Result<PeerResponse> {
         let Some(Route { cluster_id, from, to }) = request.route else {
@@ -49,5 +53,13 @@ impl Handler<PeerProtocol> for NodeService {
 
     async fn handle_request(&self, request: PeerRequest) -> Result<PeerResponse> {
         self.handle_peer_request(request).await
+    }
+
+    fn is_message_recipient(&self, batch: &RaftBatch) -> Option<bool> {
+        Some(self.is_recipient(&batch.route))
+    }
+
+    fn is_request_recipient(&self, request: &PeerRequest) -> Option<bool> {
+        request.route.as_ref().map(|route| self.is_recipient(route))
     }
 }

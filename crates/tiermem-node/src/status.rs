@@ -91,6 +91,8 @@ pub(crate) fn describe_routing(node: &Node, request: api::GetRoutingRequest) -> 
         is_partial,
         base_map_version: changed_ids.and(base_map_version).unwrap_or(0),
         identity: Some(identity),
+        node_id: node.member.id.0,
+        unreachable_node_ids: Vec::new(),
         cluster_version: map.extension.cluster_version.0,
         max_cluster_version: tiermem_proto::codec::version::get_supported_versions().max.0,
     }

@@ -14,6 +14,7 @@ mod files;
 mod fuzzing;
 mod identity;
 mod listener;
+mod resolver;
 mod socket;
 mod tls;
 mod token;
@@ -30,6 +31,7 @@ pub use identity::Identity;
 pub use listener::{
     CallGuard, ConnectionHandle, ConnectionPermit, LimitedListener, get_descriptor_limit,
 };
+pub use resolver::Resolver;
 pub use socket::Socket;
 pub use tls::{Acceptor, Connector, Stream};
 pub use token::{Secret, SecretHash, Token, TokenParts, compute_sha256, strip_bearer_scheme};

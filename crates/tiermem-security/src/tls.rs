@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::{SERVER_NAME, Socket};
+use crate::{Resolver, SERVER_NAME, Socket};
 
 /// A plain or an encrypted connection.
 pub type Stream = Either<Socket, Box<TlsStream<Socket>>>;
@@ -39,20 +39,24 @@ impl Acceptor {
 
 /// The client side of a handshake. The default uses no TLS.
 #[derive(Clone, Default)]
-pub struct Connector(Option<TlsConnector>);
+pub struct Connector {
+    tls: Option<TlsConnector>,
+    /// Resolves the addresses of its connections.
+    pub resolver: Resolver,
+}
 
 impl From<ClientConfig> for Connector {
     fn from(config: ClientConfig) -> Self {
-        Self(Some(Arc::new(config).into()))
+        Self { tls: Some(Arc::new(config).into()), resolver: Resolver::default() }
     }
 }
 
 impl Connector {
     /// Connects to `address`, a `HOST:PORT`, and runs the handshake.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
-        let stream = TcpStream::connect(address).await?;
-        let stream = Socket::new(stream)?;
-        let Some(connector) = &self.0 else { return Ok(Either::Left(stream)) };
+        let addresses = self.resolver.resolve_address(address).await?;
+        let stream = Socket::new(TcpStream::connect(&addresses[..]).await?)?;
+        let Some(connector) = &self.tls else { return Ok(Either::Left(stream)) };
         Ok(Either::Right(Box::new(connector.connect(get_server_name(), stream).await?.into())))
     }
 }

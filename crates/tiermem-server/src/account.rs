@@ -113,6 +113,11 @@ impl StreamAccount {
         )))
     }
 
+    /// Admits the stream as a further pipeline of its connection.
+    pub fn admit_pipeline(&self) -> Result<Permit> {
+        Ok((self.get_admission)()?.admit_now(Resource::PipelineStreams, self.flow, 1)?)
+    }
+
     /// Admits the stream as one that waits for its client.
     pub fn try_admit_stall(&self) -> Option<Permit> {
         // An upload holds two parts that are not charged here.

@@ -75,6 +75,11 @@ impl Gateway {
             .with_forwarded_map_version(caller.map_version))
     }
 
+    /// The nodes to which this one has lately failed to forward calls.
+    pub fn list_unreachable_node_ids(&self) -> Vec<u32> {
+        self.forwarder.list_unreachable_node_ids()
+    }
+
     /// Refuses a call whose `headers` name another cluster.
     pub fn check_cluster_identity(&self, headers: &HeaderMap) -> Result<()> {
         let Some(value) = headers.get(CLUSTER_IDENTITY_METADATA_KEY) else { return Ok(()) };

@@ -1,5 +1,6 @@
 //! The gRPC server, and what its services share.
 
+mod checksums;
 pub(crate) mod deadline;
 mod element_count;
 pub(crate) mod listener;

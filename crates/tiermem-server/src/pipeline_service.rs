@@ -16,7 +16,7 @@ use tiermem_proto::api::pipeline_server::Pipeline;
 use tiermem_proto::api::{PipelineRequest, PipelineResponse, ReadResponse};
 use tiermem_proto::{Error, Result};
 use tiermem_security::ConnectionHandle;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -28,6 +28,16 @@ use crate::grpc::{get_account, get_principal};
 
 /// A stream with this many running calls and unread responses is not read further.
 const MAX_CONCURRENT_CALLS: usize = 1024;
+
+/// The first pipeline of a connection is bounded by the limit on connections, and is never refused.
+#[derive(Clone)]
+pub(crate) struct FirstPipeline(Arc<Semaphore>);
+
+impl Default for FirstPipeline {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(1)))
+    }
+}
 
 pub(crate) struct PipelineService(pub Arc<Gateway>);
 
@@ -42,6 +52,11 @@ impl Pipeline for PipelineService {
         let service = DataService::new(self.0.clone(), get_principal(&request)?.clone())?;
         let connection = get_connection(request.extensions())?.clone();
         let account = get_account(&request)?;
+        let first_pipeline = request.extensions().get::<FirstPipeline>();
+        let first_permit =
+            first_pipeline.and_then(|first| first.0.clone().try_acquire_owned().ok());
+        let further_permit =
+            first_permit.is_none().then(|| account.admit_pipeline()).transpose()?;
         let (sender, mut receiver) = mpsc::channel(MAX_CONCURRENT_CALLS);
         let serve_calls = |service| async move {
             let caller = Caller { connection, account, service };
@@ -52,7 +67,10 @@ impl Pipeline for PipelineService {
             }
         };
         service.spawn_stream(serve_calls).await?;
-        let responses = stream::poll_fn(move |context| receiver.poll_recv(context));
+        let responses = stream::poll_fn(move |context| {
+            let _held_until_the_stream_ends = (&first_permit, &further_permit);
+            receiver.poll_recv(context)
+        });
         Ok(Response::new(responses.map_ok(|(response, _charge)| response).boxed()))
     }
 }

@@ -26,6 +26,7 @@ mod deadlines;
 mod halts;
 mod late_attempts;
 mod metadata_recovery;
+mod network_faults;
 mod partial_views;
 #[cfg(debug_assertions)]
 mod pipeline_checks;

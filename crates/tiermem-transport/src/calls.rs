@@ -67,6 +67,9 @@ impl PeerRequest {
 
     /// Returns the lane of the connection. A large call of bulk work leaves that of the small calls.
     pub(crate) fn select_connection_lane(&self) -> Lane {
+        if self.route.is_none() {
+            return Lane::Discovery;
+        }
         let is_bulk = self.lane == Lane::Foreground
             && (self.arguments.len() + self.reply_bytes) as u64 > SMALL_CALL_BYTES
             && TaskGroup::get_current().is_some_and(|group| group.has_bulk_work());

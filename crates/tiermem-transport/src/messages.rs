@@ -27,6 +27,8 @@ pub enum Lane {
     Probe,
     /// The payloads of the large transfers of clients. Its requests name [`Self::Background`] as their lane.
     Bulk,
+    /// The calls without a [`Route`]. Its requests name another lane.
+    Discovery,
 }
 
 impl From<Priority> for Lane {

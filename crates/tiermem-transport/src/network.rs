@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tiermem_proto::{Error, Result};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 
 use crate::calls::{PeerCall, PeerRequest, PeerResponse};
 use crate::messages::RaftBatch;
@@ -123,8 +123,10 @@ impl Network for Transport<PeerProtocol> {
     }
 
     async fn is_port_unreachable(&self, endpoint: &str, timeout: Duration) -> bool {
-        let Ok(addresses) = lookup_host(endpoint).await else { return false };
-        let attempts = FuturesUnordered::from_iter(addresses.map(TcpStream::connect));
+        let Ok(addresses) = self.get_resolver().resolve_address(endpoint).await else {
+            return false;
+        };
+        let attempts = FuturesUnordered::from_iter(addresses.into_iter().map(TcpStream::connect));
         let is_open = attempts.any(|result| std::future::ready(result.is_ok()));
         tokio::time::timeout(timeout, is_open).await != Ok(true)
     }

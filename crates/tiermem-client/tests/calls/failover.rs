@@ -92,6 +92,19 @@ async fn unreachable_advertised_endpoints_are_bypassed_except_by_nodes() {
 }
 
 #[tokio::test]
+async fn forwarded_call_leaves_a_node_that_cannot_reach_the_leader() {
+    for blocked_forwarder_id in [1, 2] {
+        let cluster = MockCluster::start([]).await;
+        cluster.elect(3);
+        cluster.proxies[2].kill();
+        let client = cluster.connect();
+        commit_value(&client).await.unwrap();
+        cluster.state.lock().blocked_forwarder_id = blocked_forwarder_id;
+        assert_eq!(commit_value(&client).await.unwrap().version, 2);
+    }
+}
+
+#[tokio::test]
 async fn forwarded_call_leaves_an_isolated_node() {
     for isolated_node_id in [1, 2] {
         let cluster = MockCluster::start([]).await;

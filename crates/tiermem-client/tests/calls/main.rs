@@ -9,3 +9,4 @@ mod mock;
 mod proxy;
 mod requirements;
 mod streaming;
+mod wrong_node;

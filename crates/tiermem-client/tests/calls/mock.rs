@@ -44,6 +44,8 @@ pub struct State {
     pub empty_node_id: u32,
     /// This node reaches no other: it reports no leader, and never answers a forwarded commit.
     pub isolated_node_id: u32,
+    /// This node knows the leader, but reports it as unreachable, and never answers a forwarded commit.
+    pub blocked_forwarder_id: u32,
     /// This node has an unconfirmed time, which is far ahead.
     pub unconfirmed_node_id: u32,
     /// How far the time of each of the nodes 1, 2 and 3 has advanced. `verify_time` yields the greatest value.
@@ -56,6 +58,8 @@ pub struct State {
     pub omits_time_bounds: bool,
     /// With 0, the nodes report neither this nor the newest version of their build.
     pub cluster_version: u32,
+    /// The nodes do not report their IDs, as builds before cluster version 7 do.
+    pub omits_node_id: bool,
     /// The identities in the routing of nodes 1, 2 and 3.
     pub identities: [Option<routing::Identity>; 3],
     /// The cluster identity in the latest call that was no probe, and not in a pipeline.
@@ -131,6 +135,10 @@ struct MockNode {
 impl MockNode {
     fn is_isolated(&self) -> bool {
         self.cluster.state.lock().isolated_node_id == self.node_id
+    }
+
+    fn is_blocked_forwarder(&self) -> bool {
+        self.cluster.state.lock().blocked_forwarder_id == self.node_id
     }
 
     /// A request that is not direct is served as if it had been forwarded.
@@ -272,7 +280,10 @@ impl Memory for MockNode {
             },
         };
         let cluster_version = self.cluster.state.lock().cluster_version;
+        let node_id = if self.cluster.state.lock().omits_node_id { 0 } else { self.node_id };
         Ok(Response::new(Routing {
+            node_id,
+            unreachable_node_ids: Vec::from_iter(self.is_blocked_forwarder().then_some(leader_id)),
             identity,
             cluster_version,
             max_cluster_version: if cluster_version == 0 { 0 } else { cluster_version.max(6) },
@@ -287,7 +298,9 @@ impl Memory for MockNode {
     }
 
     async fn commit(&self, request: Request<CommitRequest>) -> Reply<CommitResponse> {
-        if self.is_isolated() && !request.metadata().contains_key(DIRECT_METADATA_KEY) {
+        if (self.is_isolated() || self.is_blocked_forwarder())
+            && !request.metadata().contains_key(DIRECT_METADATA_KEY)
+        {
             return std::future::pending().await;
         }
         let fault = self.admit(&request)?;

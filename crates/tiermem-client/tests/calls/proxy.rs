@@ -24,17 +24,20 @@ pub struct Proxy {
     pub endpoint: String,
     /// Applies to the open connections and to new ones.
     switches: Arc<Mutex<Switches>>,
+    upstream: Arc<Mutex<SocketAddr>>,
 }
 
 impl Proxy {
     pub async fn start(upstream: SocketAddr) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = listener.local_addr().unwrap().to_string();
-        let proxy = Self { endpoint, switches: Arc::default() };
+        let upstream = Arc::new(Mutex::new(upstream));
+        let proxy = Self { endpoint, switches: Arc::default(), upstream: upstream.clone() };
         let switches = proxy.switches.clone();
         tokio::spawn(async move {
             while let Ok((mut client, _)) = listener.accept().await {
                 let Switches { cut, freeze, throttle, slow_link } = switches.lock().clone();
+                let upstream = *upstream.lock();
                 tokio::spawn(async move {
                     let mut server = TcpStream::connect(upstream).await.unwrap();
                     client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
@@ -48,6 +51,11 @@ impl Proxy {
             }
         });
         proxy
+    }
+
+    /// Leads new connections to `endpoint`, as a changed DNS record does.
+    pub fn redirect_connections(&self, endpoint: &str) {
+        *self.upstream.lock() = endpoint.parse().unwrap();
     }
 
     /// Closes all connections, now and in the future.

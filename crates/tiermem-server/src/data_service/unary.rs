@@ -241,6 +241,7 @@ impl DataService {
         };
         let mut routing = self.service.get_routing_since(request)?;
         routing.time_bounds = sampled_bounds.or(routing.time_bounds);
+        routing.unreachable_node_ids = self.gateway.list_unreachable_node_ids();
         Ok(self.principal.redact_routing(&member.get_map(), routing))
     }
 }

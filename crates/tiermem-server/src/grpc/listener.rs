@@ -32,6 +32,7 @@ use tonic::service::Routes;
 use tonic::{Code, Status};
 use tower::ServiceExt;
 
+use super::checksums::{ChecksummedRoutes, verify_call};
 use super::convert_receive_error;
 use super::deadline::parse_timeout;
 use crate::authentication::Authentication;
@@ -39,7 +40,7 @@ use crate::flow_control::client_socket::ClientSocket;
 use crate::flow_control::response_body::run_until_stalled;
 use crate::gateway::Gateway;
 use crate::memory_service::MemoryService;
-use crate::pipeline_service::PipelineService;
+use crate::pipeline_service::{FirstPipeline, PipelineService};
 
 const FRAME_BYTES: u32 = 64 << 10;
 /// Each upload fills its window before any admission, so many at once stall the node in page faults.
@@ -75,7 +76,10 @@ pub(crate) async fn serve_clients(
     workers: Workers,
     stop: CancellationToken,
 ) {
-    let service = Authentication { gateway: gateway.clone(), inner: create_routes(&gateway) };
+    let service = Authentication {
+        gateway: gateway.clone(),
+        inner: ChecksummedRoutes(create_routes(&gateway)),
+    };
     let shutdown = GracefulShutdown::new();
     let limit = compute_connection_limits().client_count;
     let listener = LimitedListener::new(listener, limit);
@@ -87,8 +91,15 @@ pub(crate) async fn serve_clients(
             node.member.warnings.set(create_limit_warning(limit));
         }
         let (service, connection) = (service.clone(), permit.get_handle());
-        let service =
-            service_fn(move |request| serve_call(service.clone(), connection.clone(), request));
+        let checksum_mismatch = CancellationToken::new();
+        let (mismatch, first_pipeline) = (checksum_mismatch.clone(), FirstPipeline::default());
+        let service = service_fn(move |mut request: http::Request<Incoming>| {
+            request.extensions_mut().insert(first_pipeline.clone());
+            let (service, connection) = (service.clone(), connection.clone());
+            verify_call(request.map(Body::new), mismatch.clone(), |request| {
+                serve_call(service, connection, request)
+            })
+        });
         let (acceptor, group, watcher) =
             (acceptor.clone(), TaskGroup::default(), shutdown.watcher());
         let builder = configure_http2(Executor(workers.clone(), group.clone()));
@@ -96,12 +107,16 @@ pub(crate) async fn serve_clients(
         let serve_connection = async move {
             let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket));
             let Ok(Ok(stream)) = handshake.await else { return };
+            let address = connection.get_client_address();
             let stream =
                 ClientSocket::new(stream, connection, move || gateway.lacks_response_memory());
             let socket = write_coalescing::CoalescingSocket::new(stream);
             let connection = builder.serve_connection(TokioIo::new(socket.clone()), service);
-            if let Err(error) = socket.run_connection(watcher.watch(connection)).await {
-                tracing::debug!(%error, "a client connection ended");
+            let connection = socket.run_connection(watcher.watch(connection));
+            match checksum_mismatch.run_until_cancelled(connection).await {
+                Some(Ok(())) => {}
+                Some(Err(error)) => tracing::debug!(%error, "a client connection ended"),
+                None => tracing::warn!(%address, "closed a client connection: checksum mismatch"),
             }
         };
         workers.spawn_in_group(group, permit.run_until_evicted(serve_connection));
@@ -136,14 +151,14 @@ fn configure_http2(executor: Executor) -> http2::Builder<Executor> {
 
 /// Runs one call, and ends it if it has no response headers within its `grpc-timeout`.
 async fn serve_call(
-    service: Authentication<Routes>,
+    service: Authentication<ChecksummedRoutes>,
     connection: ConnectionHandle,
-    mut request: http::Request<Incoming>,
+    mut request: http::Request<Body>,
 ) -> Result<http::Response<Body>, Infallible> {
     request.extensions_mut().insert(connection);
     let header = request.headers().get("grpc-timeout");
     let duration = header.and_then(|value| parse_timeout(value.to_str().ok()?));
-    let response = service.oneshot(request.map(Body::new));
+    let response = service.oneshot(request);
     let response = match duration {
         Some(duration) => timeout(duration, response).await.unwrap_or_else(|_| {
             Ok(Status::deadline_exceeded(format!("the timeout of {duration:?} has expired"))

@@ -347,3 +347,20 @@ async fn slow_export_neither_delays_nor_fails_at_the_erasure_of_another_group() 
     let expected: Vec<_> = client.export_group(request).await.unwrap().try_collect().await.unwrap();
     assert!(actual[1..] == expected[1..], "the pages or the data differ");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn further_pipelines_of_a_connection_are_bounded() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, _client) = start_cluster(root.path()).await;
+    let (node, resource) = (&nodes[0], Resource::PipelineStreams);
+    let open_stream = async |channel: &Channel| {
+        PipelineClient::new(channel.clone()).run(stream::pending::<api::PipelineRequest>()).await
+    };
+    let channel = node.connect().await;
+    let _streams = [open_stream(&channel).await.unwrap(), open_stream(&channel).await.unwrap()];
+    assert_eq!(node.get_admission().get_status(resource).used_cost, 1);
+    let _permit =
+        node.get_admission().force_admit(resource, FlowId::of_tenant(DEFAULT_TENANT), 8191);
+    assert_overloaded(&open_stream(&channel).await.unwrap_err(), "pipeline");
+    open_stream(&node.connect().await).await.unwrap();
+}

@@ -18,6 +18,20 @@ use crate::{Result, StorageError};
 #[derive(Debug)]
 struct FixedConnector(reqwest::Client);
 
+/// Keeps the lookups of reqwest off the threads for disk operations.
+#[derive(Clone, Default)]
+struct ArchiveResolver(tiermem_security::Resolver);
+
+impl reqwest::dns::Resolve for ArchiveResolver {
+    fn resolve(&self, name: reqwest::dns::Name) -> reqwest::dns::Resolving {
+        let resolver = self.0.clone();
+        Box::pin(async move {
+            let addresses = resolver.resolve_host(name.as_str()).await?;
+            Ok(Box::new(addresses.into_iter()) as reqwest::dns::Addrs)
+        })
+    }
+}
+
 impl HttpConnector for FixedConnector {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(self.0.clone()))
@@ -177,8 +191,12 @@ fn create_connector(
     configure: impl Fn() -> Result<reqwest::ClientBuilder>,
     target: &str,
 ) -> Result<PacingConnector<FixedConnector>> {
-    let connector = FixedConnector(build_client(configure()?, target)?);
-    Ok(PacingConnector { connector, upload_client: build_client(configure()?, target)? })
+    let resolver = ArchiveResolver::default();
+    let create_client = || build_client(configure()?.dns_resolver(resolver.clone()), target);
+    Ok(PacingConnector {
+        connector: FixedConnector(create_client()?),
+        upload_client: create_client()?,
+    })
 }
 
 fn build_client(builder: reqwest::ClientBuilder, target: &str) -> Result<reqwest::Client> {

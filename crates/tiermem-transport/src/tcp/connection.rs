@@ -16,10 +16,11 @@ use tiermem_proto::codec::version::VersionRange;
 use tiermem_security::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::codec::FramedRead;
 use tokio_util::io::InspectReader;
 
 use super::frame_writer::{BUFFER_BYTES, FrameWriter, WriterSlot};
+use super::framing::Framing;
 use super::liveness::{Liveness, Role, sleep_until_tick};
 
 /// Exceeds the largest Raft entry, which holds the names and metadata of one commit.
@@ -31,12 +32,12 @@ const MAGIC: [u8; 8] = *b"tiermem\n";
 const FIRST_VERSION_WITH_RANGE: u32 = 4;
 
 /// Sends the magic, the newest of `versions`, `local_name` and the oldest of `versions`. Returns the
-/// name of the peer if both have a version in common. This layout never changes.
+/// name and the versions of the peer if both have a version in common. This layout never changes.
 pub(super) async fn exchange_handshake(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     versions: VersionRange,
     local_name: &str,
-) -> io::Result<String> {
+) -> io::Result<(String, VersionRange)> {
     let name = &local_name.as_bytes()[..local_name.len().min(u8::MAX.into())];
     let [min, max] = [versions.min, versions.max].map(|version| version.0.to_be_bytes());
     stream.write_all(&[&MAGIC[..], &max, &[name.len() as u8], name, &min].concat()).await?;
@@ -62,7 +63,24 @@ pub(super) async fn exchange_handshake(
              has version {versions}"
         )));
     }
-    Ok(peer_name)
+    Ok((peer_name, peer_versions))
+}
+
+/// A connection after its handshake.
+pub(super) struct FramedStream {
+    stream: Stream,
+    framing: Framing,
+}
+
+/// Runs the handshake on `stream`, and also returns the name of the peer.
+pub(super) async fn open_framed_stream(
+    mut stream: Stream,
+    versions: VersionRange,
+    local_name: &str,
+) -> io::Result<(String, FramedStream)> {
+    let (peer_name, peer_versions) = exchange_handshake(&mut stream, versions, local_name).await?;
+    let framing = Framing::select(&stream, [versions, peer_versions]);
+    Ok((peer_name, FramedStream { stream, framing }))
 }
 
 /// Creates the error for a peer that does not follow the protocol.
@@ -139,7 +157,7 @@ impl Drop for SlotGuard<'_> {
 /// `first_item` and the items of `queue`, and passes each received frame and its size to
 /// `handle_frame`. Meanwhile, `writer_slot` has the write half.
 pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
-    stream: Stream,
+    FramedStream { stream, framing }: FramedStream,
     role: Role<'_>,
     writer_slot: &WriterSlot,
     mut first_item: Option<Item>,
@@ -147,14 +165,13 @@ pub(super) async fn run_connection<Item, Frame: DeserializeOwned>(
     mut prepare_frame: impl FnMut(Item) -> Option<Bytes>,
     mut handle_frame: impl FnMut(Frame, usize),
 ) -> io::Error {
-    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_FRAME_BYTES).new_codec();
     let (reader, writer) = tokio::io::split(stream);
     let (liveness, is_ping_due) = (Mutex::new(Liveness::default()), AtomicBool::new(false));
-    *writer_slot.lock() = Some(FrameWriter::new(writer));
+    *writer_slot.lock() = Some(FrameWriter::new(writer, framing));
     let slot = SlotGuard(writer_slot);
 
     let reader = InspectReader::new(reader, |_| liveness.lock().record_receipt(role));
-    let mut reader = FramedRead::with_capacity(reader, codec.clone(), BUFFER_BYTES);
+    let mut reader = FramedRead::with_capacity(reader, framing, BUFFER_BYTES);
     let read_frames = async {
         loop {
             let closed = || io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed");

@@ -12,6 +12,8 @@ use tiermem_proto::codec;
 use tiermem_security::Stream;
 use tokio::io::{AsyncWrite, WriteHalf};
 
+use super::framing::{Framing, PING};
+
 /// The buffer takes no further frame from this size on.
 pub(super) const BUFFER_BYTES: usize = 256 << 10;
 /// A sender encodes a frame of up to this size directly into the buffer. It covers a batch of appends.
@@ -24,7 +26,8 @@ pub(super) type WriterSlot = parking_lot::Mutex<Option<FrameWriter>>;
 
 pub(super) struct FrameWriter {
     stream: WriteHalf<Stream>,
-    /// Frames, each after its length as a big-endian `u32`. It is cleared once `stream` is flushed.
+    framing: Framing,
+    /// Frames, each after its header. It is cleared once `stream` is flushed.
     buffer: Vec<u8>,
     written_bytes: usize,
     /// Wakes the task of the connection.
@@ -34,9 +37,9 @@ pub(super) struct FrameWriter {
 }
 
 impl FrameWriter {
-    pub fn new(stream: WriteHalf<Stream>) -> Self {
+    pub fn new(stream: WriteHalf<Stream>, framing: Framing) -> Self {
         let waker = Waker::noop().clone();
-        Self { stream, buffer: Vec::new(), written_bytes: 0, waker, frame_count: 0 }
+        Self { stream, framing, buffer: Vec::new(), written_bytes: 0, waker, frame_count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -48,24 +51,26 @@ impl FrameWriter {
     }
 
     pub fn append_ping(&mut self) {
-        self.append_length(0);
+        self.buffer.extend_from_slice(&PING);
     }
 
     pub fn append_frame(&mut self, frame: &[u8]) {
-        self.append_length(frame.len());
-        self.buffer.extend_from_slice(frame);
+        self.append_with_header(frame.len(), |buffer| buffer.extend_from_slice(frame));
     }
 
-    fn append_length(&mut self, frame_bytes: usize) {
-        self.frame_count += u32::from(frame_bytes > 0);
-        self.buffer.reserve(size_of::<u32>() + frame_bytes);
-        self.buffer.extend_from_slice(&(frame_bytes as u32).to_be_bytes());
+    fn append_with_header(&mut self, frame_bytes: usize, append_frame: impl FnOnce(&mut Vec<u8>)) {
+        self.frame_count += 1;
+        let (start, header_bytes) = (self.buffer.len(), self.framing.get_header_bytes());
+        self.buffer.reserve(header_bytes + frame_bytes);
+        self.buffer.resize(start + header_bytes, 0);
+        append_frame(&mut self.buffer);
+        let (header, frame) = self.buffer[start..].split_at_mut(header_bytes);
+        self.framing.write_header(header, frame);
     }
 
     /// Encodes `frame`, which has `frame_bytes`, and writes as much as the socket accepts now.
     pub fn write_frame(&mut self, frame: &impl Serialize, frame_bytes: usize) {
-        self.append_length(frame_bytes);
-        codec::append_encoding(frame, &mut self.buffer);
+        self.append_with_header(frame_bytes, |buffer| codec::append_encoding(frame, buffer));
         let waker = self.waker.clone();
         if let Poll::Ready(Err(_)) = self.poll_flush(&mut Context::from_waker(&waker)) {
             // The task repeats the write, and closes the connection with that error.

@@ -14,10 +14,11 @@ use tokio_util::sync::CancellationToken;
 
 use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, exchange_handshake,
-    measure_frame, run_connection,
+    CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, measure_frame,
+    open_framed_stream, run_connection,
 };
 use super::liveness::Role;
+use super::recipient::RecipientCheck;
 use super::{Handler, Protocol};
 use crate::limits::compute_connection_limits;
 
@@ -81,11 +82,7 @@ async fn serve_connection<P: Protocol>(
     tasks: Tasks,
 ) -> io::Error {
     let handshake = async {
-        let mut stream = acceptor.accept(stream).await?;
-        io::Result::Ok((
-            exchange_handshake(&mut stream, P::get_versions(), &local_name).await?,
-            stream,
-        ))
+        open_framed_stream(acceptor.accept(stream).await?, P::get_versions(), &local_name).await
     };
     let (peer_name, stream) = match tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await {
         Ok(Ok(connection)) => connection,
@@ -109,8 +106,12 @@ async fn serve_connection<P: Protocol>(
             _reservation: None,
         });
     };
+    let recipients = RecipientCheck::default();
     let handle_frame = |frame, frame_bytes| match frame {
-        CallerFrame::Message(IfKnown(Some(message))) => handler.handle_message(message),
+        CallerFrame::Message(IfKnown(Some(message))) => {
+            recipients.record_frame(|| handler.is_message_recipient(&message));
+            handler.handle_message(message)
+        }
         CallerFrame::Message(IfKnown(None)) => {
             tracing::debug!(peer_name, "dropped an unknown message")
         }
@@ -119,6 +120,7 @@ async fn serve_connection<P: Protocol>(
             refuse_call(call_id, format!("the build of node {local_name} does not know this call"));
         }
         CallerFrame::Request { call_id, request: IfKnown(Some(request)) } => {
+            recipients.record_frame(|| handler.is_request_recipient(&request));
             let permit = call_permits.clone().try_acquire_owned().ok();
             let admission = permit.zip(request_budget.try_reserve(frame_bytes));
             if admission.is_none() {
@@ -163,7 +165,7 @@ async fn serve_connection<P: Protocol>(
         Some(response.frame)
     };
     let writer_slot = Default::default();
-    let error = run_connection(
+    let run_frames = run_connection(
         stream,
         Role::Callee,
         &writer_slot,
@@ -171,8 +173,12 @@ async fn serve_connection<P: Protocol>(
         &mut queue,
         prepare_frame,
         handle_frame,
-    )
-    .await;
+    );
+    let error = tokio::select! {
+        biased;
+        error = recipients.wait_for_mismatch() => error,
+        error = run_frames => error,
+    };
     io::Error::new(error.kind(), format!("node {peer_name}: {error}"))
 }
 

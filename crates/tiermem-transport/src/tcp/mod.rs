@@ -5,15 +5,21 @@
 //! - Queues are bounded in bytes: a message that does not fit is dropped, and a call waits.
 //! - A call whose caller has left is not sent. If it has been, a large response is not sent.
 //! - A connection that is in use is closed after 1.5 s of inactivity, and an idle one after 12 s.
+//! - A connection is also closed if it has reached another node than the one that was called.
+//! - Without TLS, a frame has a checksum, and a mismatch closes the connection.
 
 mod budget;
 mod connection;
+#[cfg(test)]
+mod fault_tests;
 mod frame_writer;
+mod framing;
 #[cfg(test)]
 mod fuzzing;
 mod inbound;
 mod liveness;
 mod outbound;
+mod recipient;
 #[cfg(test)]
 mod slow_link_tests;
 #[cfg(test)]
@@ -58,6 +64,16 @@ pub trait Handler<P: Protocol>: Send + Sync + 'static {
 
     /// Handles a request. It runs to completion even if the caller has gone.
     fn handle_request(&self, request: P::Request) -> impl Future<Output = P::Response> + Send;
+
+    /// Whether `message` is for this node, or `None` if it names no node.
+    fn is_message_recipient(&self, _message: &P::Message) -> Option<bool> {
+        None
+    }
+
+    /// Whether `request` is for this node, or `None` if it names no node.
+    fn is_request_recipient(&self, _request: &P::Request) -> Option<bool> {
+        None
+    }
 }
 
 /// A call without a response. The peer may have handled the request.

@@ -10,15 +10,15 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use tiermem_proto::codec;
-use tiermem_security::{Connector, Stream};
+use tiermem_security::{Connector, Resolver};
 use tiermem_storage::Tasks;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::budget::{ByteBudget, Reservation};
 use super::connection::{
-    CallerFrame, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame, exchange_handshake,
-    measure_frame, run_connection,
+    CallerFrame, FramedStream, HANDSHAKE_TIMEOUT, IfKnown, ResponseFrame, encode_frame,
+    measure_frame, open_framed_stream, run_connection,
 };
 use super::frame_writer::{MAX_DIRECT_FRAME_BYTES, WriterSlot};
 use super::liveness::Role;
@@ -31,6 +31,9 @@ const QUEUE_BYTES: usize = 64 << 20;
 const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
 /// A connection without traffic for one or two such periods is closed, which ends its pings.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Nothing shows whether a connection of [`Lane::Discovery`] has reached the node that has its address
+/// now. It is therefore closed after the first such period that ends without a pending call.
+const DISCOVERY_CONNECTION_TTL: Duration = Duration::from_secs(5);
 
 type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, TransportFailure>>;
 
@@ -41,7 +44,7 @@ pub struct Transport<P: Protocol> {
     tasks: Tasks,
     next_call_id: AtomicU64,
     /// For each lane, by peer address.
-    links: [RwLock<HashMap<String, Arc<Link<P>>>>; Lane::Bulk as usize + 1],
+    links: [RwLock<HashMap<String, Arc<Link<P>>>>; Lane::Discovery as usize + 1],
 }
 
 /// The queue of one connection.
@@ -155,6 +158,10 @@ impl<P: Protocol> Transport<P> {
             .map_err(make_error)
     }
 
+    pub(crate) fn get_resolver(&self) -> &Resolver {
+        &self.connector.resolver
+    }
+
     fn get_link(&self, address: &str, lane: Lane) -> Arc<Link<P>> {
         let links = &self.links[lane as usize];
         if let Some(link) = links.read().get(address) {
@@ -165,6 +172,7 @@ impl<P: Protocol> Transport<P> {
             let writer_slot = Arc::<WriterSlot>::default();
             self.tasks.spawn(run_link(
                 address.to_owned(),
+                lane,
                 self.local_name.clone(),
                 self.connector.clone(),
                 writer_slot.clone(),
@@ -179,6 +187,7 @@ impl<P: Protocol> Transport<P> {
 
 async fn run_link<P: Protocol>(
     address: String,
+    lane: Lane,
     local_name: Arc<str>,
     connector: Connector,
     writer_slot: Arc<WriterSlot>,
@@ -190,17 +199,20 @@ async fn run_link<P: Protocol>(
             continue;
         }
         let connect = async {
-            let mut stream = connector.connect(&address).await?;
-            exchange_handshake(&mut stream, P::get_versions(), &local_name).await?;
-            io::Result::Ok(stream)
+            open_framed_stream(connector.connect(&address).await?, P::get_versions(), &local_name)
+                .await
         };
         match timeout(HANDSHAKE_TIMEOUT, connect)
             .await
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
         {
-            Ok(stream) => {
-                let error = run_calls(stream, &writer_slot, first, &mut queue).await;
-                tracing::debug!(address, %error, "a peer connection ended");
+            Ok((_, stream)) => {
+                let error = run_calls(stream, lane, &writer_slot, first, &mut queue).await;
+                if error.kind() == io::ErrorKind::InvalidData {
+                    tracing::warn!(address, %error, "closed a peer connection");
+                } else {
+                    tracing::debug!(address, %error, "a peer connection ended");
+                }
             }
             Err(error) => {
                 let is_mismatch = error.kind() == io::ErrorKind::InvalidData;
@@ -225,7 +237,8 @@ async fn run_link<P: Protocol>(
 
 /// Runs one connection, and fails the calls that it has not answered.
 async fn run_calls<P: Protocol>(
-    stream: Stream,
+    stream: FramedStream,
+    lane: Lane,
     writer_slot: &WriterSlot,
     first: Outgoing<P>,
     queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
@@ -256,9 +269,12 @@ async fn run_calls<P: Protocol>(
         }
     };
     let wait_until_idle = async {
+        let is_discovery = lane == Lane::Discovery;
         loop {
-            sleep(IDLE_TIMEOUT).await;
-            if pending.lock().is_empty() && !was_used.swap(false, Ordering::Relaxed) {
+            sleep(if is_discovery { DISCOVERY_CONNECTION_TTL } else { IDLE_TIMEOUT }).await;
+            if pending.lock().is_empty()
+                && (is_discovery || !was_used.swap(false, Ordering::Relaxed))
+            {
                 return io::Error::other("the connection is idle");
             }
         }

@@ -1,0 +1,88 @@
+//! Connections that change bytes, or that reach the wrong node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tiermem_storage::Tasks;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::connection::exchange_handshake;
+use super::framing::Framing;
+use super::tests::bind_listener;
+use super::*;
+use crate::messages::Lane;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+struct Numbers;
+
+impl Protocol for Numbers {
+    type Message = u8;
+    type Request = ();
+    type Response = ();
+}
+
+impl Handler<Numbers> for mpsc::UnboundedSender<u8> {
+    fn handle_message(&self, message: u8) {
+        self.send(message).unwrap();
+    }
+
+    async fn handle_request(&self, (): ()) {}
+}
+
+/// Sends `bytes` as a node whose newest version is `max_version`, and returns the delivered messages.
+async fn deliver_bytes(max_version: u32, bytes: &[u8]) -> Vec<u8> {
+    let ((listener, address), (sender, mut receiver)) =
+        (bind_listener().await, mpsc::unbounded_channel());
+    let tasks = Tasks::default();
+    serve_peers::<Numbers>(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    exchange_handshake(&mut stream, VersionRange::new(5, max_version), "caller").await.unwrap();
+    stream.write_all(bytes).await.unwrap();
+    let _ = stream.shutdown().await;
+    let _ = stream.read_to_end(&mut Vec::new()).await;
+    std::iter::from_fn(|| receiver.try_recv().ok()).collect()
+}
+
+#[tokio::test]
+async fn changed_frame_closes_the_connection() {
+    let mut frame = [&[0; 12][..], &[0, 42]].concat();
+    Framing::Checksummed.write_header(&mut frame[..12], &[0, 42]);
+    let mut bytes = frame.repeat(3);
+    assert_eq!(deliver_bytes(7, &bytes).await, [42; 3]);
+    bytes[2 * frame.len() - 1] ^= 1;
+    assert_eq!(deliver_bytes(7, &bytes).await, [42]);
+}
+
+#[tokio::test]
+async fn node_of_version_6_sends_no_checksums() {
+    assert_eq!(deliver_bytes(6, &[0, 0, 0, 2, 0, 42]).await, [42]);
+}
+
+#[tokio::test]
+async fn calls_without_a_recipient_get_a_new_connection_while_they_continue() {
+    let ((listener, server_address), (proxy, address)) =
+        (bind_listener().await, bind_listener().await);
+    let (tasks, (sender, _receiver)) = (Tasks::default(), mpsc::unbounded_channel::<u8>());
+    serve_peers::<Numbers>(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    let transport = Transport::<Numbers>::new("caller", Default::default(), &tasks);
+    let send_calls = async {
+        loop {
+            let _ = transport.call(&address, Lane::Discovery, ()).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let wait_for_second_connection = async {
+        let (mut caller, _) = proxy.accept().await.unwrap();
+        let mut server = TcpStream::connect(server_address).await.unwrap();
+        let _ = tokio::io::copy_bidirectional(&mut caller, &mut server).await;
+        proxy.accept().await.unwrap()
+    };
+    tokio::select! {
+        result = timeout(TIMEOUT, wait_for_second_connection) => drop(result.unwrap()),
+        () = send_calls => {}
+    }
+}
