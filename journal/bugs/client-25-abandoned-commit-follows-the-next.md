@@ -8,7 +8,7 @@
 it sends a commit with a false condition that names those calls. The shard stores a refusal for each, beside the results of the request IDs and with their expiry. A deliberate retry with the request ID is another call,
 so it still applies at most once. The Python binding now drops a cancelled call at once, and not when its task runs next. It needs cluster version 7.
 
-**Tests.** `late_commits` in the tests of `tiermem-client` and `tiermem-shard`, `test_late_attempts_are_refused_by_every_node` and `test_cancelled_write_is_refused_by_every_node`.
+**Tests.** `late_commits` in the tests of `tiermem-client` and `tiermem-shard`, `test_late_attempts_are_refused_by_every_node` and `test_cancelled_write_is_refused_by_every_node`. `late-commits.test.ts` covers TypeScript.
 
 **Cost.** Two bytes in each entry and one more lookup in a cached row. One more request after an abandoned call; while it fails, later commits to that group end with `UnavailableError`.
 A namespace may span shards, so an abandoned write to it costs that request once for each group that the client writes, for an hour or until a retry with its ID succeeds.

@@ -13,14 +13,25 @@ function has64Bits(integer: bigint): boolean {
   return integer >= -(2n ** 63n) && integer < 2n ** 64n;
 }
 
-/** Refuses the values that `JSON.stringify` omits or changes, such as an undefined user ID. */
-export function convertJson(name: string, value: unknown): string {
+/**
+ * Refuses the values that `JSON.stringify` omits or changes, such as an undefined user ID. A `number`
+ * that is an unsafe integer gets an exponent, so that its rounded digits are not an exact integer.
+ */
+export function convertJson(
+  name: string,
+  value: unknown,
+  formatUnsafeInteger = (integer: number) => integer.toExponential(),
+): string {
   if (!isPlainObject(value)) throw createTypeError(name, "a plain object", value);
   let prefix: string | undefined;
   const json = JSON.stringify(value, (key, part) => {
     if (typeof part === "bigint" && has64Bits(part)) {
       prefix ??= randomUUID();
       return prefix + part;
+    }
+    if (Number.isInteger(part) && !Number.isSafeInteger(part)) {
+      prefix ??= randomUUID();
+      return prefix + formatUnsafeInteger(part);
     }
     if (typeof part === "bigint" || (typeof part === "number" && !Number.isFinite(part))) {
       throw new InvalidArgumentError(
@@ -31,7 +42,7 @@ export function convertJson(name: string, value: unknown): string {
     if (isScalar || Array.isArray(part) || isPlainObject(part)) return part;
     throw createTypeError(`field ${JSON.stringify(key)} of ${name}`, "a JSON value", part);
   });
-  return prefix ? json.replaceAll(new RegExp(`"${prefix}(-?\\d+)"`, "g"), "$1") : json;
+  return prefix ? json.replaceAll(new RegExp(`"${prefix}([\\d.e+-]+)"`, "g"), "$1") : json;
 }
 
 /** Returns each integer that is not a safe one as a `bigint`. */

@@ -238,6 +238,15 @@ test("64-bit integers in attributes and filters are exact", async () => {
   await expect(group.search({ filter: { owner: 2n ** 64n } })).rejects.toThrow("64-bit");
 });
 
+test("an unsafe integer that is a number returns as that number", async () => {
+  const time = 1736481947123 * 1e6;
+  const attributes = { time, list: [2 ** 53, -(2 ** 60), 1e20] };
+  await group.commit({ puts: { a: { data: "", attributes } } });
+  expect((await group.getSearchFields("a")).attributes).toEqual(attributes);
+  for (const value of [time, BigInt(time)])
+    expect((await group.search({ filter: { time: value } })).hits).toMatchObject([{ attributes }]);
+});
+
 test("a rounded offset of a trace throws, and its commit succeeds", async () => {
   await group.commit({ appends: { log: ["a", "b"] }, initialOffsets: { log: 2 ** 53 - 1 } });
   const { firstOffsets } = await group.commit({ appends: { log: ["c"] } });

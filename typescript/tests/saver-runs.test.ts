@@ -1,17 +1,19 @@
 /** Runs that overlap with a deletion of their thread, or with another run. */
 
 import { setImmediate } from "node:timers/promises";
+import { RunnableLambda } from "@langchain/core/runnables";
 import { tool } from "@langchain/core/tools";
 import {
   Annotation,
   Command,
   DeltaChannel,
   interrupt,
+  MemorySaver,
   RunControl,
   START,
   StateGraph,
 } from "@langchain/langgraph";
-import { beforeEach, describe, expect, test } from "vitest";
+import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
 import { ConflictError, OutcomeUnknownError } from "../src/index.js";
 import { TiermemSaver } from "../src/langgraph/index.js";
 import { collectValues, createClient, createNamespace, InstrumentedClient } from "./support.js";
@@ -537,4 +539,141 @@ describe("a busy run does not starve", () => {
     await otherSaver.getTuple({ ...config, writer() {}, metadata: {} });
     expect(otherClient.counts.commit).toBe(2);
   });
+});
+
+describe("turns of a chain that share a signal", () => {
+  const { signal } = new AbortController();
+  async function streamTurn(graph, input: string) {
+    const chain = RunnableLambda.from((text) => ({ log: [text] })).pipe(graph);
+    await collectValues(await chain.stream(input, { ...config, signal }));
+  }
+
+  test("continue a delta thread after a turn of another saver", async () => {
+    const graph = createGraph(STATES.delta);
+    const other = createGraph(STATES.delta, addReply, new TiermemSaver(client, { namespace }));
+    await streamTurn(graph, "a");
+    await streamTurn(other, "b");
+    await streamTurn(graph, "c");
+    expect(await readLog(other)).toBe("aAbBcC");
+  });
+
+  test("start a deleted thread again", async () => {
+    const graph = createGraph(STATES.plain);
+    await streamTurn(graph, "a");
+    await saver.deleteThread("thread");
+    await streamTurn(graph, "b");
+    expect(await readLog(graph)).toBe("bB");
+  });
+});
+
+describe("the owner object of earlier releases", () => {
+  test.each([
+    ["plain", false],
+    ["delta", true],
+  ])("exists in a %s thread: %s", async (kind, expected) => {
+    for (const input of "ab") await createGraph(STATES[kind]).invoke({ log: [input] }, config);
+    expect((await client.group(namespace, "thread").get("o//")) !== undefined).toBe(expected);
+  });
+
+  test("stops an overlapped run of a delta thread", async () => {
+    const graph = createGraph(STATES.delta);
+    await graph.invoke({ log: ["a"] }, config);
+    const resumeRun = await startPausedRun(graph, "b");
+    await client.group(namespace, "thread").commit({ puts: { "o//": "" } });
+    await expect(resumeRun()).rejects.toThrow(ConflictError);
+  });
+});
+
+test("a first run that is aborted during its claim stores no input after a deletion", async () => {
+  const controller = new AbortController();
+  const reads = [];
+  const getTuple = saver.getTuple.bind(saver);
+  saver.getTuple = (readConfig) => reads[reads.push(getTuple(readConfig)) - 1];
+  const waitForCalls = trackCalls();
+  client.beforeCommit = async () => {
+    client.beforeCommit = undefined;
+    controller.abort();
+    await saver.deleteThread("thread");
+  };
+  const options = { ...config, signal: controller.signal };
+  await expect(createGraph(STATES.plain).invoke({ log: ["a"] }, options)).rejects.toThrow();
+  await Promise.allSettled(reads);
+  await setImmediate();
+  await waitForCalls();
+  expect(await collectValues(saver.list(config))).toEqual([]);
+});
+
+describe.each(["async", "exit"])(
+  "with durability %s, a subgraph that outlives its node",
+  (durability) => {
+    test.each(["error", "result", "nested error"])(
+      "hides no turn after the node's %s",
+      async (outcome) => {
+        const inner = createGraph(STATES.plain, addReply, true);
+        const subgraph = outcome === "nested error" ? wrapInGraph(inner) : inner;
+        let subgraphRun: Promise<unknown>;
+        let resumeSubgraph: () => void;
+        // As after a timeout, the node ends without an abort of the subgraph.
+        const callSubgraph = ({ log }) =>
+          new Promise((resolve, reject) => {
+            callbacks.set("b", () => {
+              if (outcome === "result") resolve({});
+              else reject(new Error("timeout"));
+              return new Promise((resume) => {
+                resumeSubgraph = resume;
+              });
+            });
+            const run = subgraph.invoke({ log }).then(resolve, reject);
+            if (log[0] === "b") subgraphRun = run;
+          });
+        const graph = createGraph(
+          Annotation.Root({ log: Annotation() }),
+          callSubgraph,
+          saver,
+          TIMEOUT,
+        );
+        const runTurn = (input) => graph.invoke({ log: [input] }, { ...config, durability });
+        const waitForCalls = trackCalls();
+        await runTurn("a");
+        await runTurn("b").catch((error) => expect(error.message).toBe("timeout"));
+        await waitForCalls();
+        const confirmed = (await runTurn("c")).log.join("");
+        resumeSubgraph();
+        await subgraphRun;
+        await waitForCalls();
+        expect((await runTurn("d")).log.join("")).toBe(`${confirmed}dD`);
+      },
+    );
+  },
+);
+
+test.fails("JS-29: a Buffer in a list returns as from MemorySaver", async () => {
+  const logs = [];
+  for (const checkpointer of [saver, new MemorySaver()]) {
+    const graph = createGraph(STATES.plain, () => ({}), checkpointer);
+    await graph.invoke({ log: [Buffer.of(1)] }, config);
+    logs.push((await graph.getState(config)).values.log);
+  }
+  expect(logs[0]).toEqual(logs[1]);
+});
+
+test.fails("JS-29: a subgraph runs in a thread that reuses the ID of a deleted one", async () => {
+  const subgraph = wrapInTool(
+    wrapInGraph(
+      createGraph(STATES.plain, () => ({}), true),
+      false,
+    ),
+  );
+  const callSubgraph = async ({ log }) => {
+    await callbacks.get(log.at(-1))?.();
+    await subgraph.invoke({ log });
+    return {};
+  };
+  const graph = createGraph(STATES.plain, callSubgraph, saver, TIMEOUT);
+  // The paused run keeps the root of the deleted thread from being collected.
+  const resumeRun = await startPausedRun(graph, "a", { durability: "exit" });
+  onTestFinished(() => resumeRun().catch(() => {}));
+  await saver.deleteThread("thread");
+  const run = graph.invoke({ log: ["b"] }, { ...config, durability: "exit" });
+  await expect(run).resolves.toEqual({ log: ["b"] });
 });

@@ -1,4 +1,4 @@
-import { Agent, RunContext, Runner, Usage } from "@openai/agents-core";
+import { Agent, RunContext, Runner, RunState, tool, Usage } from "@openai/agents-core";
 import { OpenAIResponsesCompactionSession } from "@openai/agents-openai";
 import { beforeEach, describe, expect, test } from "vitest";
 import {
@@ -307,4 +307,185 @@ test("runs that reuse a context store the compaction items of their model", asyn
       { role: "assistant" },
     ]);
   }
+});
+
+function listTexts(items) {
+  return items.map((item) => (typeof item.content === "string" ? item.content : item.type));
+}
+
+describe.each([
+  ["live", false],
+  ["serialized", false],
+  ["serialized", true],
+])("the compaction item of a run that resumes a %s state (stream: %s)", (kind, stream) => {
+  /** The model calls two tools, which are approved one by one, and then compacts. */
+  async function runApprovedTurn({ duringFirstCall, duringApproval }) {
+    async function getResponse({ input }) {
+      if (input.at(-1).type === "function_call_result") {
+        const { output, usage } = await model.getResponse({ input });
+        return { usage, output: [SUMMARY, ...output] };
+      }
+      await duringFirstCall?.();
+      const createCall = (callId) => ({
+        type: "function_call",
+        callId,
+        name: "book",
+        arguments: "{}",
+      });
+      return { usage: new Usage(), output: ["1", "2"].map(createCall) };
+    }
+    async function* getStreamedResponse(request) {
+      yield { type: "response_done", response: { id: "id", ...(await getResponse(request)) } };
+    }
+    const parameters = {
+      type: "object",
+      properties: {},
+      required: [],
+      additionalProperties: false,
+    };
+    const book = tool({
+      name: "book",
+      description: "",
+      parameters,
+      needsApproval: true,
+      execute: () => "",
+    });
+    const agent = new Agent({
+      name: "agent",
+      model: { getResponse, getStreamedResponse },
+      tools: [book],
+    });
+    async function runTurn(input) {
+      const target = kind === "live" ? session : new TiermemSession("chat", client, { namespace });
+      const result = await new Runner({ tracingDisabled: true }).run(agent, input, {
+        session: target,
+        stream,
+      });
+      await result.completed;
+      return kind === "live"
+        ? result.state
+        : await RunState.fromString(agent, String(result.state));
+    }
+    await session.addItems(createItems("secret"));
+    let state = await runTurn("question");
+    await duringApproval?.();
+    for (const _ of createRange(2)) {
+      state.approve(state.getInterruptions()[0]);
+      state = await runTurn(state);
+    }
+  }
+  const readModelInput = async () => {
+    const texts = listTexts(await session.getItems());
+    return texts.slice(texts.indexOf("compaction"));
+  };
+
+  test("is stored without another writer", async () => {
+    await runApprovedTurn({});
+    expect(await readModelInput()).toEqual(["compaction", "message"]);
+  });
+
+  test.each(["duringFirstCall", "duringApproval"])(
+    "hides no item that is added %s",
+    async (time) => {
+      await runApprovedTurn({ [time]: () => session.addItems(createItems("concurrent")) });
+      expect(await readModelInput()).toEqual(["compaction", "message", "concurrent"]);
+    },
+  );
+
+  test.each(["duringFirstCall", "duringApproval"])(
+    "restores nothing that is cleared %s",
+    async (time) => {
+      await expect
+        .soft(runApprovedTurn({ [time]: () => session.clearSession() }))
+        .rejects.toThrow(ConflictError);
+      expect(listTexts(await session.getItems())).not.toContain("compaction");
+    },
+  );
+});
+
+/** Overrides the methods without the argument `runContext`. */
+class LimitedSession extends TiermemSession {
+  override async getItems() {
+    return await super.getItems(1);
+  }
+
+  override async addItems(items) {
+    await this.getItems();
+    await super.addItems(items.map((item) => ({ ...item, isMarked: true })));
+  }
+}
+
+/** Each method forwards all its arguments to `session`, through a queue. */
+function createWrapper(...otherMethods: string[]) {
+  let queue = Promise.resolve();
+  const wrapper = { acceptsRunContext: otherMethods.length > 0 };
+  for (const method of [
+    "getSessionId",
+    "getItems",
+    "addItems",
+    "popItem",
+    "clearSession",
+    ...otherMethods,
+  ]) {
+    wrapper[method] = (...parameters) => {
+      const result = queue.then(() => session[method](...parameters));
+      queue = result.catch(() => {});
+      return result;
+    };
+  }
+  return wrapper;
+}
+
+describe.each([
+  ["subclass", () => new LimitedSession("chat", client, { namespace }), test],
+  ["complete wrapper", () => createWrapper("replaceHistoryWithCompaction"), test],
+  // ADAPTER-92: the runner clears the session and appends, as a user's reset does.
+  ["wrapper with only the methods of Session", () => createWrapper(), test.fails],
+])("a model's compaction item in a %s", (_, createTarget, defineTest) => {
+  async function runCompactedTurn(changeSession) {
+    await session.addItems(createItems("a", "b"));
+    await runEditedTurn(createTarget(), (output) =>
+      changeSession().then(() => [SUMMARY, ...output]),
+    );
+  }
+
+  defineTest("hides no concurrent item", async () => {
+    await runCompactedTurn(() => session.addItems(createItems("concurrent")));
+    const texts = listTexts(await session.getItems());
+    expect(texts.slice(texts.indexOf("compaction"))).toEqual([
+      "compaction",
+      "message",
+      "concurrent",
+    ]);
+  });
+
+  defineTest("does not restore a cleared history", async () => {
+    await runCompactedTurn(() => session.clearSession()).catch((error) =>
+      expect(error).toBeInstanceOf(ConflictError),
+    );
+    expect(await session.getItems()).toEqual([]);
+  });
+});
+
+test("a compaction item passes through an override of addItems", async () => {
+  await runEditedTurn(new LimitedSession("chat", client, { namespace }), (output) => [
+    SUMMARY,
+    ...output,
+  ]);
+  expect(await session.getItems()).toMatchObject([
+    { ...SUMMARY, isMarked: true },
+    { isMarked: true },
+  ]);
+});
+
+test.fails("ADAPTER-92: the SDK's compaction through a queue keeps a concurrent item", async () => {
+  const compact = () =>
+    session.addItems(createItems("concurrent")).then(() => ({ output: [SUMMARY] }));
+  const compactor = new OpenAIResponsesCompactionSession({
+    underlyingSession: createWrapper(),
+    client: { responses: { compact } },
+  });
+  await session.addItems(createItems("a"));
+  await Promise.allSettled([compactor.runCompaction({ force: true })]);
+  expect(listTexts(await session.getItems())).toContain("concurrent");
 });

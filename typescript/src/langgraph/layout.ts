@@ -3,8 +3,10 @@
  *
  *     h/fence          exists from the first run or checkpoint to the deletion of the thread
  *     h/SCOPE/         the head: the ID of the latest checkpoint, and a random token
- *     o/SCOPE/         the owner: each run that continues the latest checkpoint rewrites it
- *     o/SCOPE/ID       the owner of one checkpoint: a fork, or a write of an overlapped run, rewrites it
+ *     o/SCOPE/         the delta owner: as r/SCOPE/, but only with delta channels. Earlier releases
+ *                      know no other owner, and fail a run if this object changes.
+ *     r/SCOPE/         the owner: each run that continues the latest checkpoint rewrites it
+ *     r/SCOPE/ID       the owner of one checkpoint: a fork, or a write of an overlapped run, rewrites it
  *     d/SCOPE/         exists once a checkpoint of the scope has delta channels
  *     c/SCOPE/ID       the record of a checkpoint
  *     w/SCOPE/ID       a trace with one batch for each call of `putWrites`
@@ -24,7 +26,8 @@ import { Item, MAX_TRACE_RECORD_BYTES, type Tree } from "./values.js";
 
 export const FENCE = "h/fence";
 export const HEADS = "h/";
-export const OWNERS = "o/";
+export const OWNERS = "r/";
+export const DELTA_OWNERS = "o/";
 export const DELTA_MARKERS = "d/";
 export const RECORDS = "c/";
 export const WRITES = "w/";

@@ -38,6 +38,7 @@ export interface ScopeRead {
   head: StoredObject | undefined;
   fenceVersion: number;
   ownerVersion: number;
+  deltaOwnerVersion: number;
 }
 
 /**
@@ -109,9 +110,9 @@ export class ThreadReader {
     const ranges = cached
       ? []
       : [{ prefix: layout.LOGS + prefix, limit: MAX_COUNT, metadataOnly: true }];
-    const names = [layout.HEADS + prefix, layout.OWNERS + prefix];
+    const names = [layout.HEADS + prefix, layout.OWNERS + prefix, layout.DELTA_OWNERS + prefix];
     const snapshot = await this.#readKeys(keys, names, ranges);
-    const [head, owner] = names.map((name) => snapshot.objects[name]);
+    const [head, owner, deltaOwner] = names.map((name) => snapshot.objects[name]);
     const isValid =
       cached &&
       isSameRevision(cached.head, readRevision(head)) &&
@@ -125,6 +126,7 @@ export class ThreadReader {
       head,
       fenceVersion: this.#fence.version,
       ownerVersion: owner?.version ?? 0,
+      deltaOwnerVersion: deltaOwner?.version ?? 0,
     };
     if (actualId === undefined) return read;
     const key = prefix + actualId;

@@ -33,11 +33,12 @@ function getRootSignal(config: RunConfig): AbortSignal | undefined {
 
 /**
  * Finds the run of a call. LangGraph passes no ID of a run, but all calls of one invocation have
- * the same new `signal`. A subgraph gets the fence of its root. If several runs can be
- * that root, they must all have one fence, or the subgraph is refused.
+ * the same `metadata` and `signal`. Neither suffices: a chain passes on the `signal` of its caller,
+ * and old versions of LangGraph the `metadata`. A subgraph gets the fence of its root. If several
+ * runs can be that root, they must all have one fence, or the subgraph is refused.
  */
 export class RunRegistry {
-  readonly #runsBySignal = new WeakMap<object, Run>();
+  readonly #runsByMetadata = new WeakMap<object, WeakMap<object, Run>>();
   readonly #rootsByThread = new Map<string, Set<Root>>();
   readonly #rootKeys = new WeakSet<object>();
   /** No call marks the end of a run. Its `metadata` is reachable from the configs of its nodes. */
@@ -59,15 +60,14 @@ export class RunRegistry {
     const roots = this.#rootsByThread.get(group.name) ?? new Set<Root>();
     this.#rootsByThread.set(group.name, roots.add(root));
     this.#finalizer.register(metadata, root);
-    this.#runsBySignal.set(signal ?? metadata, run);
+    this.#registerRun(config, run);
     return run;
   }
 
   /** Returns `undefined` for a call outside a run, such as one of `updateState`. */
   findRun(config: RunConfig, group: Group, namespace: string): Run | undefined {
     if (!isRunConfig(config)) return undefined;
-    const key = config.signal ?? config.metadata;
-    const known = this.#runsBySignal.get(key);
+    const known = this.#runsByMetadata.get(config.metadata)?.get(config.signal ?? config.metadata);
     if (known?.group.name === group.name && known.namespace === namespace) return known;
     const parentIds = new Map<string, string>(
       Object.entries(config.configurable?.checkpoint_map ?? {}),
@@ -87,15 +87,19 @@ export class RunRegistry {
     }
     for (const { run } of roots) run.checkpointIds.add(parentIds.get(run.namespace) ?? "");
     const signals = [config.signal, getRootSignal(config)];
-    const run = new Run(
-      group,
-      namespace,
-      thread,
-      signals,
-      roots.map((root) => root.run),
-    );
-    this.#runsBySignal.set(key, run);
+    const run = new Run(group, namespace, thread, signals, {
+      possibleRoots: roots.map((root) => root.run),
+      taskId: config.configurable?.__pregel_task_id,
+      rootStep: parentIds.size === 1 ? Number(config.metadata.langgraph_step) : undefined,
+      checkpointIds: [...parentIds.values()],
+    });
+    this.#registerRun(config, run);
     return run;
+  }
+
+  #registerRun({ metadata, signal }: RunConfig & { metadata: object }, run: Run): void {
+    const runsBySignal = this.#runsByMetadata.get(metadata) ?? new WeakMap<object, Run>();
+    this.#runsByMetadata.set(metadata, runsBySignal.set(signal ?? metadata, run));
   }
 
   /**

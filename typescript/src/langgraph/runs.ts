@@ -3,14 +3,20 @@
  *
  * A run claims its scope in its first read, so a commit that an earlier run has already sent fails.
  * The earlier run is then overlapped. It repeats the commit and stores its own branch, unless:
- * - It has failed or was aborted. LangGraph does not wait for the commits of such a run, so they
- *   would replace the turn that the application has started after the error.
+ * - It has failed, was aborted, or is a subgraph that has outlived its task. LangGraph does not wait
+ *   for the commits of such a run, so they would replace the turn that has started after the error.
  * - The scope has delta channels. They are rebuilt from the pending writes of all ancestors, so two
  *   runs must not both continue one checkpoint.
  */
 
 import { randomUUID } from "node:crypto";
-import type { CheckpointMetadata } from "@langchain/langgraph-checkpoint";
+import {
+  type CheckpointMetadata,
+  ERROR,
+  INTERRUPT,
+  type PendingWrite,
+  RESUME,
+} from "@langchain/langgraph-checkpoint";
 import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
 import type { Put } from "../types.js";
@@ -19,6 +25,8 @@ import type { ScopeRead } from "./reader.js";
 
 /** A run shares this with its subgraphs. The version is 0 until the run has claimed its scope. */
 type ThreadState = { fenceVersion: number };
+/** What has invoked a subgraph. `checkpointIds` has one ID for each enclosing graph. */
+type Caller = { possibleRoots: Run[]; taskId?: string; rootStep?: number; checkpointIds: string[] };
 
 const DELTA_METADATA_KEYS = ["delta_writes_versioned", "counters_since_delta_snapshot"];
 /** The step of the empty checkpoint that holds the first delta writes with durability `exit`. */
@@ -46,8 +54,12 @@ export class Run {
   readonly #prefix: string;
   /** The listeners of a signal can refer to the config, whose collection unregisters the run. */
   readonly #signals: WeakRef<AbortSignal>[];
-  readonly #possibleRoots: Run[];
+  readonly #caller: Caller;
+  /** The IDs of its tasks that have ended, and of the checkpoints at which it has failed. */
+  readonly #endedIds = new Set<string>();
+  #finishedStep = -Infinity;
   #ownerVersion: number | undefined;
+  #deltaOwnerVersion = 0;
   /** The checkpoint that it continues. All other checkpoints that it writes to are its own. */
   #base: { id?: string; ownerVersion: number; isFork: boolean } | undefined;
   #hasDeltaChannels = false;
@@ -58,14 +70,14 @@ export class Run {
     namespace: string,
     thread: ThreadState,
     signals: (AbortSignal | undefined)[],
-    possibleRoots: Run[] = [],
+    caller: Caller = { possibleRoots: [], checkpointIds: [] },
   ) {
     this.group = group;
     this.namespace = namespace;
     this.thread = thread;
     this.#prefix = layout.formatScope(namespace);
     this.#signals = signals.flatMap((signal) => (signal ? [new WeakRef(signal)] : []));
-    this.#possibleRoots = possibleRoots;
+    this.#caller = caller;
   }
 
   /**
@@ -79,13 +91,15 @@ export class Run {
     const key = this.#prefix + stored?.id;
     const ifTraceLengths = stored ? { [layout.WRITES + key]: stored.writeTraceLength } : {};
     let ownerVersion = stored?.ownerVersion ?? 0;
+    const isDelta = hasDeltaChannels(metadata);
     if (isFork) {
       const name = layout.OWNERS + key;
-      ownerVersion = await this.#commitClaim(read, name, { [name]: ownerVersion }, ifTraceLengths);
+      ownerVersion = await this.#commitClaim(read, { [name]: ownerVersion }, {}, ifTraceLengths);
+      if (!this.isOwner) this.#deltaOwnerVersion = read.deltaOwnerVersion;
       this.#ownerVersion ??= read.ownerVersion;
-    } else {
+    } else if (!this.isOwner || (isDelta && this.#deltaOwnerVersion === 0)) {
       const ifHead = { [layout.HEADS + this.#prefix]: head?.version ?? 0 };
-      await this.becomeOwner(read, ifHead, ifTraceLengths);
+      await this.becomeOwner(read, isDelta, ifHead, ifTraceLengths);
     }
     this.#base = { id: stored?.id, ownerVersion, isFork };
     this.headVersion = head?.version ?? 0;
@@ -99,27 +113,35 @@ export class Run {
   /** Without conditions, a busy run cannot starve the claim, but the caller must read again. */
   async becomeOwner(
     read: ScopeRead,
+    isDelta = false,
     ifObjectVersions: Record<string, number> = {},
     ifTraceLengths: Record<string, number> = {},
   ): Promise<void> {
-    const name = layout.OWNERS + this.#prefix;
-    const conditions = { ...ifObjectVersions, [name]: read.ownerVersion };
-    this.#ownerVersion ??= await this.#commitClaim(read, name, conditions, ifTraceLengths);
+    const hasDeltaOwner = isDelta || read.deltaOwnerVersion > 0;
+    const owners = { [layout.OWNERS + this.#prefix]: read.ownerVersion };
+    if (hasDeltaOwner) owners[layout.DELTA_OWNERS + this.#prefix] = read.deltaOwnerVersion;
+    this.#ownerVersion = await this.#commitClaim(read, owners, ifObjectVersions, ifTraceLengths);
+    if (hasDeltaOwner) this.#deltaOwnerVersion = this.#ownerVersion;
   }
 
   recordMetadata(metadata: CheckpointMetadata | undefined): void {
     this.#hasDeltaChannels ||= hasDeltaChannels(metadata);
+    this.#finishedStep = Math.max(this.#finishedStep, metadata?.step ?? -Infinity);
   }
 
-  /** After a channel has become a delta channel, such writes can precede all delta metadata. */
-  recordWrites(checkpointId: string, taskId: string): void {
+  recordWrites(checkpointId: string, taskId: string, writes: PendingWrite[]): void {
+    const channels = writes.map(([channel]) => channel);
+    if (channels.some((name) => name !== RESUME && name !== INTERRUPT)) this.#endedIds.add(taskId);
+    // An error that a handler receives has a second write, and does not end the other tasks.
+    if (channels.length === 1 && channels[0] === ERROR) this.#endedIds.add(checkpointId);
+    // After a channel has become a delta channel, such writes can precede all delta metadata.
     this.#hasDeltaChannels ||= checkpointId === this.#base?.id && DELTA_TASK_ID.test(taskId);
   }
 
   /** Returns whether it may commit. The commit of a checkpoint passes the version of the head. */
   canCommit(headVersion = this.headVersion): boolean {
     if (this.#isOverlapped && this.#hasDeltaChannels) return false;
-    if (!this.hasFailed && !this.#findAbortedSignal()) return true;
+    if (!this.hasFailed && !this.#findAbortedSignal() && !this.#hasOutlivedTask()) return true;
     return !this.#isOverlapped && headVersion === this.headVersion;
   }
 
@@ -127,8 +149,10 @@ export class Run {
   getWriteConditions(id: string | undefined): Record<string, number> {
     const conditions: Record<string, number> = {};
     if (this.thread.fenceVersion > 0) conditions[layout.FENCE] = this.thread.fenceVersion;
-    if (this.#ownerVersion !== undefined)
+    if (this.#ownerVersion !== undefined) {
       conditions[layout.OWNERS + this.#prefix] = this.#ownerVersion;
+      conditions[layout.DELTA_OWNERS + this.#prefix] = this.#deltaOwnerVersion;
+    }
     if (this.#isOverlapped) conditions[layout.DELTA_MARKERS + this.#prefix] = 0;
     else if (this.#base && id !== undefined)
       conditions[layout.OWNERS + this.#prefix + id] =
@@ -160,6 +184,7 @@ export class Run {
     if (changedNames.includes(layout.FENCE) || objects[markerName]) return false;
     this.#isOverlapped = true;
     this.#ownerVersion = objects[layout.OWNERS + this.#prefix]?.version ?? 0;
+    this.#deltaOwnerVersion = objects[layout.DELTA_OWNERS + this.#prefix]?.version ?? 0;
     return true;
   }
 
@@ -177,26 +202,44 @@ export class Run {
   /** A subgraph that is invoked without the config of its node lacks the signal of its root. */
   #findAbortedSignal(): AbortSignal | undefined {
     const own = this.#signals.map((signal) => signal.deref()).find((signal) => signal?.aborted);
-    if (own || this.#possibleRoots.some((root) => !root.#findAbortedSignal())) return own;
-    return this.#possibleRoots.map((root) => root.#findAbortedSignal())[0];
+    const { possibleRoots } = this.#caller;
+    if (own || possibleRoots.some((root) => !root.#findAbortedSignal())) return own;
+    return possibleRoots.map((root) => root.#findAbortedSignal())[0];
+  }
+
+  /** The timeout of a node aborts no signal of a subgraph that is invoked without its config. */
+  #hasOutlivedTask(): boolean {
+    const { possibleRoots, taskId = "", rootStep = Infinity, checkpointIds } = this.#caller;
+    const hasEnded = (root: Run) =>
+      root.#finishedStep >= rootStep ||
+      [taskId, ...checkpointIds].some((id) => root.#endedIds.has(id));
+    return possibleRoots.length > 0 && possibleRoots.every(hasEnded);
   }
 
   /** The first claim of a thread creates its fence, so that a deletion stops a first run too. */
   async #commitClaim(
     read: ScopeRead,
-    name: string,
+    ownerVersions: Record<string, number>,
     ifObjectVersions: Record<string, number>,
     ifTraceLengths: Record<string, number>,
   ): Promise<number> {
     this.#findAbortedSignal()?.throwIfAborted();
-    const puts = new Map<string, Put>([[name, { data: "" }]]);
+    const puts = new Map<string, Put>(
+      Object.keys(ownerVersions).map((name) => [name, { data: "" }]),
+    );
     const token = randomUUID();
     if (read.fenceVersion === 0) puts.set(layout.FENCE, layout.createFence(token));
     const { version } = await this.group.commit({
       puts,
-      ifObjectVersions: { ...ifObjectVersions, [layout.FENCE]: read.fenceVersion },
+      ifObjectVersions: {
+        ...ifObjectVersions,
+        ...ownerVersions,
+        [layout.FENCE]: read.fenceVersion,
+      },
       ifTraceLengths,
     });
+    // After an abort, the application may have deleted the thread while it was still absent.
+    this.#findAbortedSignal()?.throwIfAborted();
     if (read.fenceVersion === 0) {
       read.fenceVersion = version;
       read.scope.fence = { version, token };

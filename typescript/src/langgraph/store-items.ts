@@ -4,6 +4,7 @@
  * A LangGraph namespace is one group, named by its labels with a period after each. No label
  * contains a period, so a name prefix selects whole labels. An item is one object. Its data is the
  * JSON value, its metadata has its times, and its attributes repeat the value for filters.
+ * An unsafe integer has the digits of `JSON.stringify` in attributes and filters, as in the value.
  */
 
 import { type Item, validateNamespace } from "@langchain/langgraph-checkpoint";
@@ -59,12 +60,12 @@ function replaceSurrogates(json: string): string {
 
 /** Omits the largest fields of the value until the others fit into `MAX_ATTRIBUTE_BYTES`. */
 export function createAttributes(json: string): Attributes {
-  const value: Json = JSON.parse(replaceSurrogates(json));
+  const value = parseAttributes(replaceSurrogates(json));
   let excessBytes = Buffer.byteLength(json) - MAX_ATTRIBUTE_BYTES;
   if (excessBytes <= 0) return { value };
   const fields = Object.keys(value).map((name) => ({
     name,
-    size: Buffer.byteLength(JSON.stringify(value[name])),
+    size: Buffer.byteLength(convertJson("value", { "": value[name] }).slice('{"":'.length, -1)),
   }));
   const omitted: string[] = [];
   for (const { name, size } of fields.sort((left, right) => right.size - left.size)) {
@@ -88,7 +89,7 @@ function listFields(filter: unknown): string[] {
 
 /** Returns the filters for the items that match, and for those that lack a necessary attribute. */
 export function convertFilter(filter: Json) {
-  const value = parseAttributes(replaceSurrogates(convertJson("filter", filter)));
+  const value = parseAttributes(replaceSurrogates(convertJson("filter", filter, String)));
   const fields = [...new Set(listFields(value))];
   const omissions = fields.map((field) => ({ omitted: { $contains: field } }));
   const undecidable = { $or: fields.length > 0 ? [{ omitted: true }, ...omissions] : [] };

@@ -139,7 +139,7 @@ export class ScopeWriter {
     taskPath: string,
   ): Promise<void> {
     const run = this.#run;
-    run?.recordWrites(id, taskId);
+    run?.recordWrites(id, taskId, writes);
     const name = layout.WRITES + layout.formatScope(this.#namespace) + id;
     const writesByIndex = new Map(
       writes.map((write, index) => [SPECIAL_INDEXES.get(write[0]) ?? index, write]),

@@ -18,6 +18,7 @@ import {
   planReplacement,
   readTail,
 } from "./history.js";
+import { getRunContext } from "./run-context.js";
 import { TiermemSession, type TiermemSessionOptions } from "./session.js";
 
 type Compactor = OpenAIResponsesCompactionOwnershipAwareSession;
@@ -43,7 +44,7 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
 
   /** With this method, the runner tells `runCompaction` which items the model has seen. */
   async getItemsWithCompactionOwnership(
-    runContext?: object,
+    runContext = getRunContext(this, "getItemsWithCompactionOwnership"),
   ): Promise<{ items: AgentInputItem[]; ownership: object }> {
     const { objects } = await retryConflicts(this.group, () => readTail(this.group));
     this.views.recordRead(runContext, objects);
@@ -55,7 +56,7 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
   async addItemsWithCompactionOwnership(
     items: AgentInputItem[],
     ownership: object | null,
-    runContext?: object,
+    runContext = getRunContext(this, "addItemsWithCompactionOwnership"),
   ): Promise<void> {
     const stored = await this.appendItems(items, runContext);
     if (ownership) this.#seenItems.get(ownership)?.push(...stored.slice(-1));

@@ -72,13 +72,18 @@ export function hasSuffix({ objects }: Tail, suffix: EncodedItem[]): boolean {
   return suffix.length === 0 || digestItems(objects.slice(-suffix.length)) === digestItems(suffix);
 }
 
+export function parseIndex(name: string): number {
+  return Number(name.slice(ITEM_PREFIX.length));
+}
+
 function formatName(index: number): string {
   return ITEM_PREFIX + String(index).padStart(INDEX_LENGTH, "0");
 }
 
 /** Returns the commit that replaces the last `count` items of the history, or all, by `items`. */
 export function planReplacement({ version, objects }: Tail, count: number, items: EncodedItem[]) {
-  const length = Number(objects.at(-1)?.name.slice(ITEM_PREFIX.length) ?? -1) + 1;
+  const last = objects.at(-1);
+  const length = last ? parseIndex(last.name) + 1 : 0;
   const start = Math.max(length - count, 0);
   return {
     puts: new Map<string, Put>(

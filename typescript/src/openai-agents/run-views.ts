@@ -1,44 +1,68 @@
 /** The items that each run has seen, which are all that a compaction item of its model covers. */
 
-import { decodeItem, type EncodedItem, type ItemVersion, type Tail } from "./history.js";
+import {
+  decodeItem,
+  type EncodedItem,
+  type ItemVersion,
+  parseIndex,
+  type Tail,
+} from "./history.js";
 
-/** The runner reads again just before it stores a compaction item. The model has seen `previous`. */
-type View = { previous?: ItemVersion[]; current: ItemVersion[] };
+/** The items from the index `start` on. A read with a limit has omitted the earlier ones. */
+export type View = { start: number; items: ItemVersion[] };
 
 /** The runner passes one context to all calls of a run. A later run may reuse it. */
 export class RunViews {
-  readonly #views = new WeakMap<object, View>();
+  /** The runner reads again just before it stores a compaction item. The model has seen `previous`. */
+  readonly #views = new WeakMap<object, { previous?: View; current?: View }>();
 
   recordRead(runContext: object | undefined, objects: ItemVersion[]): void {
     if (!runContext) return;
-    const current = objects.map(({ name, version }) => ({ name, version }));
-    this.#views.set(runContext, { previous: this.#views.get(runContext)?.current, current });
+    const start = objects[0] ? parseIndex(objects[0].name) : 0;
+    const current = { start, items: objects.map(({ name, version }) => ({ name, version })) };
+    this.#views.set(runContext, { previous: this.getCurrentView(runContext), current });
   }
 
   /** `stored` has replaced the items from the name `startName` on, if any. */
   recordCommit(runContext: object | undefined, stored: ItemVersion[], startName?: string): void {
-    const view = runContext && this.#views.get(runContext);
+    const view = this.getCurrentView(runContext);
     if (!view) return;
-    const kept = view.current.filter(({ name }) => startName === undefined || name < startName);
-    view.current = [...kept, ...stored];
+    const kept = view.items.filter(({ name }) => startName === undefined || name < startName);
+    view.items = [...kept, ...stored];
   }
 
-  getCoveredItems(runContext: object | undefined): ItemVersion[] | undefined {
+  /** `undefined` means that it is unknown what the run has seen. */
+  setCurrentView(runContext: object | undefined, current: View | undefined): void {
+    if (runContext) this.#views.set(runContext, { current });
+  }
+
+  getCurrentView(runContext: object | undefined): View | undefined {
+    return runContext && this.#views.get(runContext)?.current;
+  }
+
+  getCoveredView(runContext: object | undefined): View | undefined {
     return runContext && this.#views.get(runContext)?.previous;
   }
+}
+
+/** Returns the items that `view` lacks, or `undefined` if one of its own was removed. */
+export function listUnseenItems({ objects }: Tail, view: View): Tail["objects"] | undefined {
+  const versions = new Map(view.items.map(({ name, version }) => [name, version]));
+  const candidates = objects.slice(view.start);
+  const unseen = candidates.filter(({ name, version }) => versions.get(name) !== version);
+  return candidates.length - unseen.length < versions.size ? undefined : unseen;
 }
 
 /**
  * Returns the suffix that replaces the last `count` items, with `items` before those that the run
  * has not seen. There is none if a covered item was removed, or another compaction would hide `items`.
  */
-export function planInsertion({ objects }: Tail, covered: ItemVersion[], items: EncodedItem[]) {
-  const versions = new Map(covered.map(({ name, version }) => [name, version]));
-  const isCovered = ({ name, version }: ItemVersion) => versions.get(name) === version;
-  const unseen = objects.filter((object) => !isCovered(object));
-  if (objects.length - unseen.length < versions.size) return undefined;
-  if (unseen.some((object) => decodeItem(object).type === "compaction")) return undefined;
-  const replaced = unseen[0] ? objects.slice(objects.indexOf(unseen[0])) : [];
-  const seen = [...replaced.filter(isCovered), ...items];
-  return { count: replaced.length, suffix: [...seen, ...unseen], seenCount: seen.length };
+export function planInsertion(tail: Tail, covered: View, items: EncodedItem[]) {
+  const unseen = listUnseenItems(tail, covered);
+  if (!unseen || unseen.some((object) => decodeItem(object).type === "compaction"))
+    return undefined;
+  const replaced = unseen[0] ? tail.objects.slice(tail.objects.indexOf(unseen[0])) : [];
+  const unseenSet = new Set(unseen);
+  const seen = replaced.filter((object) => !unseenSet.has(object));
+  return { count: replaced.length, seen: [...seen, ...items], unseen };
 }

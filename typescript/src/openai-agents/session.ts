@@ -26,7 +26,9 @@ import {
   planReplacement,
   readTail,
 } from "./history.js";
-import { planInsertion, RunViews } from "./run-views.js";
+import { attachView, findUnpairedIds, restoreView } from "./pending-calls.js";
+import { captureRunContexts, getRunContext } from "./run-context.js";
+import { listUnseenItems, planInsertion, RunViews } from "./run-views.js";
 
 export interface TiermemSessionOptions {
   /** The tiermem namespace, which must hold nothing else. The default is "openai-agents-js". */
@@ -60,11 +62,14 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   protected readonly group: Group;
   protected readonly views = new RunViews();
   readonly #client: Client;
+  /** The runs whose next append starts with a compaction item, which a subclass may encrypt. */
+  readonly #compactingRuns = new WeakSet<object>();
 
   constructor(sessionId: string, client: Client, options: TiermemSessionOptions = {}) {
     checkName("sessionId", sessionId);
     this.#client = checkClient(client);
     this.group = client.group(checkOptions("options", options).namespace, sessionId);
+    if (new.target !== TiermemSession) captureRunContexts(this);
   }
 
   async getSessionId(): Promise<string> {
@@ -72,11 +77,14 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   }
 
   /** Returns the newest `limit` items, or all, oldest first. */
-  async getItems(limit = Infinity, runContext?: object): Promise<AgentInputItem[]> {
+  async getItems(
+    limit = Infinity,
+    runContext = getRunContext(this, "getItems"),
+  ): Promise<AgentInputItem[]> {
     if (typeof limit === "number" && limit <= 0) return [];
     if (limit !== Infinity) checkPositiveInteger("limit", limit);
     const { objects } = await retryConflicts(this.group, () => readTail(this.group, limit));
-    if (limit === Infinity) this.views.recordRead(runContext, objects);
+    this.views.recordRead(runContext, objects);
     return objects.map(decodeItem);
   }
 
@@ -87,7 +95,10 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   }
 
   /** Appends up to 10,000 items atomically. */
-  async addItems(items: AgentInputItem[], runContext?: object): Promise<void> {
+  async addItems(
+    items: AgentInputItem[],
+    runContext = getRunContext(this, "addItems"),
+  ): Promise<void> {
     await this.appendItems(items, runContext);
   }
 
@@ -124,14 +135,22 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
    * The earlier items remain, and those that the run has not seen move behind `items`. It throws
    * `ConflictError` if another writer has removed items, or compacted them, during the run.
    */
-  async replaceHistoryWithCompaction(items: AgentInputItem[], runContext?: object): Promise<void> {
-    await this.addItems(items, runContext);
+  async replaceHistoryWithCompaction(
+    items: AgentInputItem[],
+    runContext = getRunContext(this, "replaceHistoryWithCompaction"),
+  ): Promise<void> {
+    if (runContext) this.#compactingRuns.add(runContext);
+    try {
+      await this.addItems(items, runContext);
+    } finally {
+      if (runContext) this.#compactingRuns.delete(runContext);
+    }
   }
 
   /** Applies a change at most once for each `operationId`. */
   async applyHistoryTransaction(
     { operationId, transaction }: SessionHistoryTransactionArgs,
-    runContext?: object,
+    runContext = getRunContext(this, "applyHistoryTransaction"),
   ): Promise<void> {
     const name = TRANSACTION_PREFIX + computeDigest(checkName("operationId", operationId));
     indexIn(["append_items", "replace_suffix"])("transaction.type", transaction.type);
@@ -165,31 +184,52 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   ): Promise<ItemVersion[]> {
     const encoded = encodeItems("items", items);
     if (encoded.length === 0) return [];
-    const covered = items[0]?.type === "compaction" && this.views.getCoveredItems(runContext);
-    if (covered) return await this.#insertCompaction(encoded, covered, runContext);
-    const stored = await this.runMutation(async () =>
-      commitItems(this.group, planReplacement(await readTail(this.group, 1, true), 0, encoded)),
-    );
+    const { pendingIds, resumedIds } = findUnpairedIds(items);
+    if (runContext && (this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction"))
+      return await this.#insertCompaction(encoded, pendingIds, runContext);
+    const needsView = runContext && pendingIds.size + resumedIds.size > 0;
+    const stored = await this.runMutation(async () => {
+      const tail = await (needsView ? readTail(this.group) : readTail(this.group, 1, true));
+      if (resumedIds.size > 0)
+        this.views.setCurrentView(runContext, runContext && restoreView(tail, resumedIds));
+      const view = needsView && this.views.getCurrentView(runContext);
+      const unseenItems = view && listUnseenItems(tail, view);
+      const batch = unseenItems
+        ? attachView(encoded, pendingIds, {
+            version: tail.version,
+            start: tail.objects.length,
+            unseenItems,
+          })
+        : encoded;
+      return await commitItems(this.group, planReplacement(tail, 0, batch));
+    });
     this.views.recordCommit(runContext, stored);
     return stored;
   }
 
   async #insertCompaction(
     items: EncodedItem[],
-    covered: ItemVersion[],
-    runContext: object | undefined,
+    pendingIds: Set<string>,
+    runContext: object,
   ): Promise<ItemVersion[]> {
+    const covered = this.views.getCoveredView(runContext);
     const seen = await this.runMutation(async () => {
       const tail = await readTail(this.group);
-      const plan = planInsertion(tail, covered, items);
+      const plan = covered && planInsertion(tail, covered, items);
       if (!plan) return undefined;
-      const stored = await commitItems(this.group, planReplacement(tail, plan.count, plan.suffix));
-      return stored.slice(0, plan.seenCount);
+      const start = tail.objects.length - plan.count;
+      const batch = attachView(plan.seen, pendingIds, {
+        version: tail.version,
+        start,
+        unseenItems: [],
+      });
+      const commit = planReplacement(tail, plan.count, [...batch, ...plan.unseen]);
+      return (await commitItems(this.group, commit)).slice(0, batch.length);
     });
     if (!seen) {
       throw new ConflictError(
-        `items of ${this.group} were removed or compacted during a run whose model has compacted ` +
-          "them too, so its turn is not stored; repeat the run",
+        `the model has compacted items of ${this.group} that another writer has removed or ` +
+          "compacted, or that the session cannot identify, so its turn is not stored; start a new run",
       );
     }
     this.views.recordCommit(runContext, seen, seen[0]?.name);
