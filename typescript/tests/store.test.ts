@@ -2,6 +2,7 @@ import { InMemoryStore } from "@langchain/langgraph-checkpoint";
 import { beforeEach, expect, test } from "vitest";
 import { ConflictError, LimitExceededError, OutcomeUnknownError } from "../src/index.js";
 import { TiermemStore } from "../src/langgraph/index.js";
+import { validateObject } from "../src/requests.js";
 import {
   collectValues,
   createClient,
@@ -178,4 +179,31 @@ test("the error of a partly applied batch does not promise that it had no effect
   );
   await expect(batch).rejects.toThrow(OutcomeUnknownError);
   expect(await store.get(["a"], "key")).not.toBeNull();
+});
+
+test("an unsafe integer keeps the attribute that earlier releases have stored", async () => {
+  const [client, namespace, time] = [createClient(), createNamespace(), 1736481947123 * 1e6];
+  const timeStore = new TiermemStore(client, { namespace });
+  await timeStore.put(["events"], "a", { time });
+  const { attributes } = await client.group(namespace, "events.").getSearchFields("i/a");
+  expect(attributes).toEqual({ value: { time: 1736481947123000000n } });
+  expect(await timeStore.search(["events"], { filter: { time } })).toMatchObject([
+    { value: { time } },
+  ]);
+});
+
+test("the validation treats the reserved key of serde_json as an ordinary key", () => {
+  const attributes = { value: { "$serde_json::private::RawValue": "not JSON" } };
+  expect(() =>
+    validateObject([namespace, "group"], "name", { data: "", attributes }),
+  ).not.toThrow();
+});
+
+test.fails("JS-29: an empty filter of a field matches as in InMemoryStore", async () => {
+  const counts = [];
+  for (const target of [store, new InMemoryStore()]) {
+    await target.put(["notes"], "a", { field: 1 });
+    counts.push((await target.search([], { filter: { field: {} } })).length);
+  }
+  expect(counts[0]).toBe(counts[1]);
 });
