@@ -199,10 +199,17 @@ fn commit_after_unapplied_ttl(options: ClusterOptions) -> Result<()> {
 
 #[test]
 fn commit_of_a_crashed_leader_after_an_unapplied_ttl_does_not_expire_early() -> Result<()> {
-    // The result without stamps shows that the script starts a TTL in the past.
-    let result = commit_after_unapplied_ttl(create_version_5_options());
-    ensure!(result.as_ref().is_err_and(|error| error.is::<EarlyExpiry>()), "{result:?}");
     commit_after_unapplied_ttl(ClusterOptions::new(0))
+}
+
+/// Its failure also shows that the script starts a TTL in the past.
+#[test]
+#[should_panic(expected = "the group has expired early")] // TIME-21
+fn commit_of_a_crashed_leader_does_not_expire_early_at_version_5() {
+    let result = commit_after_unapplied_ttl(create_version_5_options());
+    let is_early = result.as_ref().is_err_and(|error| error.is::<EarlyExpiry>());
+    assert!(!is_early, "the group has expired early");
+    result.unwrap();
 }
 
 /// Commits to groups with a TTL of 20 s right after a jump of the leader or a follower.
