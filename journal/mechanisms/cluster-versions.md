@@ -5,6 +5,8 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | New in version 7 | Content |
 |---|---|
 | Dimension counts | A commit compares its embeddings only with the visible ones. |
+| Dashboard | `member_count` of a point in the file `history` |
+| Policy | The control command `ChangePolicyIf` |
 | Search pages | Index pages of format 4, and the shard command `DropSearchPages`. At version 6, this build stores no page. |
 | Late commits | The fields 5 to 7 of a tagged commit, and `call_id` in the guard of other writes; the refusals of cancelled calls in `Requests`; the table `DeletionFilter`. A deletion that leaves no group takes a version. |
 | Attachments | The peer call `SearchSegments`. It needs no `finalize`: while a member does not serve it, no payload is recorded as lost. |

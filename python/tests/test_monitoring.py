@@ -314,6 +314,40 @@ def test_dashboard_follows_nodes_that_stop_restart_and_join(page: Page) -> None:
         assert any(event["fields"].get("name") == "node-2" for event in events)
 
 
+def test_history_keeps_the_member_count_of_each_interval(page: Page) -> None:
+    with run_cluster() as cluster:
+
+        def list_complete_times() -> set[str]:
+            body = send_request(f"{cluster.dashboard_urls[0]}api/overview?range=10m")[1]
+            points = json.loads(body)["points"].items()
+            return {time for time, point in points if point["node_count"] == 6}
+
+        def count_red_intervals() -> int:
+            page.goto(cluster.dashboard_urls[0])
+            page.wait_for_selector("#bytes-chart svg")
+            return page.locator("#bytes-chart .incomplete").count()
+
+        time.sleep(21)  # The history gets four complete intervals.
+        previous_count = count_red_intervals()
+        new_node = [os.environ["TIERMEM_BINARY"], "node", "run", "--name=new"]
+        new_node += [
+            f"--data-dir={cluster.directory}/new",
+            f"--listen=127.0.0.1:{find_base_port()}",
+        ]
+        new_node += [
+            "--archive",
+            cluster.archive_endpoint,
+            "--join",
+            cluster.endpoints.split(",")[0],
+        ]
+        with subprocess.Popen(new_node) as process:
+            try:
+                wait_until(list_complete_times)
+                assert count_red_intervals() <= previous_count + 2
+            finally:
+                process.kill()
+
+
 def test_dashboard_and_status_agree_without_an_archive_and_without_a_quorum(page: Page) -> None:
     with run_cluster() as cluster:
         status = ["status", "--endpoints", cluster.endpoints.split(",")[0], "--timeout", 60]

@@ -93,6 +93,9 @@ pub enum Command {
     Outage(crate::OutageCommand),
     /// As `Register` for each node, except that it skips the lost ones. It needs `Feature::LARGE_MAPS`.
     RegisterNodes(Vec<NodeInfo>),
+    /// As `Policy`, but a conflict unless the policy has the expected value. It needs
+    /// `Feature::CONDITIONAL_POLICY_CHANGES`.
+    ChangePolicyIf(Box<crate::ClusterPolicy>, crate::PolicyCommand),
 }
 
 impl ClusterMap {
@@ -131,6 +134,13 @@ impl ClusterMap {
             Command::Access(command) => self.change_access(command)?,
             Command::TenantDeletion(step) => self.apply_deletion_step(step)?,
             Command::Policy(command) => self.extension.policy.apply(command),
+            Command::ChangePolicyIf(expected, command) => {
+                if self.extension.policy != *expected {
+                    let message = "another command has changed the cluster policy; repeat this one";
+                    return Err(Error::new(tiermem_proto::ErrorKind::Conflict, message));
+                }
+                self.extension.policy.apply(command)
+            }
             Command::ActivateVersion(version) => {
                 self.extension.cluster_version = self.extension.cluster_version.max(version);
             }

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tiermem_config::{Config, PolicyValues, UNSET_VALUE};
 use tiermem_control::{ClusterPolicy, Command, PolicyCommand};
 use tiermem_member::{Warning, Warnings};
-use tiermem_proto::{Error, NodeId, Result, ShardId, api};
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::{Error, ErrorKind, NodeId, Result, ShardId, api};
 use tiermem_transport::PeerCall;
 use tokio::time::Instant;
 
@@ -20,6 +21,9 @@ use crate::service::NodeService;
 
 /// A vote counts for this long, which covers several of the longest heartbeat intervals.
 const VOTE_TTL: Duration = Duration::from_secs(8);
+/// A change that conflicts is checked again, once the map of this node has the other change.
+const CONFLICT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
 const MISMATCH_CODE: &str = "policy_mismatch";
 const LIMITED_CODE: &str = "policy_limited";
 const UNDECIDED_CODE: &str = "policy_undecided";
@@ -241,10 +245,23 @@ impl NodeService {
         request_id: Option<api::RequestId>,
     ) -> Result<api::Policy> {
         let (node, command) = (self.get_node()?, convert_update(request)?);
-        let policy = node.member.get_map().extension.policy.clone();
-        check_contradictions(policy, command.clone(), request)?;
-        let map = submit_change(node, Command::Policy(command), request_id).await?;
-        Ok(describe_policy(&map.extension.policy))
+        let deadline = Instant::now() + CONFLICT_TIMEOUT;
+        loop {
+            let map = node.member.get_map();
+            let policy = map.extension.policy.clone();
+            check_contradictions(policy.clone(), command.clone(), request)?;
+            let version = map.extension.cluster_version;
+            let change = match version.supports(Feature::CONDITIONAL_POLICY_CHANGES) {
+                true => Command::ChangePolicyIf(policy.into(), command.clone()),
+                false => Command::Policy(command.clone()),
+            };
+            match submit_change(node, change, request_id).await {
+                Err(error) if error.kind() == ErrorKind::Conflict && Instant::now() < deadline => {
+                    tokio::time::sleep(CONFLICT_RETRY_INTERVAL).await
+                }
+                result => return Ok(describe_policy(&result?.extension.policy)),
+            }
+        }
     }
 }
 

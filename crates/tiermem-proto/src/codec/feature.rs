@@ -159,6 +159,12 @@ impl Feature {
 
 /// The features of cluster version 7.
 impl Feature {
+    /// Map: each point of the dashboard's history stores the member count of its interval.
+    pub const HISTORY_MEMBER_COUNTS: Self = Self(ClusterVersion::V7);
+
+    /// Map: a change of the policy is conditional on the policy that it was checked against.
+    pub const CONDITIONAL_POLICY_CHANGES: Self = Self(ClusterVersion::V7);
+
     /// Shard: the leader stores index pages of format 4, and proposes `DropSearchPages`.
     pub const SEARCH_PAGE_FORMAT_4: Self = Self(ClusterVersion::V7);
 

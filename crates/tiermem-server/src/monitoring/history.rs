@@ -19,6 +19,9 @@ pub(super) const RANGES: [(&str, u64); 4] =
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Point {
     pub node_count: u64,
+    /// The members of the cluster in the interval; absent before `Feature::HISTORY_MEMBER_COUNTS`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member_count: Option<u64>,
     /// The time that `counters` covers, summed over the nodes.
     pub node_seconds: u64,
     /// From the last sample in the interval.
@@ -58,6 +61,7 @@ impl Point {
     /// Adds the same interval of other nodes.
     pub fn add(&mut self, other: Self) {
         self.node_count += other.node_count;
+        self.member_count = self.member_count.max(other.member_count);
         self.node_seconds += other.node_seconds;
         self.gauges.add(&other.gauges);
         self.counters.combine(other.counters, u64::saturating_add);
@@ -86,7 +90,7 @@ impl History {
     }
 
     /// Adds the `sample` that was taken at the Unix `time` in seconds.
-    pub fn record(&mut self, time: u64, sample: &Sample) {
+    pub fn record(&mut self, time: u64, sample: &Sample, member_count: Option<u64>) {
         let previous = self.totals.replace((time, sample.counters.clone()));
         let (previous_time, totals) = previous.unwrap_or((time, Counters::default()));
         let mut increase = sample.counters.clone();
@@ -95,6 +99,7 @@ impl History {
         for (series, (_, step_seconds)) in self.series.iter_mut().zip(RANGES) {
             let point = series.entry(time.next_multiple_of(step_seconds)).or_default();
             point.node_count = 1;
+            point.member_count = point.member_count.max(member_count);
             point.node_seconds += time.saturating_sub(previous_time).max(SAMPLE_INTERVAL_SECONDS);
             point.gauges = sample.gauges.clone();
             point.counters.combine(increase.clone(), u64::saturating_add);
@@ -117,7 +122,7 @@ mod tests {
     fn record_total(history: &mut History, time: u64, total: u64) {
         let mut sample = Sample::default();
         (sample.counters.success_count, sample.gauges.group_count) = (total, total);
-        history.record(time, &sample);
+        history.record(time, &sample, None);
     }
 
     #[test]

@@ -20,6 +20,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
+use tiermem_control::NodeState;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result};
 
 use self::history::{History, SAMPLE_INTERVAL_SECONDS};
@@ -86,9 +88,18 @@ impl Monitor {
             self.gateway.request_metrics.usage.record_sample();
             self.gateway.request_metrics.slow_requests.expire_requests(time);
             if let Ok(sample) = self.take_sample().await {
-                self.history.lock().record(time, &sample);
+                self.history.lock().record(time, &sample, self.count_members());
             }
         }
+    }
+
+    /// The nodes that have a share in the totals of the cluster, if the history may store them.
+    fn count_members(&self) -> Option<u64> {
+        let map = self.gateway.get_service().ok()?.get_map().ok()?;
+        let states = map.nodes.values().map(|node| node.state);
+        let members = states.filter(|state| matches!(state, NodeState::Up | NodeState::Down));
+        let is_supported = map.extension.cluster_version.supports(Feature::HISTORY_MEMBER_COUNTS);
+        is_supported.then(|| members.count() as u64)
     }
 
     /// Without the stored history, a restart would remove this node's share from past points.

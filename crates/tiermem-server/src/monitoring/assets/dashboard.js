@@ -59,7 +59,7 @@ function listPoints({ points, nodes }) {
   return list.map((point) => ({
     ...point,
     seconds: point.node_seconds / point.node_count,
-    isIncomplete: point.node_count < memberCount,
+    isIncomplete: point.node_count < (point.member_count ?? memberCount),
   }));
 }
 
