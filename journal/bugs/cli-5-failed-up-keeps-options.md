@@ -6,3 +6,4 @@
 - **Fix:** A failed launch restores the previous configuration. The ports of an added node are checked before the layout is written; the layout is not restored, because that node may have joined.
 - **Tests:** `test_failed_start_keeps_the_stored_options`; `user/failed_up_breaks_later_starts`.
 - **Cost:** None.
+- **Second pass:** A model tester found that `--nodes` and `--credentials` were still stored. The layout is now restored too, except for added nodes that have files.

@@ -9,3 +9,5 @@ Two model testers found it in 95fe88a6. With a quota below the number of shards,
 **Test.** `search_of_a_split_namespace_counts_once_and_reveals_no_shard_boundary`.
 
 **Cost.** None.
+
+An HTTP `GET` with a suffix range reads twice, and also counted twice. Its second read is now exempt: `test_suffix_range_counts_once_against_the_request_quota`.

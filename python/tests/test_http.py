@@ -14,7 +14,7 @@ from pathlib import Path
 from urllib.parse import quote, urlsplit
 
 import pytest
-from cluster import REPOSITORY, run_cluster, run_command
+from cluster import REPOSITORY, run_cluster, run_command, wait_until
 from http_client import encode_base64, open_connection, send_request
 
 import tiermem
@@ -340,6 +340,15 @@ def test_tokens_and_quotas_apply_over_tls(secure):
     assert {secure.send_request(other_token, "GET", path).status for _ in range(20)} == {404, 429}
     secure.run_command("token", "revoke", token.split(".")[2])
     secure.send_request(token, "GET", path).decode_json(401)
+
+
+def test_suffix_range_counts_once_against_the_request_quota(secure):
+    token = secure.create_tenant("ranges", "--max-requests-per-second", "1")
+    secure.connect(token).group("n", "g").commit({"a": b"Lisbon"})
+    url = f"{secure.cluster.http_endpoints[0]}/v1/namespaces/n/groups/g/objects/a"
+    headers = {"Authorization": f"Bearer {token}", "Range": "bytes=-3"}
+    ca_path = secure.directory / "ca.pem"
+    wait_until(lambda: send_request("GET", url, None, headers, ca_path).content == b"bon", 30)
 
 
 def test_valid_token_that_does_not_cover_a_request_is_identified(secure):

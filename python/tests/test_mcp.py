@@ -141,6 +141,18 @@ async def test_cancelled_change_spares_a_later_save(
     assert group.get("a") == b"later"
 
 
+async def test_deletion_fences_a_cancelled_save(
+    server: mcp.Client, client: tiermem.Client, namespace: str
+) -> None:
+    for index in range(150):
+        save = asyncio.create_task(call_tool(server, "save_memory", name=str(index), text="a"))
+        await asyncio.sleep(index % 15 * 0.0005)
+        save.cancel()
+        await asyncio.gather(save, return_exceptions=True)
+        await call_tool(server, "delete_memory", name=str(index))
+    assert await find_names(server, "list_memories") == []
+
+
 async def test_one_of_concurrent_conditional_saves_succeeds(server: mcp.Client) -> None:
     async def count_saves(**options: Any) -> int:
         arguments = [{"name": "a", "text": str(index), **options} for index in range(10)]

@@ -54,7 +54,9 @@ def test_failed_start_keeps_the_stored_options(tmp_path):
     paths = [tmp_path / "layout.json", tmp_path / "config.generated.toml"]
     expected = [path.read_text() for path in paths]
     config_path.write_text("dram.capacity = '256 TiB'")
-    assert "dram.capacity" in start_and_fail(tmp_path, "--config", config_path)
+    run_command("init", "--credentials", tmp_path / "credentials", "--endpoints=127.0.0.1:1")
+    options = ["--config", config_path, "--nodes=6", "--credentials", tmp_path / "credentials"]
+    assert "dram.capacity" in start_and_fail(tmp_path, *options)
     with socket.create_server(("127.0.0.1", base_port + 20)):
         assert str(base_port + 20) in start_and_fail(tmp_path, "--nodes=6")
     assert [path.read_text() for path in paths] == expected

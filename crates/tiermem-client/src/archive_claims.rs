@@ -35,6 +35,19 @@ impl Client {
 
     /// Declares that the copy with the claim `id` never runs again.
     pub async fn forget_archive_claim(&self, id: &str) -> Result<()> {
+        let has_claim = async || {
+            let claims = self.list_archive_claims().await.ok()?;
+            Some(claims.iter().any(|claim| claim.id == id))
+        };
+        let had_claim = has_claim().await;
+        match self.send_forget_request(id).await {
+            // The retry after a lost reply finds no such claim.
+            Err(_) if had_claim == Some(true) && has_claim().await == Some(false) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn send_forget_request(&self, id: &str) -> Result<()> {
         let request = ForgetArchiveClaimRequest { id: id.to_owned() };
         self.call_admin(
             Target::Seed,

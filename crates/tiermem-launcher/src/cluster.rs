@@ -34,8 +34,8 @@ pub struct LocalCluster {
     options: ClusterOptions,
     config: Config,
     credentials: ClientCredentials,
-    /// The text of the configuration file before `prepare`.
-    previous_config: Option<String>,
+    /// The layout and the text of the configuration before `prepare`, if the cluster existed.
+    previous_options: Option<(Layout, String)>,
     /// The nodes that the latest healthy status has shown as lost.
     lost_names: Vec<String>,
 }
@@ -65,6 +65,9 @@ impl LocalCluster {
         let mut layout = directory.read_layout()?;
         directory.remove_manifest()?;
         let previous_config = std::fs::read_to_string(directory.path().join(CONFIG_FILE)).ok();
+        let previous_options = Some(layout.clone())
+            .filter(|layout| layout.phase != Phase::Created)
+            .zip(previous_config);
         let mut config = match options.config.take() {
             Some(config) => config,
             None if layout.phase == Phase::Created => Config::default(),
@@ -99,7 +102,7 @@ impl LocalCluster {
             options,
             config,
             credentials,
-            previous_config,
+            previous_options,
             lost_names: Vec::new(),
         };
         cluster.assign_ports(node_count)?;
@@ -133,11 +136,20 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Undoes the change of the stored configuration by `prepare`, after a failure of `launch`.
-    pub fn restore_previous_config(&self) -> Result<()> {
-        self.previous_config
-            .iter()
-            .try_for_each(|text| self.directory.write_file(CONFIG_FILE, text))
+    /// Stops all processes after a failure of `launch`, and undoes the changes that `prepare` has stored.
+    /// An added node stays if it has files, because it may have joined.
+    pub async fn restore_previous_options(&mut self) -> Result<()> {
+        self.stop().await;
+        let Some((mut layout, config_text)) = self.previous_options.take() else { return Ok(()) };
+        let has_files = |node: &Process| {
+            node.data_directory().read_dir().is_ok_and(|mut entries| entries.next().is_some())
+        };
+        let used_count = self.nodes.iter().rposition(has_files).map_or(0, |index| index + 1);
+        layout.node_ports =
+            self.layout.node_ports[..used_count.max(layout.node_ports.len())].into();
+        layout.phase = self.layout.phase;
+        self.directory.write_file(CONFIG_FILE, &config_text)?;
+        self.directory.write_layout(&layout)
     }
 
     /// Waits until the cluster reports that it is healthy and every running node has rejoined.

@@ -30,7 +30,7 @@ pub(crate) enum Phase {
 }
 
 /// The facts that a reopened cluster must share with its previous run.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Layout {
     pub phase: Phase,
     /// `None` if the ports are random.

@@ -22,7 +22,7 @@ const HEADER_BYTES: usize = 5;
 
 /// Parses a JSON object. The empty text is the empty object.
 pub fn parse_attributes(json: &str) -> serde_json::Result<Value> {
-    Ok(Value::Object(if json.is_empty() { Map::new() } else { serde_json::from_str(json)? }))
+    Ok(Value::Object(if json.is_empty() { Map::new() } else { crate::json::parse_object(json)? }))
 }
 
 pub fn encode_value(value: &Value) -> Vec<u8> {

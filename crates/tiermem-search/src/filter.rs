@@ -32,7 +32,7 @@ pub enum Filter {
 
 impl Filter {
     pub fn parse(json: &str) -> Result<Self> {
-        let fields = serde_json::from_str(json).map_err(|error| {
+        let fields = crate::json::parse_object(json).map_err(|error| {
             Error::invalid_argument(format!("the filter is no JSON object: {error}"))
         })?;
         Compiler::default().compile_fields(&fields, 1)

@@ -9,6 +9,7 @@
 mod attributes;
 mod document;
 mod filter;
+mod json;
 mod kernels;
 mod layout;
 mod page;

@@ -228,7 +228,7 @@ fn main() -> ExitCode {
                 return ExitCode::from(2);
             }
             let signal = error.downcast_ref::<signal::Interrupted>();
-            signal.map_or(ExitCode::FAILURE, signal::Interrupted::get_exit_code)
+            signal.map_or(ExitCode::FAILURE, signal::Interrupted::end_process)
         }
     }
 }

@@ -3,8 +3,9 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytesize::ByteSize;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tiermem_client::{Kind, Tier};
@@ -45,14 +46,12 @@ pub fn print_line(text: impl Display) -> Result<()> {
     }
 }
 
-/// Fails with [`StdoutClosed`] if standard output has no reader, without writing to it.
-pub fn check_stdout() -> Result<()> {
-    let stdout = io::stdout();
-    let mut descriptors = [PollFd::new(&stdout, PollFlags::empty())];
+/// Whether a write to `stream` can reach a reader. It writes nothing.
+pub fn has_reader(stream: impl AsFd) -> bool {
+    let mut descriptors = [PollFd::new(&stream, PollFlags::empty())];
     // An interrupted poll reports no event.
     let _ = poll(&mut descriptors, Some(&Timespec::default()));
-    ensure!(!descriptors[0].revents().intersects(PollFlags::ERR | PollFlags::HUP), StdoutClosed);
-    Ok(())
+    !descriptors[0].revents().intersects(PollFlags::ERR | PollFlags::HUP)
 }
 
 /// Writes `text` and a newline to standard error, if that is possible.

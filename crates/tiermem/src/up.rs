@@ -88,7 +88,7 @@ async fn is_declared_lost(cluster: &LocalCluster, name: &str) -> bool {
 async fn supervise_cluster(cluster: &mut LocalCluster) -> Result<()> {
     let mut child_exits = signal(SignalKind::child()).context("cannot handle SIGCHLD")?;
     if let Err(error) = cluster.launch().await {
-        cluster.restore_previous_config()?;
+        cluster.restore_previous_options().await?;
         return Err(error.into());
     }
     while let Err(error) = cluster.wait_until_healthy_within(REPORT_INTERVAL).await {

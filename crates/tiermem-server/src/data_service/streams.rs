@@ -91,6 +91,11 @@ impl DataService {
         Ok(header.chain(data.map_ok(read_part::Part::Data).map_ok(make_part)).boxed())
     }
 
+    /// Exempts the next `read_stream` from the request rate, because it repeats a counted one.
+    pub fn defer_read(&self) {
+        self.gateway.access.defer_read(&self.principal);
+    }
+
     pub async fn export_group(
         &self,
         options: CallOptions,

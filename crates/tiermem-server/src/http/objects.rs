@@ -171,6 +171,7 @@ pub(super) async fn get_object(
             return Ok(response.into_response());
         }
         requested = range;
+        call.service.defer_read();
     }
     Err(Error::unavailable(format!("the size of object {:?} keeps changing", path.name)).into())
 }

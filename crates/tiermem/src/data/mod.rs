@@ -3,6 +3,7 @@
 mod explain;
 mod group;
 mod object;
+mod output_file;
 mod overrides;
 mod prefetch;
 mod search;

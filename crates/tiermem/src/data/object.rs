@@ -1,8 +1,7 @@
 //! `put` and `get`. Both stream in bounded memory.
 
-use std::fs::{File, Metadata, Permissions};
-use std::io::{self, Seek, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::fs::File;
+use std::io::Seek;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -11,14 +10,14 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::TryStreamExt;
 use tiermem_client::api::{Embedding, ObjectRead};
 use tiermem_client::{
-    CommitBuilder, CommitResult, Download, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, limits,
+    CommitBuilder, CommitResult, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, limits,
 };
 
+use super::output_file::save_download;
 use super::search::parse_embedding;
 use crate::address::Address;
 use crate::connection::Connection;
 use crate::output::{print_diagnostic, print_line, write_stdout};
-use crate::signal::listen_for_signals;
 
 const MAX_UPLOAD_ATTEMPTS: usize = 5;
 
@@ -184,8 +183,7 @@ impl GetArguments {
             download.object.kind() != Kind::Trace,
             "'{address}' is a trace; use `tiermem tail`"
         );
-        let Some(path) = select_file(output.as_deref()).filter(|path| !is_standard_output(path))
-        else {
+        let Some(path) = select_file(output.as_deref()) else {
             while let Some(chunk) = download.try_next().await.context("the output is incomplete")? {
                 write_stdout(&chunk)?;
             }
@@ -193,74 +191,4 @@ impl GetArguments {
         };
         save_download(download, path).await.with_context(|| format!("cannot write {path:?}"))
     }
-}
-
-/// Whether `path` names the inherited standard output, whose file must keep its offset.
-fn is_standard_output(path: &Path) -> bool {
-    let get_id = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
-    matches!(resolve_regular_file(path), Ok(None))
-        && get_id(path).is_some_and(|id| Some(id) == get_id(Path::new("/dev/stdout")))
-}
-
-async fn write_download(mut download: Download, mut file: &File) -> Result<()> {
-    while let Some(chunk) = download.try_next().await? {
-        file.write_all(&chunk)?;
-    }
-    Ok(())
-}
-
-/// Follows the symbolic links of `path` to a regular file, which need not exist. Returns `None` for
-/// what cannot be replaced: a device, a pipe, or an open descriptor such as /dev/stdout.
-fn resolve_regular_file(path: &Path) -> io::Result<Option<PathBuf>> {
-    // This fails for a cycle of links.
-    if path.try_exists()? && !path.is_file() {
-        return Ok(None);
-    }
-    let mut path = std::path::absolute(path)?;
-    while path.is_symlink() {
-        let directory = path.parent().unwrap_or(&path).canonicalize()?;
-        if directory.starts_with("/proc") {
-            return Ok(None);
-        }
-        path = directory.join(path.read_link()?);
-    }
-    Ok(Some(path))
-}
-
-fn copy_ownership(source: &Metadata, file: &File) -> Result<()> {
-    let (owner, group, current) = (source.uid(), source.gid(), file.metadata()?);
-    if (owner, group) == (current.uid(), current.gid()) {
-        return Ok(());
-    }
-    fchown(file, Some(owner), Some(group)).with_context(|| {
-        format!(
-            "a new file cannot keep its owner {owner}:{group}; remove it, or redirect the output"
-        )
-    })
-}
-
-/// A regular file appears or changes only when the download is complete.
-async fn save_download(download: Download, path: &Path) -> Result<()> {
-    let existing = path.metadata().ok();
-    let Some(path) = resolve_regular_file(path)? else {
-        // The file behind a descriptor such as /dev/stderr has the earlier output of its owner.
-        let file = File::options().write(true).append(path.is_file()).open(path)?;
-        return write_download(download, &file).await;
-    };
-    let interrupted = listen_for_signals()?;
-    let temporary = tempfile::Builder::new()
-        .prefix(".tiermem-")
-        .permissions(Permissions::from_mode(if existing.is_some() { 0o600 } else { 0o666 }))
-        .tempfile_in(path.parent().unwrap_or(&path))?;
-    if let Some(existing) = existing {
-        copy_ownership(&existing, temporary.as_file())?;
-        temporary.as_file().set_permissions(existing.permissions())?;
-    }
-    tokio::select! {
-        result = write_download(download, temporary.as_file()) => result?,
-        signal = interrupted => return Err(signal.into()),
-    }
-    temporary.as_file().sync_all()?;
-    temporary.persist(&path).map_err(|failure| failure.error)?;
-    Ok(tiermem_proto::durable_fs::sync_parent(&path)?)
 }

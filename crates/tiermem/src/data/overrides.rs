@@ -6,12 +6,12 @@ use anyhow::Result;
 use clap::Args;
 use serde_json::json;
 use tiermem_client::api::{GetOverridesRequest, SetOverridesRequest, target};
-use tiermem_client::{Target, Tier, encode_ttl};
+use tiermem_client::{Target, Tier, encode_ttl, limits};
 use tiermem_config::PlacementTarget;
 
 use crate::address::Address;
 use crate::connection::Connection;
-use crate::output::{format_tier, print_json, print_table};
+use crate::output::{UsageError, format_tier, print_json, print_table};
 
 const DAY_US: u64 = 86_400_000_000;
 
@@ -91,6 +91,8 @@ impl OverrideArguments {
                 ttl_us,
                 ..Default::default()
             };
+            limits::validate_override_change(client.get_tenant(), &change)
+                .map_err(UsageError::from)?;
             client.set_overrides(change).await?;
         }
         let overrides = client.get_overrides(query).await?;

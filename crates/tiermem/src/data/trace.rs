@@ -16,8 +16,10 @@ use tokio_util::io::StreamReader;
 
 use crate::address::Address;
 use crate::connection::Connection;
-use crate::output::{check_stdout, escape_text, print_diagnostic, print_line, write_stdout};
-use crate::signal::listen_for_signals;
+use crate::output::{
+    StdoutClosed, escape_text, has_reader, print_diagnostic, print_line, write_stdout,
+};
+use crate::signal::listen_for_fatal_signals;
 
 /// Lines of standard input are committed once they reach this size.
 const BATCH_BYTES: usize = 1 << 20;
@@ -62,7 +64,7 @@ impl AppendArguments {
             return print_line(group.commit().append(name, [record]).await?.first_offsets[name]);
         }
         let (mut first_offset, mut line_count, mut pending_count) = (None, 0, 0);
-        let interrupted = listen_for_signals()?;
+        let interrupted = listen_for_fatal_signals()?;
         let append_lines = async {
             while let lines = read_batch(&mut input).await?
                 && !lines.is_empty()
@@ -185,7 +187,7 @@ impl TailArguments {
                 return Ok(());
             }
             tokio::time::sleep(FOLLOW_INTERVAL).await;
-            check_stdout()?;
+            ensure!(has_reader(io::stdout()), StdoutClosed);
             end_offset = reader.open_page(0).await?.0.length;
         }
     }

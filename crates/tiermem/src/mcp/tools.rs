@@ -94,7 +94,7 @@ impl MemoryTools {
             let commit = self.group.commit().if_object_version(name, version);
             let commit = match create_put() {
                 Some(put) => commit.put_with(name, put),
-                None if version == 0 => return Ok((0, 0)),
+                // Also for an absent memory, because the commit fences a cancelled save.
                 None => commit.delete(name),
             };
             match commit.await {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::io;
 use std::pin::{Pin, pin};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures::future::join_all;
 use tiermem_client::Client;
@@ -15,8 +16,8 @@ use tiermem_proto::codec::version::{ClusterVersion, Feature};
 
 use super::{defer_repairs, join_names, list_obstacles, wait_for_status};
 use crate::connection::Connection;
-use crate::output::{print_diagnostic, print_line};
-use crate::signal::{Interrupted, listen_for_signals};
+use crate::output::{has_reader, print_diagnostic, print_line};
+use crate::signal::{Interrupted, listen_for_fatal_signals};
 
 /// The arguments of `node restart`.
 #[derive(Args)]
@@ -56,7 +57,7 @@ impl RestartArguments {
                 "at cluster version {version}, repairs start after cluster.failure_timeout"
             ));
         }
-        let mut interrupted = pin!(listen_for_signals()?);
+        let mut interrupted = pin!(listen_for_fatal_signals()?);
         for nodes in self.plan_batches(&status) {
             let (names, start_time) = (join_names(&nodes), Instant::now());
             print_diagnostic(format!("restarting {names}"));
@@ -135,12 +136,23 @@ impl RestartArguments {
         let (name, program) = (&node.name, &self.command[0]);
         let host = node.endpoint.rsplit_once(':').map_or("", |(host, _)| host);
         let mut command = tokio::process::Command::new(program);
-        command.args(&self.command[1..]).stdin(Stdio::null()).kill_on_drop(true);
+        command.args(&self.command[1..]).stdin(Stdio::null());
+        // A write to a pipe without a reader could end the command after it has stopped its node.
+        if !has_reader(io::stdout()) {
+            command.stdout(Stdio::null());
+        }
+        if !has_reader(io::stderr()) {
+            command.stderr(Stdio::null());
+        }
         command.env("NODE_NAME", name).env("NODE_ZONE", &node.zone);
         command.env("NODE_HOST", host.trim_matches(['[', ']']));
-        let status = (tokio::time::timeout(self.zone_timeout, command.status()).await)
-            .with_context(|| format!("the command for node {name:?} has exceeded --zone-timeout"))?
-            .with_context(|| format!("cannot run {program:?}"))?;
+        // It continues after a signal to this process, for the same reason.
+        let mut child = command.spawn().with_context(|| format!("cannot run {program:?}"))?;
+        let Ok(status) = tokio::time::timeout(self.zone_timeout, child.wait()).await else {
+            child.start_kill()?;
+            bail!("the command for node {name:?} has exceeded --zone-timeout");
+        };
+        let status = status?;
         ensure!(status.success(), "the command for node {name:?} has failed with {status}");
         Ok(())
     }
