@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Arg, Subcommand};
 use serde_json::json;
 use tiermem_client::api::ArchiveClaim;
@@ -52,7 +52,8 @@ impl ClaimCommand {
             Self::Claims(arguments) => print_claims(arguments).await,
             Self::Hold { connection } => {
                 let id = connection.create_client()?.create_archive_hold().await?;
-                Ok(writeln!(std::io::stdout(), "{id}")?)
+                writeln!(std::io::stdout(), "{id}")
+                    .with_context(|| format!("the hold {id} exists, but cannot be printed"))
             }
             Self::Forget { claim, connection } => {
                 Ok(connection.create_client()?.forget_archive_claim(&claim).await?)

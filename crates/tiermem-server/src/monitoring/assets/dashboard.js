@@ -216,7 +216,8 @@ function renderOverview() {
   const [text, className] = HEALTH_BADGES[health];
   Object.assign(getElement("health"), { textContent: text, className: `badge ${className}` });
   getElement("summary").textContent = [
-    `${nodes.length} nodes`, `${overview.shard_count} shards`, `cluster ${overview.cluster_id.slice(0, 8)}`,
+    `${nodes.filter((node) => node.state !== "lost").length} nodes`,
+    `${overview.shard_count} shards`, `cluster ${overview.cluster_id.slice(0, 8)}`,
     ...(timeScale === 1 ? [] : [`aging clock ×${formatCount(timeScale)}`]),
   ].join(" · ");
   getElement("problems").replaceChildren(
