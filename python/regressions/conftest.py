@@ -28,8 +28,13 @@ def read_open_bug_ids():
 def pytest_generate_tests(metafunc):
     if "script" not in metafunc.fixturenames:
         return
-    open_ids = read_open_bug_ids() | set(BUGS["limits"])
+    open_ids = read_open_bug_ids() - set(BUGS["remainders"])
     is_fixed = metafunc.config.getoption("--fixed")
+    scripts = {
+        bug_id: names
+        for bug_id, names in BUGS["scripts"].items()
+        if (bug_id not in open_ids) == is_fixed
+    }
     cases = [
         pytest.param(
             DIRECTORY / f"{name}.py",
@@ -37,8 +42,7 @@ def pytest_generate_tests(metafunc):
             bug_id in BUGS["deterministic"],
             id=f"{bug_id}-{name}",
         )
-        for bug_id, names in BUGS["scripts"].items()
-        if (bug_id not in open_ids) == is_fixed
+        for bug_id, names in (scripts if is_fixed else scripts | BUGS["remainders"]).items()
         for name in names
     ]
     metafunc.parametrize(("script", "is_fixed", "is_deterministic"), cases)
