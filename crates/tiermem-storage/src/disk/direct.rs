@@ -116,12 +116,19 @@ impl DirectDisk {
 #[async_trait]
 impl Disk for DirectDisk {
     async fn list_files(&self) -> Result<Vec<(FileName, u64)>> {
-        self.run_blocking(|directory| {
-            directory.list_files().map_err(|error| {
-                convert_error(&error, format_args!("cannot list {}", directory.path.display()))
-            })
-        })
-        .await
+        let files = self.run_blocking(Directory::list_files).await?;
+        files.into_iter().map(|(name, length)| Ok((name, length?))).collect()
+    }
+
+    async fn list_partly_readable_files(&self) -> Result<Vec<(FileName, Option<u64>)>> {
+        let files = self.run_blocking(Directory::list_files).await?.into_iter();
+        let convert_file = |(name, length)| match length {
+            Err(StorageError::Unreadable(_)) => Ok((name, None)),
+            length => Ok((name, Some(length?))),
+        };
+        // A running store may have deleted the file since its directory entry was read.
+        let files = files.filter(|(_, length)| !matches!(length, Err(StorageError::NotFound(_))));
+        files.map(convert_file).collect()
     }
 
     async fn create_file(&self, name: FileName) -> Result<()> {
@@ -145,7 +152,7 @@ impl Disk for DirectDisk {
         self.run_blocking(move |directory| {
             let result = fs::remove_file(directory.get_path(name));
             directory.close_file(name);
-            result.map_err(directory.describe_error("delete", name))
+            result.map_err(directory.describe_inode_error("delete", name))
         })
         .await
     }
@@ -160,7 +167,10 @@ impl Disk for DirectDisk {
     async fn refresh_file(&self, name: FileName) -> Result<()> {
         self.run_blocking(move |directory| {
             // The descriptor of a deleted file stays open, because it may have the only copy.
-            directory.get_path(name).metadata().map_err(directory.describe_error("find", name))?;
+            directory
+                .get_path(name)
+                .metadata()
+                .map_err(directory.describe_inode_error("find", name))?;
             directory.close_file(name);
             Ok(())
         })
@@ -299,17 +309,38 @@ impl Directory {
         }
     }
 
-    fn list_files(&self) -> io::Result<Vec<(FileName, u64)>> {
+    /// As [`Self::describe_error`], for an operation that begins with a read of the inode.
+    fn describe_inode_error(
+        &self,
+        verb: &'static str,
+        name: FileName,
+    ) -> impl FnOnce(io::Error) -> StorageError {
+        move |error| {
+            let is_unreadable = matches!(name, FileName::Segment(_)) && is_media_error(&error);
+            match self.describe_error(verb, name)(error) {
+                StorageError::Fatal(message) if is_unreadable => StorageError::Unreadable(message),
+                error => error,
+            }
+        }
+    }
+
+    /// Returns the length of each file, or the error of its `stat`.
+    fn list_files(&self) -> Result<Vec<(FileName, Result<u64>)>> {
+        let describe_error =
+            |error| convert_error(&error, format_args!("cannot list {}", self.path.display()));
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
+        for entry in fs::read_dir(&self.path).map_err(describe_error)? {
+            let entry = entry.map_err(describe_error)?;
             match entry.file_name().to_str().and_then(FileName::parse) {
-                Some(name) => files.push((name, entry.metadata()?.len())),
+                Some(name) => {
+                    let length = entry.metadata().map(|metadata| metadata.len());
+                    files.push((name, length.map_err(self.describe_inode_error("find", name))));
+                }
                 None if !self.settings.reports_unknown_files => {}
                 None => tracing::warn!(path = %entry.path().display(), "ignoring an unknown file"),
             }
         }
-        files.sort_unstable();
+        files.sort_unstable_by_key(|(name, _)| *name);
         Ok(files)
     }
 
@@ -328,7 +359,8 @@ impl Directory {
             &mut options,
             rustix::fs::OFlags::DIRECT.bits().cast_signed(),
         );
-        let file = options.open(self.get_path(name)).map_err(self.describe_error("open", name))?;
+        let file =
+            options.open(self.get_path(name)).map_err(self.describe_inode_error("open", name))?;
         let file = Arc::new(file);
 
         let mut cache = self.cache.lock();
@@ -402,6 +434,19 @@ fn write_aligned(file: &File, offset: u64, buffers: &[Bytes]) -> io::Result<()> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_damaged_inode_of_a_segment_is_not_fatal() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = DirectDisk::open(temporary.path()).unwrap().directory;
+        let (node, boot) = Default::default();
+        let segment = FileName::Segment(tiermem_proto::SegmentId { node, boot, sequence: 1 });
+        let convert =
+            |name, errno: Errno| directory.describe_inode_error("open", name)(errno.into());
+        assert!(matches!(convert(segment, Errno::BADMSG), StorageError::Unreadable(_)));
+        assert!(matches!(convert(segment, Errno::ACCESS), StorageError::Fatal(_)));
+        assert!(matches!(convert(FileName::Log(1), Errno::BADMSG), StorageError::Fatal(_)));
+    }
 
     #[test]
     fn errors_are_classified_by_errno() {

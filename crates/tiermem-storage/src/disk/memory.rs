@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tiermem_proto::Location;
+use tiermem_proto::{Location, SegmentId};
 use tokio::time::Instant;
 
 use super::{BLOCK_BYTES, Disk, Durability, FileName};
@@ -35,6 +35,8 @@ struct State {
     read_error_end: Option<Instant>,
     /// The offsets of the blocks whose reads always fail.
     bad_blocks: BTreeSet<(FileName, u64)>,
+    /// The file that cannot be measured, opened or deleted.
+    damaged_inode: Option<FileName>,
     /// Numbers inodes and unsynced changes.
     change_count: u64,
     removal_count: u64,
@@ -129,6 +131,7 @@ impl MemoryDisk {
             fails_next_sync: false,
             read_error_end: None,
             bad_blocks: BTreeSet::new(),
+            damaged_inode: None,
             change_count: 0,
             removal_count: 0,
             creation_count: 0,
@@ -207,6 +210,11 @@ impl MemoryDisk {
         let offset = location.offset - location.offset % BLOCK_BYTES;
         let block = location.segment().map(|id| (FileName::Segment(id), offset));
         self.state.lock().bad_blocks.extend(block);
+    }
+
+    /// Makes the inode of `segment` unreadable, and that of the previous call readable again.
+    pub fn set_damaged_inode(&self, segment: Option<SegmentId>) {
+        self.state.lock().damaged_inode = segment.map(FileName::Segment);
     }
 
     /// Counts the files that were deleted or renamed.
@@ -288,6 +296,11 @@ impl MemoryDisk {
 
 impl State {
     fn get_inode_number(&self, name: FileName) -> Result<u64> {
+        if self.damaged_inode == Some(name) {
+            return Err(StorageError::Unreadable(format!(
+                "cannot open {name}: injected I/O error"
+            )));
+        }
         let inode_number = self.names.get(&name).copied();
         inode_number.ok_or_else(|| StorageError::NotFound(format!("{name} does not exist")))
     }
@@ -295,6 +308,10 @@ impl State {
     fn get_inode(&mut self, name: FileName) -> Result<&mut Inode> {
         let inode_number = self.get_inode_number(name)?;
         Ok(self.inodes.get_mut(&inode_number).expect("every name has an inode"))
+    }
+
+    fn get_length(&self, name: FileName) -> Result<u64> {
+        Ok(self.inodes[&self.get_inode_number(name)?].blocks.len() as u64 * BLOCK_BYTES)
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -350,8 +367,12 @@ fn read_blocks(blocks: &[Bytes], offset: u64, length: usize) -> Bytes {
 impl Disk for MemoryDisk {
     async fn list_files(&self) -> Result<Vec<(FileName, u64)>> {
         let state = self.state.lock();
-        let get_length = |number| state.inodes[number].blocks.len() as u64 * BLOCK_BYTES;
-        Ok(state.names.iter().map(|(name, number)| (*name, get_length(number))).collect())
+        state.names.keys().map(|name| Ok((*name, state.get_length(*name)?))).collect()
+    }
+
+    async fn list_partly_readable_files(&self) -> Result<Vec<(FileName, Option<u64>)>> {
+        let state = self.state.lock();
+        Ok(state.names.keys().map(|name| (*name, state.get_length(*name).ok())).collect())
     }
 
     async fn create_file(&self, name: FileName) -> Result<()> {

@@ -101,6 +101,12 @@ pub trait Disk: Send + Sync {
     /// Lists all files with their lengths, in name order.
     async fn list_files(&self) -> Result<Vec<(FileName, u64)>>;
 
+    /// As [`Self::list_files`], but a segment whose inode is unreadable has no length, and fails no listing.
+    async fn list_partly_readable_files(&self) -> Result<Vec<(FileName, Option<u64>)>> {
+        let files = self.list_files().await?.into_iter();
+        Ok(files.map(|(name, length)| (name, Some(length))).collect())
+    }
+
     /// Creates an empty file. `name` must not exist.
     async fn create_file(&self, name: FileName) -> Result<()>;
 

@@ -8,7 +8,7 @@ pub(super) mod compactions;
 mod overdraft;
 pub(super) mod spares;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tiermem_proto::SegmentId;
@@ -36,6 +36,8 @@ pub(super) struct Catalog {
     options: SegmentOptions,
     segments: BTreeMap<SegmentId, SegmentState>,
     pub pins: PinTable,
+    /// The segments whose inode has been unreadable since the start. Their size counts as 0.
+    pub unmeasured: BTreeSet<SegmentId>,
     spares: Spares,
     last_sequence: u64,
     used_bytes: u64,
@@ -59,6 +61,7 @@ impl Catalog {
             options,
             segments: BTreeMap::new(),
             pins: PinTable::default(),
+            unmeasured: BTreeSet::new(),
             spares: Spares::default(),
             last_sequence: 0,
             used_bytes: 0,
@@ -111,6 +114,7 @@ impl Catalog {
         self.used_bytes -= old_bytes;
         self.update_max_segment_bytes(old_bytes, 0);
         self.compactions.remove(&id);
+        self.unmeasured.remove(&id);
         self.overdraft = self
             .overdraft
             .map(|overdraft| overdraft.lower_base(self.used_bytes, self.max_segment_bytes));

@@ -40,6 +40,22 @@ impl SegmentFiles {
         Ok(())
     }
 
+    /// Gives the unmeasured segments their lengths, if their inodes have become readable.
+    pub async fn measure_segments(&self) -> Result<()> {
+        if self.catalog.lock().unmeasured.is_empty() {
+            return Ok(());
+        }
+        for file in self.disk.list_partly_readable_files().await? {
+            let mut catalog = self.catalog.lock();
+            if let (FileName::Segment(id), Some(length)) = file
+                && catalog.unmeasured.remove(&id)
+            {
+                catalog.update_segment(id, length, false);
+            }
+        }
+        Ok(())
+    }
+
     /// Durably creates an open segment, and returns it with the length of its file, which is 0
     /// unless a spare was reused.
     pub async fn create_segment(&self, priority: Priority) -> Result<(SegmentId, u64)> {

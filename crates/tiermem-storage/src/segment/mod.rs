@@ -136,9 +136,15 @@ impl SegmentStore {
         tasks: &Tasks,
     ) -> Result<Arc<Self>> {
         let mut catalog = Catalog::new(options);
-        for (name, length) in disk.list_files().await? {
+        for (name, length) in disk.list_partly_readable_files().await? {
             match name {
-                FileName::Segment(id) => catalog.update_segment(id, length, false),
+                FileName::Segment(id) => {
+                    catalog.update_segment(id, length.unwrap_or(0), false);
+                    if length.is_none() {
+                        tracing::error!(%name, "cannot read the inode of a segment; check the file system");
+                        catalog.unmeasured.insert(id);
+                    }
+                }
                 FileName::Spare(_) => disk.delete_file(name).await?,
                 FileName::Log(_) | FileName::LogMarker => {}
             }
@@ -158,6 +164,7 @@ impl SegmentStore {
                 files.catalog.lock().dispose_expired_spares();
                 files.start_disposals();
                 let result = files.reclaim_spares(Catalog::take_needed_spare).await;
+                let result = result.and(files.measure_segments().await);
                 if let Err(error) = files.stop_if_fatal(result) {
                     tracing::warn!(%error, "cannot measure or reclaim the free space");
                 }
@@ -237,7 +244,7 @@ impl SegmentStore {
         extents: &[Extent],
         priority: Priority,
     ) -> Result<Vec<Bytes>> {
-        let length = self.get_summary(segment)?.physical_bytes;
+        let length = self.get_measured_summary(segment)?.physical_bytes;
         let get_end = |extent: &Extent| extent.offset.saturating_add(extent.size.into());
         if let Some(extent) = extents.iter().find(|extent| get_end(extent) > length) {
             return Err(create_extent_error(segment, extent, "is beyond the end of the file"));
@@ -445,8 +452,18 @@ impl SegmentStore {
         })
     }
 
+    /// As [`Self::get_summary`], but it fails if the size is unknown.
+    fn get_measured_summary(&self, segment: SegmentId) -> Result<SegmentSummary> {
+        if self.files.catalog.lock().unmeasured.contains(&segment) {
+            let (name, node) = (FileName::Segment(segment), self.node);
+            let message = format!("cannot read the inode of {name} on node {node}");
+            return Err(StorageError::Unreadable(message));
+        }
+        self.get_summary(segment)
+    }
+
     fn get_closed_length(&self, segment: SegmentId) -> Result<u64> {
-        let summary = self.get_summary(segment)?;
+        let summary = self.get_measured_summary(segment)?;
         if summary.is_open {
             let name = FileName::Segment(segment);
             return Err(StorageError::Unavailable(format!("{name} is still open for writes")));

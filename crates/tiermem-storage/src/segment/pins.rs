@@ -77,14 +77,16 @@ impl SegmentStore {
     ) -> Result<Vec<(SegmentPin, Vec<DirectoryEntry>)>> {
         let mut recovered = Vec::new();
         for segment in self.list_segments().into_iter().filter(|s| checkpoint.contains(s.id)) {
-            let (id, length) = (segment.id, segment.physical_bytes);
+            let id = segment.id;
+            let Some(length) = policy.filter_result(self.get_closed_length(id))? else { continue };
             let mut scanner = Scanner::new(&self.files, id, length, Priority::Foreground);
             let entries = match scanner.read_stored_directory().await {
                 Ok(Some(entries)) => entries,
                 Ok(None) | Err(StorageError::Unreadable(_)) => {
                     // After a crash of the process, the last writes are readable but not synced.
                     if length.is_multiple_of(BLOCK_BYTES) {
-                        self.files.disk.truncate(FileName::Segment(id), length).await?;
+                        let result = self.files.disk.truncate(FileName::Segment(id), length).await;
+                        let Some(()) = policy.filter_result(result)? else { continue };
                     }
                     scanner.scan_intact_payloads(policy).await?
                 }

@@ -77,3 +77,19 @@ fn copy_with_a_bad_sector_is_replaced_after_a_read() -> Result<()> {
         wait_until("the copy is replaced", 10, is_replaced).await
     })
 }
+
+#[test]
+fn segment_with_a_damaged_inode_is_replaced_after_a_start() -> Result<()> {
+    run_attached_script(async |scenario| {
+        scenario.write_turn(0).await?;
+        scenario.wait_for_locations().await?;
+        let (cluster, location) = (&scenario.cluster, scenario.list_locations(0)[0]);
+        let machine = location.holder().and_then(|node| cluster.find_machine(node));
+        let machine = machine.context("the copy has no holder")?;
+        cluster.power_off(machine.index);
+        machine.get_storage().disk.set_damaged_inode(location.segment());
+        scenario.wait_until_healthy().await?;
+        ensure!(!scenario.list_locations(0).contains(&location), "the copy was not replaced");
+        Ok(())
+    })
+}

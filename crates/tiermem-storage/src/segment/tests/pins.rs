@@ -74,3 +74,28 @@ async fn bad_sector_fails_the_recovery_or_hides_only_its_own_payload() {
     let recovered = node.store.recover_pins(&checkpoint, ReadErrorPolicy::Skip).await.unwrap();
     assert_eq!(Vec::from_iter(recovered[0].1.iter().map(|entry| entry.id.sequence)), [1, 3, 4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn segment_with_a_damaged_inode_is_unreadable_until_the_damage_ends() {
+    let (disk, node) = start_memory_node(64 * MIB).await;
+    let checkpoint = node.store.create_pin_checkpoint();
+    node.write_one(1, 100).await.unwrap();
+    let segment = node.store.list_segments()[0].id;
+    node.store.seal_open_segments().await.unwrap();
+    node.write_one(2, 100).await.unwrap();
+    drop(node);
+
+    let disk = Arc::new(disk.copy_durable_state(0));
+    disk.set_damaged_inode(Some(segment));
+    let node = TestNode::start(disk.clone(), 2, 64 * MIB).await;
+    let results = [
+        node.store.recover_pins(&checkpoint, ReadErrorPolicy::Fail).await.map(drop),
+        node.store.search_payloads(segment, Priority::Repair).await.map(drop),
+        node.store.delete(segment).await,
+    ];
+    assert!(results.iter().all(|r| matches!(r, Err(StorageError::Unreadable(_)))), "{results:?}");
+    assert_eq!(node.store.recover_pins(&checkpoint, ReadErrorPolicy::Skip).await.unwrap().len(), 1);
+    disk.set_damaged_inode(None);
+    tokio::time::sleep(2 * FREE_SPACE_REFRESH_INTERVAL).await;
+    assert_eq!(list_recovered_sequences(&node, &checkpoint).await, [1, 2]);
+}
