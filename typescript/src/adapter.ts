@@ -4,7 +4,13 @@ import { hash } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createTypeError } from "./arguments.js";
 import { Client } from "./client.js";
-import { ConflictError, NotFoundError, TiermemError } from "./errors.js";
+import {
+  ConflictError,
+  NotFoundError,
+  OutcomeUnknownError,
+  TiermemError,
+  UnavailableError,
+} from "./errors.js";
 import type { Group } from "./group.js";
 import type { Overrides, RangeRead, StoredObject } from "./types.js";
 
@@ -57,23 +63,47 @@ export async function retryConflicts<Result>(
   throw new ConflictError(`other writes to ${group} preceded all ${MAX_ATTEMPT_COUNT} attempts`);
 }
 
-const queuesByClient = new WeakMap<Client, Map<string, Promise<unknown>>>();
+/** The first `expiredCount` tasks have waited for the whole timeout of an earlier one. */
+type Queue = { last?: Promise<unknown>; taskCount: number; expiredCount: number };
 
-/** Runs the tasks of one client with equal `keys` in call order, so that they do not conflict. */
+const queuesByClient = new WeakMap<Client, Map<string, Queue>>();
+
+/**
+ * Runs the tasks of one client with equal `keys` in call order, so that they do not conflict. When
+ * one times out, those that were queued before its start fail without running.
+ */
 export async function runInOrder<Result>(
   client: Client,
   keys: string[],
   task: () => Promise<Result>,
 ): Promise<Result> {
-  const queues = queuesByClient.get(client) ?? new Map<string, Promise<unknown>>();
+  const queues = queuesByClient.get(client) ?? new Map<string, Queue>();
   queuesByClient.set(client, queues);
   const key = JSON.stringify(keys);
-  const result = queues.get(key)?.then(task, task) ?? task();
-  queues.set(key, result);
+  const queue = queues.get(key) ?? { taskCount: 0, expiredCount: 0 };
+  queues.set(key, queue);
+  const index = queue.taskCount++;
+  const runTask = async () => {
+    if (index < queue.expiredCount) {
+      throw new UnavailableError(
+        `a call for ${key} was not sent, because an earlier one timed out while it was queued`,
+      );
+    }
+    const { taskCount } = queue;
+    try {
+      return await task();
+    } catch (error) {
+      if (error instanceof UnavailableError || error instanceof OutcomeUnknownError)
+        queue.expiredCount = taskCount;
+      throw error;
+    }
+  };
+  const result = queue.last?.then(runTask, runTask) ?? runTask();
+  queue.last = result;
   try {
     return await result;
   } finally {
-    if (queues.get(key) === result) queues.delete(key);
+    if (queue.last === result) queues.delete(key);
   }
 }
 

@@ -415,6 +415,11 @@ class LimitedSession extends TiermemSession {
   }
 }
 
+class FieldSession extends TiermemSession {
+  override getItems = () => super.getItems();
+  override addItems = (items) => super.addItems(items);
+}
+
 /** Each method forwards all its arguments to `session`, through a queue. */
 function createWrapper(...otherMethods: string[]) {
   let queue = Promise.resolve();
@@ -438,6 +443,7 @@ function createWrapper(...otherMethods: string[]) {
 
 describe.each([
   ["subclass", () => new LimitedSession("chat", client, { namespace }), test],
+  ["subclass with fields", () => new FieldSession("chat", client, { namespace }), test],
   ["complete wrapper", () => createWrapper("replaceHistoryWithCompaction"), test],
   // ADAPTER-92: the runner clears the session and appends, as a user's reset does.
   ["wrapper with only the methods of Session", () => createWrapper(), test.fails],

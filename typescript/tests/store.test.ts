@@ -1,6 +1,11 @@
 import { InMemoryStore } from "@langchain/langgraph-checkpoint";
 import { beforeEach, expect, test } from "vitest";
-import { ConflictError, LimitExceededError, OutcomeUnknownError } from "../src/index.js";
+import {
+  ConflictError,
+  LimitExceededError,
+  OutcomeUnknownError,
+  UnavailableError,
+} from "../src/index.js";
 import { TiermemStore } from "../src/langgraph/index.js";
 import { validateObject } from "../src/requests.js";
 import {
@@ -206,4 +211,15 @@ test.fails("JS-29: an empty filter of a field matches as in InMemoryStore", asyn
     counts.push((await target.search([], { filter: { field: {} } })).length);
   }
   expect(counts[0]).toBe(counts[1]);
+});
+
+test("queued puts do not each wait for a timeout", async () => {
+  client.beforeCommit = () => Promise.reject(new UnavailableError("injected timeout"));
+  const puts = createRange(20).map((index) => store.put(["notes"], String(index), {}));
+  for (const { reason } of await Promise.allSettled(puts))
+    expect(reason).toBeInstanceOf(UnavailableError);
+  expect(client.counts.commit).toBe(2);
+  client.beforeCommit = undefined;
+  await store.put(["notes"], "later", {});
+  expect(await searchKeys({})).toEqual(["later"]);
 });

@@ -15,17 +15,45 @@ type MethodName = keyof typeof CONTEXT_INDEXES;
 
 const calls = new AsyncLocalStorage<{ session: object; name: string; runContext?: object }>();
 
-/** Wraps the methods of `session`, which record their context for `getRunContext`. */
-export function captureRunContexts(session: object): void {
+type Method = (...parameters: (object | undefined)[]) => unknown;
+
+const wrappers = new WeakSet<Method>();
+
+function wrapMethods(session: object): void {
   const prototype = Object.getPrototypeOf(session);
   for (const [name, index] of Object.entries(CONTEXT_INDEXES)) {
-    if (!prototype[name]) continue;
-    const value = (...parameters: (object | undefined)[]) =>
-      calls.run({ session, name, runContext: parameters[index] }, () =>
-        prototype[name].apply(session, parameters),
-      );
-    Object.defineProperty(session, name, { value, writable: true, configurable: true });
+    const current = Reflect.get(session, name);
+    if (typeof current !== "function" || wrappers.has(current)) continue;
+    const method: Method = Object.hasOwn(session, name)
+      ? current
+      : (...parameters) => prototype[name].apply(session, parameters);
+    const value = new Proxy(method, {
+      apply: (_, receiver, parameters) =>
+        calls.run({ session, name, runContext: parameters[index] }, () =>
+          method.apply(receiver, parameters),
+        ),
+    });
+    wrappers.add(value);
+    Reflect.defineProperty(session, name, { value, writable: true, configurable: true });
   }
+}
+
+/**
+ * Makes the methods of `session` record their context for `getRunContext`. The fields of a subclass
+ * are defined later, so they are wrapped when the runner reads `acceptsRunContext` before a call.
+ */
+export function captureRunContexts(session: { acceptsRunContext: boolean }): void {
+  let { acceptsRunContext } = session;
+  wrapMethods(session);
+  Object.defineProperty(session, "acceptsRunContext", {
+    get() {
+      wrapMethods(session);
+      return acceptsRunContext;
+    },
+    set(value) {
+      acceptsRunContext = value;
+    },
+  });
 }
 
 /** Returns the context of the enclosing call of `name`. A read that an append makes has none. */
