@@ -10,7 +10,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | Search pages | Index pages of format 4, and the shard command `DropSearchPages`. At version 6, this build stores no page. |
 | Late commits | The fields 5 to 7 of a tagged commit, and `call_id` in the guard of other writes; the refusals of cancelled calls in `Requests`; the table `DeletionFilter`. A deletion that leaves no group takes a version. |
 | Attachments | The peer call `SearchSegments`. It needs no `finalize`: while a member does not serve it, no payload is recorded as lost. |
-| Without `finalize` | The peer call `ReportClientPort`, and `is_peer_port_blocked` in a heartbeat. Version 6 refuses the call, and ignores the field. |
+| Without `finalize` | The peer call `ReportClientPort`, `is_peer_port_blocked` in a heartbeat, and `unapplied_members` in the reply to `PrepareDeclaration`. Version 6 refuses the call, and ignores the fields. |
 | Core | A joint configuration may have a core, which is added to its outgoing half with bit 31 set in each ID. |
 | Connections | Checksums in peer frames without TLS, if both builds support version 7; the metadata entry `tiermem-checksum` and the field 179 of gRPC messages; `node_id` and `unreachable_node_ids` of `Routing`. None is stored, so they need no `finalize`. |
 

@@ -40,6 +40,9 @@ pub struct ReplicaSummary {
     /// The encoding of this type is released, so a report sends this field in its extension.
     #[serde(skip)]
     pub unapplied_splits: Vec<UnappliedSplit>,
+    /// The nodes that the unapplied entries add. A report sends this field in its extension too.
+    #[serde(skip)]
+    pub unapplied_members: BTreeSet<NodeId>,
 }
 
 /// A split that a replica has in its log, and has not applied. A later leader may commit it.
@@ -105,11 +108,7 @@ impl Declaration<'_> {
             let control_floor = floors.get_floor(ShardId::CONTROL);
             if self.accept_data_loss && self.map.precedes_control_loss(&floors) {
                 // Any member may have a split in its log that the control group must not resume without.
-                let members = assessment.newest.iter().flat_map(|r| r.membership.members.keys());
-                self.require_answers(
-                    id,
-                    &members.chain(&assessment.unreachable).copied().collect(),
-                )?;
+                self.require_answers(id, &self.list_possible_members(id, &assessment))?;
             } else if self.accept_data_loss && floor.is_resuming {
                 // A repeated request resumes the group too, if its survivors have restarted.
                 self.require_answers(id, &list_required_survivors(&floor, &control_floor))?;
@@ -122,6 +121,22 @@ impl Declaration<'_> {
             self.check_holders(id, &assessment)?;
         }
         Ok(floors)
+    }
+
+    /// The nodes that may have a replica of the group `id`, also through entries that no voter has applied.
+    fn list_possible_members(&self, id: ShardId, assessment: &Assessment<'_>) -> BTreeSet<NodeId> {
+        let mut members = assessment.unreachable.clone();
+        let Some(newest) = assessment.newest else { return members };
+        members.extend(newest.membership.members.keys());
+        for replica in self.reports.values().filter_map(|replicas| replicas.get(&id)) {
+            if replica.last_entry > newest.applied {
+                members.extend(
+                    replica.membership.members.keys().filter(|_| replica.applied > newest.applied),
+                );
+                members.extend(&replica.unapplied_members);
+            }
+        }
+        members
     }
 
     fn is_lost(&self, node: &NodeId) -> bool {
@@ -398,6 +413,43 @@ mod tests {
             reports,
         };
         assert!(declaration.plan_floors().unwrap_err().message.contains("node-6"));
+    }
+
+    #[test]
+    fn accepted_loss_needs_an_answer_from_a_down_node_that_an_unapplied_entry_adds() {
+        let mut map = create_map();
+        map.extension.cluster_version = ClusterVersion::V5;
+        map.nodes.get_mut(&NodeId(8)).unwrap().state = NodeState::Down;
+        let applied = LogPosition { term: 2, index: 9 };
+        let create_replica = |voters: [u32; 5], added: &[u32]| ReplicaSummary {
+            applied,
+            last_entry: LogPosition { index: 10, ..applied },
+            unapplied_members: added.iter().copied().map(NodeId).collect(),
+            membership: Arc::new(Membership {
+                voters: voters.map(NodeId).into(),
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        for (added, is_refused) in [(&[][..], false), (&[8], true)] {
+            let replicas = BTreeMap::from([
+                (ShardId::CONTROL, create_replica([1, 2, 3, 4, 5], &[])),
+                (ShardId(1), create_replica([1, 2, 3, 6, 7], added)),
+            ]);
+            let reports = &[1, 2, 6, 7].map(|id| (NodeId(id), replicas.clone())).into();
+            let declaration = Declaration {
+                map: &map,
+                unknown_names: &[],
+                named: &[3, 4, 5].map(NodeId).into(),
+                lost: &BTreeSet::new(),
+                accept_data_loss: true,
+                first_reports: reports,
+                reports,
+            };
+            let error = declaration.plan_floors().err();
+            let names_node = error.as_ref().map(|error| error.message.contains("node-8"));
+            assert_eq!(names_node, is_refused.then_some(true), "error: {error:?}");
+        }
     }
 
     #[test]

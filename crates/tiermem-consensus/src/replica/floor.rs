@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use raft::GetEntriesContext;
-use tiermem_proto::{CommitFloor, LogPosition};
+use raft::eraftpb::{Entry, EntryType};
+use tiermem_proto::{CommitFloor, LogPosition, NodeId, codec};
 
 use super::Replica;
 use crate::Tombstone;
+use crate::configuration::Change;
 use crate::message::{MessageKind, RaftMessage};
 
 impl Replica {
@@ -51,12 +53,25 @@ impl Replica {
         LogPosition { term: log.last_term(), index: log.last_index() }
     }
 
+    fn list_entries_after(&self, index: u64) -> Vec<Entry> {
+        let log = &self.raw.raft.raft_log;
+        log.entries(log.first_index().max(index + 1), None, GetEntriesContext::empty(false))
+            .expect("all entries from first_index on are in memory")
+    }
+
+    /// Lists the nodes that the unapplied entries of the log add to the group, committed or not.
+    pub fn list_unapplied_members(&self) -> impl Iterator<Item = NodeId> {
+        let entries = self.list_entries_after(self.applied.index).into_iter();
+        let changes = entries.filter(|entry| entry.entry_type == EntryType::EntryConfChangeV2);
+        changes.filter_map(|entry| match codec::decode(&entry.context) {
+            Ok(Change::AddLearner(node)) => Some(node),
+            _ => None,
+        })
+    }
+
     /// Lists the terms and the bytes of the commands in the log after `index`, committed or not.
     pub fn list_commands_after(&self, index: u64) -> Vec<(u64, Bytes)> {
-        let log = &self.raw.raft.raft_log;
-        let entries = log
-            .entries(log.first_index().max(index + 1), None, GetEntriesContext::empty(false))
-            .expect("all entries from first_index on are in memory");
+        let entries = self.list_entries_after(index);
         // A configuration change and a rejoin have a context.
         let commands =
             entries.into_iter().filter(|entry| entry.context.is_empty() && !entry.data.is_empty());

@@ -129,6 +129,18 @@ struct ReportExtension {
     /// Those of all replicas of the node.
     unapplied_splits: Vec<UnappliedSplit>,
     attachments: AttachmentReport,
+    /// Omits the empty sets.
+    unapplied_members: BTreeMap<ShardId, BTreeSet<NodeId>>,
+}
+
+impl PreparationReport {
+    /// Returns the replicas with their `unapplied_members`, and the attachments.
+    fn into_replicas(mut self) -> (BTreeMap<ShardId, ReplicaSummary>, AttachmentReport) {
+        for (id, members) in self.extension.0.unapplied_members {
+            self.replicas.entry(id).or_default().unapplied_members = members;
+        }
+        (self.replicas, self.extension.0.attachments)
+    }
 }
 
 pub(super) fn register_calls(node: &Arc<Node>) {
@@ -163,7 +175,10 @@ pub(super) fn register_calls(node: &Arc<Node>) {
             let splits = replicas.values().flat_map(|replica| &replica.unapplied_splits);
             let unapplied_splits = splits.cloned().collect();
             let attachments = AttachmentReport::collect(&node).await?;
-            let extension = ReportExtension { unapplied_splits, attachments }.into();
+            let members = replicas.iter().map(|(id, r)| (*id, r.unapplied_members.clone()));
+            let unapplied_members = members.filter(|(_, members)| !members.is_empty()).collect();
+            let extension =
+                ReportExtension { unapplied_splits, attachments, unapplied_members }.into();
             Ok(PreparationReport { map_version, lost, pending, replicas, extension })
         }
     });
@@ -323,7 +338,8 @@ async fn execute_declaration(
     let mut earlier_map = cluster.get_map_with_lost_nodes();
     let replies = call_peers(node, first_reports.keys(), request).await;
     let (reports, mut attachments): (ReplicaReports, BTreeMap<_, _>) = (replies.into_iter())
-        .map(|(peer, report)| ((peer, report.replicas), (peer, report.extension.0.attachments)))
+        .map(|(peer, report)| (peer, report.into_replicas()))
+        .map(|(peer, (replicas, attachments))| ((peer, replicas), (peer, attachments)))
         .unzip();
     reach_failpoint(node.member.id, "Declaration.after_reports").await;
     let mut declared = LostNodes::clone(&cluster.get_lost_nodes());

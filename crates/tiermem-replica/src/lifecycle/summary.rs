@@ -34,6 +34,7 @@ impl Lifecycle<'_> {
                 membership: hosted.replica.applied().membership.clone(),
                 range: hosted.shard.range.read().clone(),
                 unapplied_splits: list_unapplied_splits(hosted),
+                unapplied_members: hosted.replica.list_unapplied_members().collect(),
                 ..ReplicaSummary::default()
             };
             summaries.insert(*id, summary);
