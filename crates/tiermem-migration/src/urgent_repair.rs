@@ -76,7 +76,7 @@ impl Repairer {
         Ok(is_unconfirmed)
     }
 
-    /// A lower bound of the copies that each fresh payload has on responsive nodes. A node does not
+    /// A lower bound of the copies that each payload without an intact pack has on responsive nodes. A node does not
     /// count if it has a damaged segment, or has not checked its segments since its start.
     pub(crate) fn count_min_copies(&self) -> Result<usize> {
         if self.has_unconfirmed_attachments()? {
@@ -102,6 +102,12 @@ impl Repairer {
                 holders.insert(segment.node);
             }
         }
-        self.count_copies_without(&holders)
+        let mut count = self.count_copies_without(&holders)?;
+        // The payloads of a missing pack have only their warm copies until the repair.
+        let has_damaged_pack = view.topology.damaged.iter().any(|f| matches!(f, FileId::Pack(_)));
+        if has_damaged_pack && record.usage.warm_bytes > 0 {
+            count = count.min(view.topology.get_warm_copy_count().saturating_sub(holders.len()));
+        }
+        Ok(count)
     }
 }

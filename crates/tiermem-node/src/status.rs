@@ -147,6 +147,8 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
     status.archive_traffic = Some(node.store.packs.get_traffic());
     status.migrations = Some(migrations);
     status.conditions = node.member.warnings.list();
+    let is_log_stalled = status.conditions.iter().any(|c| c.code == tiermem_replica::STALL_CODE);
+    status.replicas.iter_mut().for_each(|replica| replica.is_log_stalled = is_log_stalled);
     let (backups, backup_warnings) = node.backups.get_status();
     status.backups = Some(backups);
     status.conditions.extend(backup_warnings.into_iter().map(Into::into));
@@ -186,6 +188,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         term: view.term,
         active: view.recovery_state == RecoveryState::Active,
         is_halted: shard.get_halt_cause().is_some(),
+        has_core: view.has_core,
         applied_index: view.applied.index,
         first_log_index: view.first_log_index,
         voter_ids: convert_ids(membership.voters.union(&membership.outgoing_voters).copied()),
@@ -196,6 +199,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         return status;
     }
     status.active_voter_count = view.active_voter_count as u32;
+    status.inactive_voter_ids = convert_ids(view.inactive_voters.iter().copied());
     // Former voters count as failures until the map has the floor that excludes them.
     status.pending_repair_count = node.replicas.find_due_floor(shard).is_some().into();
     if shard.id == ShardId::CONTROL {

@@ -14,6 +14,7 @@ mod ids;
 mod key;
 pub mod limits;
 mod membership;
+pub mod redundancy;
 pub mod search_limits;
 mod shard_table;
 pub mod tags;

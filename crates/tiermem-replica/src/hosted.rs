@@ -355,6 +355,8 @@ fn create_view(replica: &Replica, row: &ReplicaRow, is_leading: bool) -> ShardVi
         term: replica.term(),
         recovery_state: replica.recovery_state(),
         active_voter_count: if replica.is_leader() { replica.count_active_voters() } else { 0 },
+        inactive_voters: replica.list_inactive_voters(),
+        has_core: replica.has_core(),
         first_log_index: replica.first_index(),
         is_leading,
     }

@@ -50,6 +50,7 @@ pub use layout::{
     list_initial_keyspaces, load_replica_snapshots,
 };
 pub use load::LoadSampler;
+pub use log_writer::STALL_CODE;
 pub use owner_calls::{OwnerReply, SCAN_TIMEOUT};
 pub use shard::{Shard, ShardView};
 pub use startup::start_replicas;

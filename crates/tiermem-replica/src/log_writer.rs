@@ -35,7 +35,8 @@ const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 /// A node syncs an empty batch this often, because only a write reveals a stalled disk.
 const IDLE_SYNC_INTERVAL: Duration = Duration::from_secs(5);
 const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const STALL_CODE: &str = "log_stalled";
+/// The condition of a node whose log write is overdue.
+pub const STALL_CODE: &str = "log_stalled";
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Identifies updates in `Replica::confirm_update`.
@@ -100,7 +101,7 @@ async fn retry_while_full<F: Future<Output = Result<()>>>(operation: impl Fn() -
 }
 
 /// Awaits `write`, and reports a problem while it is overdue. The node still answers heartbeats, so
-/// its leaders count it as active.
+/// the leaders of idle shards count it as active.
 pub(crate) async fn report_stall<T>(host: &ReplicaHost, write: impl Future<Output = T>) -> T {
     let mut write = std::pin::pin!(write);
     if let Ok(result) = tokio::time::timeout(STALL_THRESHOLD, &mut write).await {

@@ -13,6 +13,7 @@ use tiermem_proto::api::{
     ArchiveTraffic, BackupStatus, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus,
     ReplicaStatus, TierStatus,
 };
+use tiermem_proto::redundancy::Replicas;
 use tiermem_shard::LOCAL_COPY_COUNT;
 
 pub(crate) use self::health::list_node_conditions;
@@ -114,9 +115,6 @@ pub(crate) fn summarize_cluster(
         ..status
     }
 }
-
-/// The replicas of one shard that answered, by node ID.
-type Replicas<'a> = BTreeMap<u32, &'a ReplicaStatus>;
 
 /// The replicas on `nodes` by shard ID, with an entry for each of `shard_ids`.
 fn group_replicas(
@@ -269,7 +267,7 @@ mod tests {
     #[test]
     fn problems_name_their_cause() {
         type Change = fn(&mut [NodeStatus]);
-        let cases: [(Change, &[&str]); 9] = [
+        let cases: [(Change, &[&str]); 10] = [
             (
                 |nodes| nodes[2..].iter_mut().for_each(|node| node.replicas[0].applied_index = 0),
                 &["--accept-data-loss"],
@@ -281,6 +279,7 @@ mod tests {
             (|nodes| nodes[1].replicas.clear(), &["node node-2 is catching up"]),
             (|nodes| nodes[1].replicas[0].term = 3, &["no leader"]),
             (|nodes| nodes[0].replicas[0].active_voter_count = 4, &["4 of 5 voters"]),
+            (|nodes| nodes[1].replicas[0].has_core = true, &["3 of 5 voters"]),
             (|nodes| nodes[0].replicas[0].pending_repair_count = 1, &["repair"]),
         ];
         for (change, expected) in cases {

@@ -24,6 +24,13 @@ impl Replica {
         self.applied.membership.voters.iter().copied().filter(|node| self.is_member_active(*node))
     }
 
+    /// The voters of both halves that this replica does not count as active. It is empty unless it leads.
+    pub fn list_inactive_voters(&self) -> Vec<NodeId> {
+        let membership = &self.applied.membership;
+        let voters = membership.voters.union(&membership.outgoing_voters).copied();
+        voters.filter(|node| self.is_leader() && !self.is_member_active(*node)).collect()
+    }
+
     pub(super) fn is_member_active(&self, node: NodeId) -> bool {
         match node == self.options.node {
             true => self.recovery_state() == RecoveryState::Active,

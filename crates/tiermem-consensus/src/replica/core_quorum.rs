@@ -74,7 +74,7 @@ impl Replica {
     }
 
     /// Whether a majority of active voters may be no quorum.
-    pub(super) fn has_core(&self) -> bool {
+    pub fn has_core(&self) -> bool {
         self.list_cores().any(|core| core.is_some())
     }
 

@@ -8,6 +8,7 @@ use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_member::{START_HOLD_CODE, Warning};
 use tiermem_proto::ShardId;
 use tiermem_proto::api::{ClusterStatus, HealthCondition, NodeStatus, ReplicaStatus};
+use tiermem_proto::redundancy::count_absent_voters;
 
 use super::{Replicas, find_leader};
 
@@ -279,7 +280,7 @@ fn find_problems(
         problems.insert(Problem::NoLeader);
         return problems;
     };
-    let active_count = voters.len().min(leader.active_voter_count as usize);
+    let active_count = VOTER_COUNT.saturating_sub(count_absent_voters(leader, replicas));
     if problems.is_empty() && active_count < VOTER_COUNT {
         problems.insert(Problem::TooFewActiveVoters(active_count));
     }

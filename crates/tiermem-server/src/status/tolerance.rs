@@ -6,6 +6,10 @@ use tiermem_config::ClusterConfig;
 use tiermem_control::{ClusterMap, NodeState, can_separate_zones};
 use tiermem_member::Warning;
 use tiermem_proto::api::{FailureTolerance, HealthCondition, NodeStatus};
+use tiermem_proto::redundancy::{
+    count_absent_voters, count_readable_copies, is_archive_failure, is_member_working,
+    list_undetected_failures,
+};
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 use tiermem_shard::LOCAL_COPY_COUNT;
 
@@ -21,12 +25,15 @@ const MIN_ZONE_COUNT: usize = 3;
 struct Redundancy<'a> {
     /// The zone of each voter, of both halves during joint consensus.
     voter_zones: Vec<&'a str>,
-    /// The same for the reachable and active voters.
+    /// The same for the working voters.
     active_zones: Vec<&'a str>,
     /// The same for the holders, while copies move. Those from the time of a zone majority may all be
     /// in that zone.
     holder_zones: Vec<&'a str>,
+    absent_count: usize,
     copy_count: Option<usize>,
+    /// The only other copy of some payloads is in an archive that fails.
+    needs_failing_archive: bool,
     lacks_repair_space: bool,
 }
 
@@ -35,28 +42,37 @@ fn count_in_zone(zones: &[&str], zone: &str) -> usize {
 }
 
 impl<'a> Redundancy<'a> {
-    fn measure(map: &'a ClusterMap, replicas: &Replicas) -> Option<Self> {
+    fn measure(
+        map: &'a ClusterMap,
+        replicas: &Replicas,
+        failed_ids: &BTreeSet<u32>,
+        is_archive_failing: bool,
+    ) -> Option<Self> {
         let leader = find_leader(replicas)?;
         let get_zone = |id: &u32| map.nodes.get(&NodeId(*id)).map_or("", |node| &node.info.zone);
-        let is_active = |id: &&u32| replicas.get(id).is_some_and(|r| r.active && !r.is_halted);
-        // A busy leader may miss two running members for a moment.
-        let is_intact =
-            leader.pending_repair_count == 0 && leader.voter_ids.iter().all(|id| is_active(&id));
+        let is_working = |id: &&u32| is_member_working(leader, replicas, **id);
+        // A busy leader may miss two running members for a moment, and they still have their copies.
+        let is_running = |id| replicas.get(id).is_some_and(|r| r.active && !r.is_halted);
+        let is_intact = leader.pending_repair_count == 0 && leader.voter_ids.iter().all(is_running);
         Some(Self {
             voter_zones: leader.voter_ids.iter().map(get_zone).collect(),
-            active_zones: leader.voter_ids.iter().filter(is_active).map(get_zone).collect(),
+            active_zones: leader.voter_ids.iter().filter(is_working).map(get_zone).collect(),
             holder_zones: leader.holder_ids.iter().map(get_zone).collect(),
-            copy_count: leader.min_copy_count.filter(|_| !is_intact).map(|count| count as usize),
+            absent_count: count_absent_voters(leader, replicas),
+            copy_count: count_readable_copies(leader, failed_ids).filter(|_| !is_intact),
+            needs_failing_archive: is_archive_failing && leader.warm_bytes > 0,
             lacks_repair_space: leader.lacks_repair_space,
         })
     }
 
     /// The number of active voters that may fail.
     fn count_tolerated_failures(&self) -> usize {
-        let inactive_count = self.voter_zones.len() - self.active_zones.len();
+        if self.needs_failing_archive {
+            return 0;
+        }
         let voter_count = self.voter_zones.len().min(VOTER_COUNT);
         let spare_copy_count = self.copy_count.unwrap_or(LOCAL_COPY_COUNT).saturating_sub(1);
-        voter_count.saturating_sub(QUORUM_SIZE + inactive_count).min(spare_copy_count)
+        voter_count.saturating_sub(QUORUM_SIZE + self.absent_count).min(spare_copy_count)
     }
 
     fn tolerates_zone(&self, zone: &str) -> bool {
@@ -78,8 +94,11 @@ pub(super) fn assess_tolerance(
     config: &ClusterConfig,
 ) -> (FailureTolerance, Vec<HealthCondition>) {
     let replicas = group_replicas(nodes, map.shards.keys().map(|id| id.0));
+    let failed_ids = list_undetected_failures(nodes);
+    let is_archive_failing = nodes.iter().flat_map(|node| &node.conditions).any(is_archive_failure);
     let shards = BTreeMap::from_iter(replicas.iter().map(|(id, replicas)| {
-        (ShardId(*id), Redundancy::measure(map, replicas).unwrap_or_default())
+        let redundancy = Redundancy::measure(map, replicas, &failed_ids, is_archive_failing);
+        (ShardId(*id), redundancy.unwrap_or_default())
     }));
     let running_nodes = nodes.iter().filter(|node| node.reachable && !node.zone.is_empty());
     let all_zones = BTreeSet::from_iter(running_nodes.map(|node| node.zone.clone()));
@@ -179,7 +198,68 @@ fn describe_awaited_nodes(map: &ClusterMap) -> Option<Warning> {
 
 #[cfg(test)]
 mod tests {
+    use tiermem_control::{Founder, NodeInfo};
+    use tiermem_proto::BootId;
+    use tiermem_proto::api::ReplicaStatus;
+
     use super::*;
+
+    #[test]
+    fn only_working_voters_and_readable_copies_are_tolerated_to_fail() {
+        let founders = [1, 2, 3, 4, 5].map(|index| {
+            let (name, zone) = (format!("node-{index}"), String::new());
+            let info = NodeInfo { endpoint: name.clone(), peer_address: name.clone(), name, zone };
+            Founder { info, boot: BootId([index; 16]) }
+        });
+        let map = ClusterMap::create(BootId::default(), &founders, 1, 0, 1.0).unwrap();
+        let create_replica = |shard_id| ReplicaStatus {
+            shard_id,
+            leader_id: 1,
+            active: true,
+            voter_ids: (1..=5).collect(),
+            active_voter_count: 5,
+            warm_bytes: 1,
+            ..Default::default()
+        };
+        let create_node = |node_id| NodeStatus {
+            node_id,
+            state: if node_id <= 5 { "up" } else { "draining" }.into(),
+            reachable: node_id <= 5,
+            replicas: (0..2).filter(|_| node_id <= 5).map(create_replica).collect(),
+            ..Default::default()
+        };
+        fn cut_voter(nodes: &mut [NodeStatus]) {
+            let leader = &mut nodes[0].replicas[1];
+            (leader.active_voter_count, leader.inactive_voter_ids) = (4, vec![4]);
+        }
+        fn stall_log(nodes: &mut [NodeStatus]) {
+            nodes[4].replicas[1].is_log_stalled = true;
+        }
+        fn keep_former_holder(nodes: &mut [NodeStatus]) {
+            let leader = &mut nodes[0].replicas[1];
+            (leader.pending_repair_count, leader.min_copy_count) = (1, Some(3));
+            leader.holder_ids = (1..=6).collect();
+        }
+        fn fail_archive(nodes: &mut [NodeStatus]) {
+            nodes[1].conditions.push(Warning::new("archive_read_failing", "", "").into());
+        }
+        type Change = fn(&mut [NodeStatus]);
+        let cases: [(_, &[Change], _); 7] = [
+            ("no fault", &[], 2),
+            ("a voter is cut off", &[cut_voter], 1),
+            ("a log has stalled", &[stall_log], 1),
+            ("both", &[cut_voter, stall_log], 0),
+            ("a core has not ended", &[|nodes| nodes[2].replicas[1].has_core = true], 0),
+            ("a former member has failed", &[keep_former_holder], 1),
+            ("the archive fails", &[fail_archive], 0),
+        ];
+        for (case_name, changes, expected) in cases {
+            let mut nodes = Vec::from_iter((1..=6).map(create_node));
+            changes.iter().for_each(|change| change(&mut nodes));
+            let (tolerance, _) = assess_tolerance(&map, &nodes, &ClusterConfig::default());
+            assert_eq!(tolerance.node_count, expected, "case: {case_name}");
+        }
+    }
 
     #[test]
     fn zone_with_three_holders_is_not_tolerated() {

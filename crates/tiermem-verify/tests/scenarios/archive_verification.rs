@@ -18,7 +18,8 @@ use tiermem_verify::workload::Workload;
 
 use crate::cluster_copies::list_problems;
 use crate::fixture::{
-    GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds, wait_until,
+    DATA_SHARD, GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds,
+    wait_until,
 };
 use crate::placement::create_options;
 
@@ -561,6 +562,29 @@ fn adopted_archive_gets_the_warm_payloads_again() -> Result<()> {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         anyhow::bail!("the group has no new pack after 30 s")
+    })
+}
+
+#[test]
+fn missing_pack_counts_as_no_copy() -> Result<()> {
+    let mut options = create_options(3600);
+    options.config.backup.enabled = false;
+    run_script_with_options(options, async |scenario| {
+        write_warm_group(scenario, 0).await?;
+        sleep_seconds(10).await;
+        scenario.cluster.excuse_packs_of(&scenario.cluster);
+        replace_volume(scenario, &InMemory::new()).await?;
+        scenario.get_service(0)?.take_archive_ownership().await?;
+        let leader = scenario.find_leader()?;
+        for _ in 0..30_000 {
+            let status = scenario.get_replica_status(leader, DATA_SHARD).unwrap_or_default();
+            if status.pending_repair_count > 0 {
+                ensure!(status.min_copy_count == Some(1), "status={status:?}");
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        anyhow::bail!("no repair is pending after 30 s")
     })
 }
 

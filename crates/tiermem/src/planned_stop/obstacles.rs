@@ -3,6 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_client::api::{ClusterStatus, NodeStatus, ReplicaStatus};
+use tiermem_proto::redundancy::{
+    Replicas, count_absent_voters, count_readable_copies, is_archive_failure, is_member_working,
+    list_undetected_failures,
+};
 use tiermem_proto::{ShardId, VOTER_COUNT};
 
 /// Three of five voters are a quorum, and one of three copies keeps a payload readable.
@@ -11,20 +15,23 @@ const MAX_ABSENT_COUNT: usize = VOTER_COUNT / 2;
 /// Lists the reasons why `nodes` must not stop together.
 pub(super) fn list_obstacles(status: &ClusterStatus, nodes: &[&NodeStatus]) -> Vec<String> {
     let stopped_ids = BTreeSet::from_iter(nodes.iter().map(|node| node.node_id));
-    let mut shards = BTreeMap::<u32, BTreeMap<u32, &ReplicaStatus>>::new();
+    let mut shards = BTreeMap::<u32, Replicas>::new();
     for node in &status.nodes {
         for replica in &node.replicas {
             shards.entry(replica.shard_id).or_default().insert(node.node_id, replica);
         }
     }
-    let is_archive_failing = status.conditions.iter().any(|c| c.code == "archive_read_failing");
+    let is_archive_failing = status.conditions.iter().any(is_archive_failure);
+    let failed_ids = list_undetected_failures(&status.nodes);
     let (mut shards_by_cause, mut leader_count) = (BTreeMap::<_, Vec<u32>>::new(), 0);
     for (shard_id, replicas) in &shards {
         let term = replicas.values().map(|replica| replica.term).max();
         let leader = replicas.iter().find(|(id, r)| r.leader_id == **id && Some(r.term) == term);
         let Some((_, leader)) = leader else { continue };
         leader_count += 1;
-        if let Some(cause) = find_obstacle(leader, replicas, &stopped_ids, is_archive_failing) {
+        if let Some(cause) =
+            find_obstacle(leader, replicas, &stopped_ids, &failed_ids, is_archive_failing)
+        {
             shards_by_cause.entry(cause).or_default().push(*shard_id);
         }
     }
@@ -43,18 +50,16 @@ pub(super) fn list_obstacles(status: &ClusterStatus, nodes: &[&NodeStatus]) -> V
 
 fn find_obstacle(
     leader: &ReplicaStatus,
-    replicas: &BTreeMap<u32, &ReplicaStatus>,
+    replicas: &Replicas,
     stopped_ids: &BTreeSet<u32>,
+    failed_ids: &BTreeSet<u32>,
     is_archive_failing: bool,
 ) -> Option<&'static str> {
-    let is_active = |id: &&u32| replicas.get(id).is_some_and(|r| r.active && !r.is_halted);
+    let is_active = |id: &&u32| is_member_working(leader, replicas, **id);
     // An active learner holds copies, and may become a voter at any moment.
     let members = || leader.voter_ids.iter().chain(&leader.learner_ids);
     let stopped_count = members().filter(is_active).filter(|id| stopped_ids.contains(id)).count();
-    // A voter may answer the status call although it is cut off from its leader.
-    let active_count = leader.voter_ids.iter().filter(is_active).count();
-    let inactive_count =
-        leader.voter_ids.len() - active_count.min(leader.active_voter_count as usize);
+    let inactive_count = count_absent_voters(leader, replicas);
     if inactive_count + stopped_count > MAX_ABSENT_COUNT {
         return Some("would have fewer than three active voters");
     }
@@ -65,12 +70,14 @@ fn find_obstacle(
     let may_lack_copies = match leader.pending_repair_count {
         0 => inactive_count + inactive_learner_count + stopped_count > MAX_ABSENT_COUNT,
         // Former members hold copies until the repair ends, so any node may.
-        _ => leader.min_copy_count.unwrap_or(0) as usize <= stopped_ids.len(),
+        _ => count_readable_copies(leader, failed_ids).unwrap_or(0) <= stopped_ids.len(),
     };
     if may_lack_copies {
         return Some("may have payloads without a readable copy until a repair or move ends");
     }
-    (is_archive_failing && leader.warm_bytes > 0 && stopped_count > 0)
+    // A member that does not work may still serve its copies.
+    let stops_member = members().any(|id| stopped_ids.contains(id) && replicas.contains_key(id));
+    (is_archive_failing && leader.warm_bytes > 0 && stops_member)
         .then_some("may have payloads whose only other copy is in the failing archive")
 }
 
@@ -112,6 +119,12 @@ mod tests {
         (leader.pending_repair_count, leader.min_copy_count) = (1, Some(2));
     }
 
+    fn fail_former_member(status: &mut ClusterStatus) {
+        start_repair(status);
+        get_leader(status).holder_ids.push(6);
+        status.nodes[5].state = "draining".into();
+    }
+
     fn fail_archive(status: &mut ClusterStatus) {
         let code = "archive_read_failing".to_owned();
         status.conditions.push(HealthCondition { code, ..Default::default() });
@@ -120,7 +133,7 @@ mod tests {
     #[test]
     fn nodes_can_stop_only_if_quorums_and_copies_remain() {
         type Case = (&'static str, fn(&mut ClusterStatus), &'static [usize], &'static str);
-        let cases: [Case; 14] = [
+        let cases: [Case; 17] = [
             ("two voters and both other nodes", |_| {}, &[1, 2, 6, 7], ""),
             ("three voters", |_| {}, &[1, 2, 3], "shard 0 and 1 more would have fewer"),
             ("a third is unreachable", |s| s.nodes[4].replicas.clear(), &[1, 2], "three active"),
@@ -137,6 +150,19 @@ mod tests {
                 &[1, 2],
                 "shard 1 would",
             ),
+            (
+                "a third has a stalled log",
+                |s| s.nodes[4].replicas[1].is_log_stalled = true,
+                &[1, 2],
+                "shard 1 would",
+            ),
+            (
+                "a core has not ended",
+                |s| s.nodes[2].replicas[1].has_core = true,
+                &[1, 2],
+                "shard 1 would",
+            ),
+            ("a failed former member", fail_former_member, &[1], "readable copy"),
             ("no leader", |s| s.nodes[0].replicas.truncate(1), &[7], "leader"),
             ("a deposed leader", |s| s.nodes[1].replicas[1].term = 1, &[7], "leader"),
             ("an absent learner", |s| get_leader(s).learner_ids.push(6), &[1, 2], "readable copy"),
