@@ -36,7 +36,7 @@ async fn tombstone_removes_the_staged_data_of_a_stalled_upload() {
     wait_until("the upload is removed", async || count_staged_files() == 0).await;
 }
 
-/// ERASE-47
+/// ERASE-43
 #[tokio::test]
 async fn pack_behind_a_delete_marker_is_told_from_a_lost_one() {
     let (endpoint, bucket) = start_bucket().await;

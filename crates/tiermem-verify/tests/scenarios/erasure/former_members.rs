@@ -49,7 +49,7 @@ async fn find_former_holder(scenario: &Scenario) -> Result<(usize, usize)> {
     anyhow::bail!("no former member has a value")
 }
 
-/// ERASE-45
+/// ERASE-42
 #[test]
 fn node_that_regains_a_replica_erases_the_deletions_that_the_shard_has_forgotten() -> Result<()> {
     let options = ClusterOptions { shard_count: 12, ..ClusterOptions::new(0) };

@@ -1,4 +1,4 @@
-# ERASE-47: `erase` succeeds while a pack behind a delete marker has the value
+# ERASE-43: `erase` succeeds while a pack behind a delete marker has the value
 
 A model tester found it in 95fe88a6. In a versioned bucket, a plain DELETE from outside had hidden a pack with live payloads. `erase` succeeded, and the noncurrent version kept the value.
 

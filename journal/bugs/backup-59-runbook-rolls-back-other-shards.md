@@ -1,4 +1,4 @@
-# BACKUP-60: the runbook for a lost shard rolls back other shards
+# BACKUP-59: the runbook for a lost shard rolls back other shards
 
 A model tester found it in 95fe88a6. With ten nodes, the loss of the five members of one shard left seven others without a quorum. `backup` skipped them, and the restore returned them to their earlier backups.
 

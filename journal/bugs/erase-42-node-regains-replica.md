@@ -1,4 +1,4 @@
-# ERASE-45: `erase` succeeds while a node that has regained a replica keeps the value
+# ERASE-42: `erase` succeeds while a node that has regained a replica keeps the value
 
 A model tester found it in 95fe88a6. A node left a shard, was down while the members erased a value, and got the replica back in a drain. Its old segment kept the value after every later `erase`.
 
