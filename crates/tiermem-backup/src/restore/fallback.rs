@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use tiermem_proto::{KeyRange, PackId};
-use tiermem_shard::PayloadRecord;
+use tiermem_proto::{GroupKey, KeyRange, PackId};
 use tiermem_shard::backup::export::{decode_payload_row, is_payload_key};
+use tiermem_shard::{PayloadRecord, Slot, query, search};
 use tiermem_storage::index::{Keyspace, WriteBatch};
 use tiermem_storage::pack::PackStore;
 use tiermem_storage::{Result, StorageError};
@@ -16,6 +16,12 @@ use super::load::read_payload_page;
 use super::selection::contains_range;
 use crate::format::{Manifest, decode_block, is_manifest, read_manifest, read_row_blocks};
 use crate::listing::{PackListing, list_objects};
+
+/// Whether the payload in `slot` is an index page, whose loss loses no data.
+fn is_search_page(rows: &Keyspace, group: &GroupKey, slot: Slot) -> Result<bool> {
+    let Some(record) = query::get_group(rows, group)? else { return Ok(false) };
+    Ok(search::list_stored_pages(rows, group, &record)?.iter().any(|page| page.slot == slot))
+}
 
 /// Compares the backups of the keys in `range` with the archive.
 pub(super) struct BackupComparison<'a> {
@@ -78,12 +84,13 @@ impl<'a> BackupComparison<'a> {
             }
             for (key, value) in page {
                 let (group, slot, payload) = decode_payload_row(&key, &value)?;
-                if current_group.replace(group.clone()) != Some(group) {
+                if current_group.replace(group.clone()).as_ref() != Some(&group) {
                     max_version = group_version.replace(0).unwrap_or(0).max(max_version);
                 }
-                let is_readable = self.is_readable(&payload).await?;
-                group_version =
-                    group_version.filter(|_| is_readable).map(|version| slot.version.max(version));
+                let Some(version) = group_version else { continue };
+                let is_intact =
+                    self.is_readable(&payload).await? || is_search_page(rows, &group, slot)?;
+                group_version = is_intact.then_some(slot.version.max(version));
             }
             tokio::task::yield_now().await;
         }
