@@ -253,6 +253,9 @@ impl GroupEditor<'_, '_> {
                 return result;
             }
             Operation::Delete { name } => {
+                // The holders may have the payloads of a refused put, although the object is absent.
+                self.has_deleted_objects |=
+                    self.writer.extension.cluster_version.supports(Feature::ABSENT_OBJECT_ERASURE);
                 if let (key, Some(object)) = self.get_object(&name)? {
                     self.has_deleted_objects = true;
                     self.release_object(&key, object)?;

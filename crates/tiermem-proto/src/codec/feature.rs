@@ -168,6 +168,9 @@ impl Feature {
     /// Shard: the leader stores index pages of format 4, and proposes `DropSearchPages`.
     pub const SEARCH_PAGE_FORMAT_4: Self = Self(ClusterVersion::V7);
 
+    /// Shard: the deletion of an absent object is recorded for erasure, because of refused puts.
+    pub const ABSENT_OBJECT_ERASURE: Self = Self(ClusterVersion::V7);
+
     /// Shard: a commit can cancel earlier calls, and deletions are recorded for conditions on absence.
     pub const LATE_COMMIT_FENCES: Self = Self(ClusterVersion::V7);
 

@@ -190,3 +190,26 @@ fn node_that_receives_a_replica_during_an_erasure_runs_another_pass() -> Result<
         wait_until("the erasure is complete", 120, is_erased).await
     })
 }
+
+/// ERASE-44. The holders have stored the value before the condition of its commit failed.
+#[test]
+fn deletion_of_an_absent_object_erases_its_refused_put() -> Result<()> {
+    const VALUE: &str = "the value of a refused put";
+    crate::fixture::run_payloads_first_script(async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let mut request = crate::placement::build_put("group", "kept", 20_000);
+        service.commit(DEFAULT_TENANT, &request).await?;
+        let put = api::Put { name: "refused".into(), data: VALUE.into(), ..Default::default() };
+        (request.puts, request.if_version) = (vec![put], Some(0));
+        ensure!(service.commit(DEFAULT_TENANT, &request).await.is_err(), "the put was applied");
+        let kinds = find_bytes(scenario, VALUE.as_bytes()).await?;
+        ensure!(kinds == ["segments"], "kinds={kinds:?}");
+        (request.puts, request.if_version) = (Vec::new(), None);
+        request.deletes.push("refused".into());
+        service.commit(DEFAULT_TENANT, &request).await?;
+        wait_for_erasure(scenario).await?;
+        let kinds = find_bytes(scenario, VALUE.as_bytes()).await?;
+        ensure!(kinds.is_empty(), "the value remains in {kinds:?}");
+        Ok(())
+    })
+}
