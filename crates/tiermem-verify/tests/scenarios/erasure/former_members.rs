@@ -67,19 +67,18 @@ fn node_that_regains_a_replica_erases_the_deletions_that_the_shard_has_forgotten
             let commit = api::CommitRequest { puts: puts.into(), ..Default::default() };
             send_commit(scenario, index, commit).await?;
         }
-        // A pass seals the segments. One that a power cut has left without a directory is always erased.
-        let service = scenario.get_service(0)?;
-        let is_erased = async || service.erase(3).await.is_ok_and(|reply| reply.pending.is_empty());
-        wait_until("the segments are sealed", 120, is_erased).await?;
         cluster.add_machine();
         sleep_seconds(60).await;
         let (machine, index) = find_former_holder(scenario).await?;
 
-        cluster.power_off(machine);
-        sleep_seconds(3).await;
+        // After a power cut, its open segment would have no directory, and so be erased in any case.
+        cluster.partition(&[machine]);
+        sleep_seconds(5).await;
         let deletion = api::CommitRequest { deletes: vec!["deleted".into()], ..Default::default() };
         send_commit(scenario, index, deletion).await?;
-        let waits_only_for_machine = async || poll_erasure(scenario).await.len() == 1;
+        let other_service = scenario.get_service((machine + 1) % 5)?;
+        let waits_only_for_machine =
+            async || other_service.erase(1).await.is_ok_and(|reply| reply.pending.len() == 1);
         wait_until("the members have erased the value", 60, waits_only_for_machine).await?;
         scenario.wait_until_healthy().await?;
         let drained = cluster.get_machine((machine + 1) % 5);
