@@ -31,7 +31,9 @@ async fn wait_for_warning(command_line: &CommandLine, expected_command: &str) {
 fn count_archive_objects(directory: &Path) -> usize {
     let files = directory.join("archive/buckets/tiermem").read_dir().unwrap();
     let objects = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
-    objects.filter(|data| !String::from_utf8_lossy(data).contains("/sequence/")).count()
+    let is_counted =
+        |text: &str| !text.contains("/sequence/") && !text.contains("/precondition-probe");
+    objects.filter(|data| is_counted(&String::from_utf8_lossy(data))).count()
 }
 
 #[tokio::test]
