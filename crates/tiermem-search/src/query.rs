@@ -8,7 +8,7 @@ use tiermem_proto::{Error, Result, api};
 
 use crate::filter::Filter;
 use crate::page::Page;
-use crate::tokens::NormalizedText;
+use crate::tokens::{NormalizedText, list_version_6_terms};
 use crate::vector::VectorQuery;
 
 /// Each ranking of a hybrid search has at least this many documents.
@@ -35,17 +35,9 @@ impl Query {
         let api::SearchRequest { vector, text, filter_json, .. } = request;
         let terms = NormalizedText::new(request.text()).list_query_terms();
         check_limit("the count of distinct words in text", terms.len() as u64, MAX_TERM_COUNT)?;
-        let statistics = request.shard.as_ref().and_then(|shard| shard.statistics.as_ref());
-        if let Some(api::TextStatistics { object_count, token_count, term_object_counts }) =
-            statistics
+        if let Some(statistics) = request.shard.as_ref().and_then(|shard| shard.statistics.as_ref())
         {
-            let mut counts = term_object_counts.iter().chain([object_count, token_count]);
-            if counts.any(|count| *count > u64::MAX / 2) {
-                return Err(Error::invalid_argument("shard.statistics has a count above 2^63"));
-            }
-            if term_object_counts.len() != terms.len() {
-                return Err(create_term_mismatch_error());
-            }
+            check_statistics(statistics, request.text(), &terms)?;
         }
         let (start_us, end_us) = (request.written_after_us, request.written_before_us);
         let limit = if request.limit == 0 { DEFAULT_HIT_COUNT } else { request.limit };
@@ -71,7 +63,12 @@ impl Query {
     /// The statistics of no documents.
     pub fn create_statistics(&self) -> api::TextStatistics {
         let term_object_counts = vec![0; self.terms.as_ref().map_or(0, Vec::len)];
-        api::TextStatistics { term_object_counts, ..Default::default() }
+        api::TextStatistics { term_object_counts, has_version_7_terms: true, ..Default::default() }
+    }
+
+    /// Fails unless the `totals` of the later shards count the terms of this query, which has `text`.
+    pub fn check_totals(&self, totals: &api::TextStatistics, text: &str) -> Result<()> {
+        check_statistics(totals, text, self.terms.as_deref().unwrap_or_default())
     }
 
     /// The number of documents that each ranking needs.
@@ -88,6 +85,20 @@ impl Query {
     }
 }
 
+fn check_statistics(statistics: &api::TextStatistics, text: &str, terms: &[String]) -> Result<()> {
+    let api::TextStatistics { object_count, token_count, term_object_counts, .. } = statistics;
+    let mut counts = term_object_counts.iter().chain([object_count, token_count]);
+    if counts.any(|count| *count > u64::MAX / 2) {
+        return Err(Error::invalid_argument("shard.statistics has a count above 2^63"));
+    }
+    // The counts are indexed by the positions of their terms.
+    let has_same_terms = statistics.has_version_7_terms || list_version_6_terms(text) == terms;
+    match has_same_terms && term_object_counts.len() == terms.len() {
+        true => Ok(()),
+        false => Err(create_term_mismatch_error()),
+    }
+}
+
 /// The error of a search across shards whose leaders split its text into different terms.
 pub fn create_term_mismatch_error() -> Error {
     Error::unavailable(
@@ -100,4 +111,27 @@ pub fn create_term_mismatch_error() -> Error {
 pub fn check_response_size(bytes: u64) -> Result<()> {
     let quantity = "the hits are too large; lower limit or set metadata_only. Their size in bytes";
     check_limit(quantity, bytes, MAX_MESSAGE_BYTES as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statistics_of_version_6_are_refused_if_their_terms_differ() {
+        for (text, is_accepted) in [("Café trip", true), ("Łódź trip", false)] {
+            let mut request = api::SearchRequest {
+                namespace: "n".into(),
+                text: Some(text.into()),
+                ..Default::default()
+            };
+            let query = Query::compile(&request).unwrap();
+            query.check_totals(&query.create_statistics(), text).unwrap();
+            let statistics =
+                api::TextStatistics { term_object_counts: vec![0, 0], ..Default::default() };
+            assert_eq!(query.check_totals(&statistics, text).is_ok(), is_accepted, "{text}");
+            request.shard.get_or_insert_default().statistics = Some(statistics);
+            assert_eq!(Query::compile(&request).is_ok(), is_accepted, "{text}");
+        }
+    }
 }

@@ -76,11 +76,15 @@ pub struct NormalizedText(String);
 impl NormalizedText {
     pub fn new(text: &str) -> Self {
         let separate = |character| if is_separator(character) { ' ' } else { character };
-        // The decomposition would join "™" and "¹" with the preceding word.
+        // The decomposition would join "™" and "¹" with the preceding word. It turns some symbols, such
+        // as "㎏", into words.
         let mut is_in_number = false;
         let separated = text.chars().flat_map(|character| {
             let was_in_number = std::mem::replace(&mut is_in_number, is_detached_number(character));
-            (was_in_number != is_in_number).then_some(' ').into_iter().chain([separate(character)])
+            let is_symbol = is_separator(character);
+            let before = (is_symbol || was_in_number != is_in_number).then_some(' ');
+            let kept = (character != ZERO_WIDTH_SPACE).then_some(character);
+            [before, kept, is_symbol.then_some(' ')].into_iter().flatten()
         });
         let characters = separated.nfkd().filter(|character| !is_ignored(*character));
         let text: String = characters.map(separate).nfc().collect();
@@ -119,6 +123,16 @@ impl NormalizedText {
     }
 }
 
+/// The distinct tokens, in ascending order, into which a node of cluster version 6 splits a query.
+pub fn list_version_6_terms(text: &str) -> Vec<String> {
+    let is_accent = |character: &char| ('\u{300}'..='\u{36F}').contains(character);
+    let characters = text.nfkd().filter(|character| !is_accent(character)).nfc();
+    let separate = |c: char| if c.is_ascii_punctuation() || c == '’' { ' ' } else { c };
+    let text: String = characters.map(separate).collect();
+    let terms = text.unicode_words().map(|word| UniCase::new(word).to_folded_case());
+    BTreeSet::from_iter(terms).into_iter().collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -126,16 +140,22 @@ mod tests {
     #[test]
     fn tokens_ignore_case_accents_and_punctuation() {
         let cases = [
-            ("Bela’s CAFÉ, in São_Paulo!", "bela cafe in paulo s sao"),
-            ("v1.2 ﬁle", "2 file v1"),
-            ("里斯本 서울", "斯 本 里 서울"),
-            ("Straße STRASSE ΟΔΟΣ οδος", "strasse οδοσ"),
+            ("Bela’s CAFÉ, in São_Paulo!", "bela s cafe in sao paulo"),
+            ("v1.2 ﬁle", "v1 2 file"),
+            ("里斯本 서울", "里 斯 本 서울"),
+            ("Straße STRASSE ΟΔΟΣ οδος", "strasse strasse οδοσ οδοσ"),
             ("?! 🧠", ""),
-            ("CO₂ x¹⁰ ⓗⓘ", "10 co2 hi x"),
-            ("さくら ดี", "ดี くら さく"),
+            ("CO₂ x¹⁰ ⓗⓘ", "co2 x 10 hi"),
+            ("Acme™5㎏ ⼤⼭", "acme tm 5 kg 大 山"),
         ];
         for (text, expected) in cases {
-            assert_eq!(NormalizedText::new(text).list_query_terms().join(" "), expected);
+            let (text, mut frequencies) = (NormalizedText::new(text), BTreeMap::new());
+            expected.split_whitespace().for_each(|word| *frequencies.entry(word).or_default() += 1);
+            let words = Vec::from_iter(text.list_words().map(|(range, _)| &text.0[range]));
+            assert_eq!(words.join(" "), expected);
+            assert_eq!(text.count_document_tokens(), frequencies);
+            assert_eq!(text.list_query_terms(), Vec::from_iter(frequencies.into_keys()));
         }
+        assert_eq!(NormalizedText::new("さくら ดี").list_query_terms(), ["ดี", "くら", "さく"]);
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use object_store::ObjectStoreExt;
+use tiermem_admission::Resource;
 use tiermem_proto::GroupKey;
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::codec::version::ClusterVersion;
@@ -48,9 +49,9 @@ fn text_that_exceeds_a_page_does_not_block_the_page_writer() -> Result<()> {
 }
 
 /// Stores one page of format 3 for all documents of the group.
-async fn store_outdated_page(scenario: &Scenario) -> Result<()> {
+async fn store_outdated_page(scenario: &Scenario, name: &str) -> Result<()> {
     let service = scenario.get_service(scenario.find_leader()?)?;
-    let (node, group) = (service.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, GROUP));
+    let (node, group) = (service.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, name));
     let shard = node.replicas.find_led_shard(&group)?;
     let rows = shard.take_snapshot().rows;
     let record = query::get_group(&rows, &group)?.context("the group is absent")?;
@@ -85,7 +86,7 @@ fn page_of_an_earlier_format_is_replaced_only_after_the_upgrade_is_finalized() -
         client.commit(build_commit(&model)).await?;
         sleep_seconds(5).await;
         ensure!(list_sizes().is_empty(), "cluster version 6 has stored a page of a later format");
-        store_outdated_page(scenario).await?;
+        store_outdated_page(scenario, GROUP).await?;
         check_search(&client, &model, 100).await?;
         sleep_seconds(5).await;
         ensure!(list_sizes() == [1], "sizes={:?}", list_sizes());
@@ -98,6 +99,39 @@ fn page_of_an_earlier_format_is_replaced_only_after_the_upgrade_is_finalized() -
         sleep_seconds(5).await;
         ensure!(matches!(list_sizes()[..], [2..=u32::MAX]), "sizes={:?}", list_sizes());
         check_search(&client, &model, 100).await.map(drop)
+    })
+}
+
+#[test]
+fn outdated_pages_of_small_groups_are_rebuilt_in_one_window() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.initial_version = ClusterVersion::V6;
+    run_script_once(options, async |scenario| {
+        let leader = scenario.find_leader()?;
+        let (client, service) = (scenario.connect_directly(leader)?, scenario.get_service(leader)?);
+        let names = Vec::from_iter((0..12).map(|index| index.to_string()));
+        for name in &names {
+            let mut request = build_commit(&create_model(20));
+            request.group = name.clone();
+            client.commit(request).await?;
+        }
+        let count_reservations = async || {
+            let get_status =
+                || service.get_admission().map(|a| a.get_status(Resource::SearchMemory));
+            let initial_count = get_status()?.admitted_count;
+            let (namespace, no_touch) = (NAMESPACE.into(), true);
+            client.search(api::SearchRequest { namespace, no_touch, ..Default::default() }).await?;
+            anyhow::Ok(get_status()?.admitted_count - initial_count)
+        };
+        sleep_seconds(5).await;
+        let expected_count = count_reservations().await?;
+        for name in &names {
+            store_outdated_page(scenario, name).await?;
+        }
+        // The stored pages take one more window.
+        let count = count_reservations().await?;
+        ensure!(count <= expected_count + 1, "count={count}, expected_count={expected_count}");
+        Ok(())
     })
 }
 

@@ -33,11 +33,6 @@ const SPAN_BYTES: u64 = 256;
 /// The memory of the payload row of a document, and of its row in a page.
 const DOCUMENT_BYTES: u64 = 512;
 
-/// The memory for building the page of `span`: its documents, and the page.
-pub(super) fn estimate_build_bytes(span: &PageSpan) -> u64 {
-    2 * span.estimate_source_bytes() + DOCUMENT_BYTES * span.document_count as u64
-}
-
 /// What the searches of a group share during one term.
 struct GroupCache {
     leadership: Weak<Leadership>,
@@ -121,6 +116,13 @@ pub(super) struct SearchedGroup {
 }
 
 impl SearchedGroup {
+    /// The memory for building the page of `span`: its documents, and the page.
+    pub fn estimate_build_bytes(&self, span: &PageSpan) -> u64 {
+        let group_bytes = self.record.get_logical_usage().sum_bytes();
+        2 * span.estimate_source_bytes().min(group_bytes)
+            + DOCUMENT_BYTES * span.document_count as u64
+    }
+
     /// `record` is from the confirmed snapshot `rows`. If another search has seen a later state, this
     /// one takes a new snapshot, and returns `None` if that lacks the group.
     pub async fn open(

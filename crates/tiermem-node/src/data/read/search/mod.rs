@@ -225,7 +225,9 @@ impl Search<'_> {
             response.partial_groups.extend(later.partial_groups);
         }
         let totals = shard.statistics.clone().filter(|_| shard.cursor.is_empty());
-        totals.ok_or_else(|| Error::internal("the next shard has returned no total statistics"))
+        let totals = totals
+            .ok_or_else(|| Error::internal("the next shard has returned no total statistics"))?;
+        self.query.check_totals(&totals, self.request.text()).map(|()| totals)
     }
 
     fn encode_prefix(&self) -> Vec<u8> {

@@ -7,7 +7,7 @@ use tiermem_proto::Result;
 use tiermem_search::{GroupScope, PageInput, PageSpan, SCAN_STEP_COST};
 use tiermem_transport::split_by_size;
 
-use super::group::{SearchedGroup, estimate_build_bytes};
+use super::group::SearchedGroup;
 use super::{CONCURRENCY, Search, run_step};
 
 /// The bytes that a search holds at a time for its pages.
@@ -63,12 +63,11 @@ impl Search<'_> {
             );
             state = self.scan_pages(pages.into_iter().flatten().collect(), state, &visitor).await?;
         }
-        for window in
-            split_by_size(unstored, WINDOW_BYTES, |(_, span)| estimate_build_bytes(span) as u32)
-        {
-            self.memory
-                .reserve_buffer(window.iter().map(|(_, span)| estimate_build_bytes(span)).sum())
-                .await?;
+        let estimate_bytes = |(scope, span): &(Arc<GroupScope>, &PageSpan)| {
+            groups[scope.index].estimate_build_bytes(span)
+        };
+        for window in split_by_size(unstored, WINDOW_BYTES, |item| estimate_bytes(item) as u32) {
+            self.memory.reserve_buffer(window.iter().map(estimate_bytes).sum()).await?;
             let builds = Vec::from_iter(window.iter().map(|(scope, span)| {
                 groups[scope.index].build_cached_page(scope, span, &self.memory)
             }));
