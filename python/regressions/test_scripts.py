@@ -35,6 +35,11 @@ def test_script(
 ):
     if subprocess.run([*ISOLATION_COMMAND, "true"]).returncode != 0:
         pytest.skip("network, mount and PID namespaces need root and iproute2")
+    if (
+        "TIERMEM_OLD_NODE_PROJECT" in script.read_text()
+        and "TIERMEM_OLD_NODE_PROJECT" not in os.environ
+    ):
+        pytest.skip("TIERMEM_OLD_NODE_PROJECT must name a project with the npm package of 95fe88a6")
     timeout_command = ["timeout", "--signal=KILL", str(TIMEOUT_S)]
     # The scripts import `harness` from this directory.
     import_paths = filter(None, [os.environ.get("PYTHONPATH"), os.path.dirname(__file__)])
