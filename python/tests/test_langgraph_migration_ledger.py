@@ -473,6 +473,20 @@ def test_item_that_has_changed_on_both_sides_fails(backend, store, capsys, is_so
         assert (main(backend.arguments), list_values(store)) == (0, {"key": 3, "other": 4})
 
 
+@pytest.mark.parametrize("rerun_count", [1, 2])
+@pytest.mark.parametrize("is_source_later", [False, True])
+def test_resolved_conflict_follows_the_source(backend, store, is_source_later, rerun_count):
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    for side in (store, backend.store) if is_source_later else (backend.store, store):
+        side.put(("user",), "key", {"n": 2})
+    expected = store.get(("user",), "key")
+    for _ in range(rerun_count):
+        assert (main(backend.arguments), store.get(("user",), "key")) == (0, expected)
+    backend.store.put(("user",), "key", {"n": 3})
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 3})
+
+
 @only_sqlite
 def test_first_run_does_not_order_two_items_of_one_second(backend, store):
     backend.store.put(("user",), "key", {"n": 2})

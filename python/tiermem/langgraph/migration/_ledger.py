@@ -50,7 +50,8 @@ class Entry(NamedTuple):
         content: The digest of the version; empty during the copy of a thread or a new item.
         expires: The expiry time of an item in the source; infinite once its copy is known to have
             been deleted before that time.
-        pending: The digest of a version of an item whose commit may or may not have happened.
+        pending: The digest of a version of an item whose commit may or may not have happened,
+            or of an item in tiermem that has the value of `content`, but other times.
     """
 
     location: str

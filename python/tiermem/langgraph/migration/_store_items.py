@@ -186,6 +186,13 @@ def _import_page(
             is_older = not is_outdated and version.content != stored.content
             copied = {old_entry.content, old_entry.pending} if old_entry else set()
             if (
+                old_entry
+                and old_entry.content == version.content != stored.content == old_entry.pending
+                and _have_equal_values(puts[name], found[name])
+            ):
+                # Neither side has changed since the resolution of a conflict.
+                is_outdated, entry = False, entry._replace(pending=stored.content)
+            elif (
                 version.content != stored.content
                 and copied.isdisjoint([version.content, stored.content])
                 and (
@@ -199,12 +206,11 @@ def _import_page(
                 )
             ):
                 # The clocks of the two sides may differ, so they do not tell which change is later.
-                if items.decode_value(cast(bytes, puts[name].data)) != items.decode_value(
-                    found[name].data
-                ):
+                if not _have_equal_values(puts[name], found[name]):
                     skipped.conflicting.append(key)
                     continue
-                is_outdated = False
+                # The stored item keeps its own times and vectors, but counts as a copy.
+                is_outdated, entry = False, entry._replace(pending=stored.content)
             elif is_older and stored.content in copied and old_entry:
                 # Either the source was restored, or another source has the same key.
                 is_outdated = is_linked and ledger.is_same_source(old_entry)
@@ -271,6 +277,10 @@ def _import_page(
     ledger.write_entries(entries)
     ledger.mark_copies_deleted(deleted_copy_entries)
     return len(changes)
+
+
+def _have_equal_values(put: Put, stored: Object) -> bool:
+    return items.decode_value(cast(bytes, put.data)) == items.decode_value(stored.data)
 
 
 def _create_provisional_entry(
