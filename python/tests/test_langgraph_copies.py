@@ -18,6 +18,7 @@ from test_langgraph_saver import RandomizedCipher, create_config
 
 from tiermem import ConflictError, NotFoundError, OutcomeUnknownError, Put, UnavailableError, _group
 from tiermem.langgraph import _maintenance
+from tiermem.langgraph._fence import Fence
 from tiermem.langgraph._layout import FENCE
 
 __all__ = ["create_saver"]
@@ -234,6 +235,9 @@ def test_interrupted_update_of_a_copy_has_only_correct_states(
         ]:
             with pytest.raises(ConflictError, match="was interrupted"):
                 function(*arguments)
+        # A worker of an earlier release does not check the fence, and reads the partial copy.
+        with mock.patch.object(Fence, "check_complete"):
+            assert read_history(graph, target_id).items() <= expected.items()
         saver.copy_thread(source_id, target_id)
         assert read_history(graph, target_id) == expected
     assert commit_count > 4
