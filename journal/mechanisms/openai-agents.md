@@ -20,5 +20,6 @@ Through a delegating class, the SDK calls `clear_session` and then `add_items`. 
 
 The SDK skips it, even with `force`, if the items change between its two reads before the model call.
 
-After each run, the SDK reads the session to decide on a compaction. That read records the response ID, the number of items in the exchange, and the tail ID: the version and the index of the
-newest item, if no other writer came between the run's read and its appends. A compaction by response ID replaces the items up to that tail ID, if they are no more than the exchange had.
+After each run, the SDK reads the session to decide on a compaction. That read records the response ID, the digests of the items in the exchange, and the tail ID: the version and the index of the
+newest item, if no other writer came between the run's read and its appends. A compaction by response ID replaces the items up to that tail ID, if they are a subsequence of the exchange.
+If a compaction through the same object replaces only items of the exchange, up to the tail ID, its summary counts as part of the exchange, and the tail ID moves to its last item.

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 from agents import Agent, Model, ModelResponse, RunConfig, Runner, Usage, function_tool
 from agents.memory import OpenAIResponsesCompactionSession
+from agents.run_config import ModelInputData
 from agents.testing import assistant_message, function_call
 from session_classes import encrypt_session
 
@@ -110,6 +111,45 @@ def test_compaction_of_a_response_that_may_lack_items_is_refused(chat, case):
     with pytest.raises(CompactionRefusedError, match="Omit response_id"):
         compact_response(session, first_id if case == "earlier response" else second_id)
     assert (chat.read_history(), chat.compaction_count) == (["a", "b"], 0)
+
+
+@pytest.mark.parametrize("hides_item", [False, True])
+def test_compaction_of_a_response_compares_the_filtered_input(chat, hides_item):
+    def filter_input(call):
+        documents = [{"role": "developer", "content": "document"}] * 2
+        return ModelInputData(documents + call.model_data.input[hides_item:], None)
+
+    chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    config = RunConfig(call_model_input_filter=filter_input)
+    response_id = chat.run_turn(session, "b", run_config=config)
+    with pytest.raises(CompactionRefusedError, match="filter") if hides_item else nullcontext():
+        compact_response(session, response_id)
+    assert chat.read_history() == (["a", "b"] if hides_item else ["ab"])
+
+
+@pytest.mark.parametrize("first_compaction", ["automatic", "response", "input"])
+def test_compaction_of_a_response_follows_its_earlier_compaction(chat, first_compaction):
+    chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    chat.is_compaction_due = first_compaction == "automatic"
+    response_id = chat.run_turn(session, "b")
+    if first_compaction != "automatic":
+        compact_response(session, response_id if first_compaction == "response" else None)
+    chat.run_turn(chat.open_session(), "c")
+    for expected_count in 2, 3:
+        compact_response(session, response_id)
+        assert (chat.read_history(), chat.compaction_count) == (["ab", "c"], expected_count)
+
+
+@pytest.mark.parametrize("first_compaction", ["automatic", "input"])
+def test_compaction_of_a_limited_response_is_refused_after_another_one(chat, first_compaction):
+    chat.run_turn(session := chat.open_session(can_compact=True), "a")
+    chat.is_compaction_due = first_compaction == "automatic"
+    response_id = chat.run_turn(session, "b", run_config=RunConfig(session_settings={"limit": 0}))
+    if first_compaction == "input":
+        compact_response(session, None)
+    with pytest.raises((CompactionRefusedError, ConflictError)):
+        compact_response(session, response_id)
+    assert (list_facts(asyncio.run(session.get_items())), chat.compaction_count) == (["a", "b"], 1)
 
 
 @pytest.mark.parametrize("is_forced", [False, True])

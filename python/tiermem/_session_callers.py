@@ -22,6 +22,7 @@ from agents.memory import openai_responses_compaction_session as sdk_compaction
 
 from ._errors import TiermemError
 from ._group import GroupBase
+from ._session_exchange import ModelExchange
 
 COMPACTION_MODULE = sdk_compaction.__name__
 ENCRYPTION_MODULE = "agents.extensions.memory.encrypt_session"
@@ -59,7 +60,9 @@ class Compaction(NamedTuple):
         is_due: False while the SDK only counts items to decide on an automatic compaction.
         response_id: The response that a manual compaction summarizes in place of the stored items,
             or that precedes an automatic one.
-        exchange_length: For an automatic one, the number of input and output items of the response.
+        model_exchange: For an automatic one, the input and output items of the response.
+        decryptors: Of each calling `EncryptedSession`, innermost first, the function that decrypts
+            an item. It returns `None` for an expired one.
     """
 
     wrapper: Any
@@ -67,7 +70,8 @@ class Compaction(NamedTuple):
     is_due: bool
     is_forced: bool
     response_id: str | None
-    exchange_length: int
+    model_exchange: ModelExchange
+    decryptors: list[Callable[[Any], Any]]
 
 
 @dataclass
@@ -119,8 +123,14 @@ def find_compaction() -> Compaction | None:
     wrapper, is_forced = variables["self"], bool((variables["args"] or {}).get("force"))
     uses_response = is_automatic or variables["resolved_mode"] == "previous_response_id"
     response_id = wrapper._response_id if uses_response else None
-    exchange_length = len(variables["model_exchange"][0])
-    return Compaction(wrapper, is_automatic, is_due, is_forced, response_id, exchange_length)
+    exchange = ModelExchange(*variables["model_exchange"], wrapper._ignore_ids_for_matching)
+    decryptors = [
+        frame.f_locals["self"]._unwrap
+        for frame in _iterate_frames()
+        if frame.f_globals.get("__name__") == ENCRYPTION_MODULE
+        and frame.f_code.co_name == "_get_compaction_snapshot"
+    ]
+    return Compaction(wrapper, is_automatic, is_due, is_forced, response_id, exchange, decryptors)
 
 
 def check_read(group: GroupBase, limit: int | None) -> None:

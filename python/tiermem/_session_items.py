@@ -92,6 +92,12 @@ def _assign_names(values: list[bytes], first_index: int) -> dict[str, bytes]:
     return {f"{index:012}": value for index, value in enumerate(values, first_index)}
 
 
+def compute_item_ids(version: int, first_index: int, item_count: int) -> tuple[int, ...]:
+    """Return the IDs of consecutive items that the commit with `version` has stored."""
+    indexes = range(first_index, first_index + item_count)
+    return tuple(StoredItem(version, str(index)).compute_id() for index in indexes)
+
+
 def read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail]:
     """Read the newest `item_count` items, or all."""
     backoff = Backoff(group)
@@ -237,10 +243,8 @@ def replace_all(group: GroupBase, values: list[bytes], if_version: int | None) -
     return result.version
 
 
-def replace_prefix(
-    group: GroupBase, tail: list[StoredItem], values: list[bytes]
-) -> Operation[None]:
-    """Replace the items up to the end of `tail`, and keep those that were added since.
+def replace_prefix(group: GroupBase, tail: list[StoredItem], values: list[bytes]) -> Operation[int]:
+    """Replace the items up to the end of `tail`, keep later ones, and return the new version.
 
     Raises:
         ConflictError: The last item of `tail` was removed or replaced, so `values` are outdated.
@@ -249,8 +253,7 @@ def replace_prefix(
     while True:
         version, added_values = yield from _read_added_values(group, tail)
         with suppress(ConflictError):
-            yield from replace_all(group, values + added_values, version)
-            return
+            return (yield from replace_all(group, values + added_values, version))
         yield from backoff.wait()
 
 

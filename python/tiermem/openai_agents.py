@@ -26,6 +26,7 @@ from ._client import AsyncClient, Client
 from ._errors import ConflictError, InvalidArgumentError, OutcomeUnknownError, TiermemError
 from ._operation import Operation, run_async
 from ._session_callers import CompactionRefusedError
+from ._session_exchange import ModelExchange
 
 __all__ = ["CompactionRefusedError", "ItemCodec", "SessionSnapshot", "TiermemSession"]
 
@@ -61,11 +62,16 @@ class SessionSnapshot(NamedTuple):
 
 
 class _Exchange(NamedTuple):
-    """A response of the model with `item_count` input and output items, which end at `tail_id`."""
+    """A response of the model, whose stored items end at `tail_id`.
+
+    Attributes:
+        summary_ids: The stored items that summarize only items of this response.
+    """
 
     response_id: str | None
     tail_id: int | None
-    item_count: int
+    content: ModelExchange
+    summary_ids: tuple[int, ...] = ()
 
 
 class TiermemSession(SessionABC):
@@ -102,7 +108,7 @@ class TiermemSession(SessionABC):
             history_window.limit = limit
         if (compaction := callers.find_compaction()) and compaction.is_automatic:
             self._latest_exchange = _Exchange(
-                compaction.response_id, compaction.wrapper._tail_id, compaction.exchange_length
+                compaction.response_id, compaction.wrapper._tail_id, compaction.model_exchange
             )
         # The SDK compacts after a run only if its read, appends and snapshot agree on the tail ID.
         run_tail = _compaction_tail.get()
@@ -261,21 +267,44 @@ class TiermemSession(SessionABC):
             )
 
         async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
-            values = _encode_items(self._item_codec, output)
+            values, exchange = _encode_items(self._item_codec, output), self._latest_exchange
             if compaction and not compaction.is_automatic:
                 prefix = self._select_summarized_items(compaction, tail)
-                await self._run_mutation(session_items.replace_prefix(self._group, prefix, values))
-                return True
-            version = await self._run_mutation(
-                session_items.replace_suffix(
+                first_index, replaced = 0, slice(len(prefix))
+                operation = session_items.replace_prefix(self._group, prefix, values)
+            else:
+                first_index = int(tail.objects[start].name) if start < len(tail.objects) else 0
+                replaced = slice(start, None)
+                operation = session_items.replace_suffix(
                     self._group, tail, start, values, is_expired if prune_prefix else None
                 )
-            )
+            is_covered = compaction and self._matches_latest_exchange(compaction, tail, replaced)
+            version = await self._run_mutation(operation)
+            if version and values and is_covered and exchange and exchange is self._latest_exchange:
+                item_ids = session_items.compute_item_ids(version, first_index, len(values))
+                self._latest_exchange = exchange._replace(
+                    tail_id=item_ids[-1], summary_ids=item_ids
+                )
             return bool(version)
 
         return _CompactionSnapshot(
             items, tail.is_complete, replace_suffix, tail_id=tail.compute_id()
         )
+
+    def _matches_latest_exchange(
+        self, compaction: callers.Compaction, history: session_items.Tail, selection: slice
+    ) -> bool:
+        """Return whether the latest response has all selected items, and ends at the last one."""
+        exchange = self._latest_exchange
+        item_ids = [stored.compute_id() for stored in history.objects[selection]]
+        if not exchange or item_ids[-1:] != [exchange.tail_id]:
+            return False
+        pairs = zip(item_ids, history.items[selection], strict=True)
+        values = [value for item_id, value in pairs if item_id not in exchange.summary_ids]
+        items = _decode_items(self._item_codec, values)
+        for decrypt_item in compaction.decryptors:
+            items = [item for item in map(decrypt_item, items) if item is not None]
+        return exchange.content.contains_items(items)
 
     def _select_summarized_items(
         self, compaction: callers.Compaction, history: session_items.Tail
@@ -300,9 +329,10 @@ class TiermemSession(SessionABC):
                     f"items of response {exchange.response_id!r} have been removed from session "
                     f"{self._group.name!r} or summarized, so the compaction is not stored. {advice}"
                 )
-            if (item_count := item_ids.index(exchange.tail_id) + 1) <= exchange.item_count:
+            item_count = item_ids.index(exchange.tail_id) + 1
+            if self._matches_latest_exchange(compaction, history, slice(item_count)):
                 return objects[:item_count]
-            reason = f"its response has only {exchange.item_count} of {item_count} items"
+            reason = f"a limit or a filter has hidden some of {item_count} items from its response"
         else:
             reason = (
                 f"response {compaction.response_id!r} is not that of the latest run on this "
