@@ -272,10 +272,14 @@ def _read_added_values(
 
 
 def clear_items(group: GroupBase) -> Operation[None]:
-    """Delete the items conditionally, so that a delayed commit cannot delete later ones."""
+    """Delete the items conditionally, so that a delayed commit cannot delete later ones.
+
+    An absent session also gets the commit, which makes a delayed first append fail.
+    """
     keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
     ranges = [NameRange()] if keeps_group else []
-    while version := (yield from _group.stat(group)).version:
+    while True:
+        version = (yield from _group.stat(group)).version
         with suppress(ConflictError):
             yield from _group.commit(
                 group, delete_ranges=ranges, delete_group=not keeps_group, if_version=version

@@ -210,8 +210,11 @@ def _fold_summary(
 
 
 def _delete_transcript(group: GroupBase, name: str) -> Operation[None]:
-    deletes, backoff = [] if name == _MAIN_TRANSCRIPT else [name], Backoff(group)
-    while version := (yield from _group.stat(group)).version:
+    """An absent session also gets the commit, which makes a delayed first append fail."""
+    backoff = Backoff(group)
+    while True:
+        version = (yield from _group.stat(group)).version
+        deletes = [name] if version and name != _MAIN_TRANSCRIPT else []
         with suppress(ConflictError):
             yield from _group.commit(
                 group, deletes=deletes, delete_group=not deletes, if_version=version

@@ -121,12 +121,19 @@ def set_latest_record(group: GroupBase, checkpoint_ns: str, checkpoint_id: str) 
 
 
 def delete_thread(group: GroupBase) -> Operation[None]:
+    """An absent thread also gets the commit, which makes a delayed first commit fail."""
     backoff = Backoff(group)
-    while (snapshot := (yield from _group.read(group, [layout.FENCE], touch=False))).version:
+    while True:
+        snapshot = yield from _group.read(group, [layout.FENCE], touch=False)
         fence = snapshot.objects.get(layout.FENCE)
         with suppress(ConflictError):
             conditions = {layout.FENCE: fence.version if fence else 0}
-            yield from _group.commit(group, delete_group=True, if_object_versions=conditions)
+            yield from _group.commit(
+                group,
+                delete_group=True,
+                if_version=None if snapshot.version else 0,
+                if_object_versions=conditions,
+            )
             return
         yield from backoff.wait()
 

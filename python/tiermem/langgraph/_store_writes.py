@@ -53,8 +53,8 @@ def update_items(
         old_index, first_items, first_tags = (page.objects for page in snapshot.ranges)
         old = snapshot.objects
         marker = old.pop(tags.MARKER, None)
-        planned_changes = yield from plan_changes(old)
-        changes = {name: put for name, put in planned_changes.items() if put or name in old}
+        # The deletion of an absent item is also committed, which makes a delayed first put fail.
+        changes = yield from plan_changes(old)
         if not changes:
             return changes
         versions = {name: old[name].version if name in old else 0 for name in changes}
@@ -83,7 +83,7 @@ def update_items(
                 yield from _reset_tags(group)
             if not added and all(stored.name in changes for stored in first_items):
                 yield from _delete_if_empty(group)
-        return changes
+        return {name: put for name, put in changes.items() if put or name in old}
 
 
 def _copy_item(group: GroupBase, stored: Object) -> Operation[tuple[Put, int]]:
