@@ -123,7 +123,8 @@ def find_compaction() -> Compaction | None:
     wrapper, is_forced = variables["self"], bool((variables["args"] or {}).get("force"))
     uses_response = is_automatic or variables["resolved_mode"] == "previous_response_id"
     response_id = wrapper._response_id if uses_response else None
-    exchange = ModelExchange(*variables["model_exchange"], wrapper._ignore_ids_for_matching)
+    digests, reasoning_id_policy = variables["model_exchange"]
+    exchange = ModelExchange(digests, reasoning_id_policy, wrapper._ignore_ids_for_matching)
     decryptors = [
         frame.f_locals["self"]._unwrap
         for frame in _iterate_frames()

@@ -280,7 +280,7 @@ def _import_page(
 
 
 def _have_equal_values(put: Put, stored: Object) -> bool:
-    return items.decode_value(cast(bytes, put.data)) == items.decode_value(stored.data)
+    return bool(items.decode_value(cast(bytes, put.data)) == items.decode_value(stored.data))
 
 
 def _create_provisional_entry(
