@@ -129,7 +129,7 @@ export async function readRange(
 
 /** Deletes `group` at `ifVersion`, or only its objects if that would remove a TTL or a target. */
 export async function clearGroup(group: Group, ifVersion: number): Promise<void> {
-  if (ifVersion === 0) return;
+  // An absent group also gets the commit, which makes a delayed first commit fail.
   const { target, ttlMs } = await group.getOverrides().catch((error): Overrides => {
     if (error instanceof NotFoundError) return {};
     throw error;

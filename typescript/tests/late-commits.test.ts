@@ -100,9 +100,14 @@ const ADAPTERS = {
   },
 };
 
-test.each(Object.keys(ADAPTERS))(
-  "the late first commit of a dead %s restores no deleted data",
-  async (kind) => {
+test.each(
+  Object.keys(ADAPTERS).flatMap((kind) => [
+    [kind, "existing"],
+    [kind, "absent"],
+  ]),
+)(
+  "the late first commit of a dead %s does not survive the deletion of %s data",
+  async (kind, state) => {
     const { Adapter, writeText, deleteData, readData } = ADAPTERS[kind];
     const { client, withheld, deliverRequests } = await startProxy();
     const namespace = createNamespace();
@@ -110,7 +115,7 @@ test.each(Object.keys(ADAPTERS))(
     writeText(new Adapter(client, { namespace }), LATE_TEXT).catch(() => {});
     await expect.poll(() => withheld.length, { timeout: 60_000 }).toBeGreaterThan(0);
     const adapter = new Adapter(createClient(), { namespace });
-    await writeText(adapter, "other");
+    if (state === "existing") await writeText(adapter, "other");
     await deleteData(adapter);
     await deliverRequests();
     expect(await readData(adapter)).toBeFalsy();

@@ -218,11 +218,12 @@ export class TiermemStore extends BaseStore {
         if (previous) checkFormat(previous);
         const metadata = { ...FORMAT, created: previous?.metadata.created ?? updated, updated };
         if (put) puts.set(name, { ...put, metadata });
-        else if (previous) deletes.push(name);
+        // The deletion of an absent item makes a delayed first put fail.
+        else deletes.push(name);
         ifObjectVersions.set(name, previous?.version ?? 0);
       }
-      if (puts.size + deletes.length === 0) return;
-      if (snapshot.ranges[0]?.objects.length === deletes.length)
+      const deletedCount = deletes.filter((name) => snapshot.objects[name]).length;
+      if (deletedCount > 0 && snapshot.ranges[0]?.objects.length === deletedCount)
         await clearGroup(group, snapshot.version);
       else await group.commit({ puts, deletes, ifObjectVersions });
     });
