@@ -1,7 +1,7 @@
 /** Commits that the network delivers after their caller has given up, or has died. */
 
 import { once } from "node:events";
-import { connect, createServer, type Socket } from "node:net";
+import { connect, createServer, type Http2Session, type Http2Stream } from "node:http2";
 import { setTimeout as sleep } from "node:timers/promises";
 import { emptyCheckpoint } from "@langchain/langgraph-checkpoint";
 import { expect, onTestFinished, test } from "vitest";
@@ -18,8 +18,8 @@ const DELIVERY_MS = 500;
 async function startProxy() {
   const endpoints = process.env.TIERMEM_ENDPOINTS.split(",");
   const proxyEndpoints: string[] = [];
-  const withheld: { downstream: Socket; upstream: Socket; chunk: Buffer }[] = [];
-  const sockets: Socket[] = [];
+  const withheld: { connection: Http2Session; upstream: Http2Stream; chunk: Buffer }[] = [];
+  const connections: Http2Session[] = [];
   // The routing table must name the proxies too. All ports have five digits.
   const replaceEndpoints = (text: string) =>
     text.replace(
@@ -27,32 +27,50 @@ async function startProxy() {
       (found) => proxyEndpoints[endpoints.indexOf(found)] ?? found,
     );
   for (const endpoint of endpoints) {
-    const server = createServer((downstream) => {
-      const upstream = connect(Number(endpoint.split(":")[1]), "127.0.0.1");
-      for (const socket of [downstream, upstream]) sockets.push(socket.on("error", () => {}));
+    const server = createServer().on("session", (connection) => {
+      const node = connect(`http://${endpoint}`);
+      for (const session of [connection, node]) connections.push(session.on("error", () => {}));
       let isBlocked = false;
-      downstream.on("data", (chunk) => {
+      // A node answers without checksums if the request has none, so the endpoints can be replaced.
+      connection.on("stream", (downstream, { "tiermem-checksum": _, ...headers }) => {
         if (isBlocked) return;
-        isBlocked = chunk.includes(LATE_TEXT);
-        if (isBlocked) withheld.push({ downstream, upstream, chunk });
-        else upstream.write(chunk);
-      });
-      upstream.on("data", (chunk) => {
-        if (!isBlocked) downstream.write(replaceEndpoints(chunk.toString("latin1")), "latin1");
+        const upstream = node.request(headers);
+        for (const stream of [downstream, upstream]) stream.on("error", () => {});
+        const isOpen = () => !isBlocked && !downstream.closed && !downstream.destroyed;
+        let trailers = {};
+        downstream.on("data", (chunk) => {
+          if (isBlocked) return;
+          isBlocked = chunk.includes(LATE_TEXT);
+          if (isBlocked) withheld.push({ connection, upstream, chunk });
+          else upstream.write(chunk);
+        });
+        downstream.on("end", () => isBlocked || upstream.end());
+        downstream.on("wantTrailers", () => downstream.sendTrailers(trailers));
+        upstream.on("response", (response) => {
+          const endStream = "grpc-status" in response;
+          if (isOpen()) downstream.respond(response, { endStream, waitForTrailers: !endStream });
+        });
+        upstream.on("data", (chunk) => {
+          if (isOpen()) downstream.write(replaceEndpoints(chunk.toString("latin1")), "latin1");
+        });
+        upstream.on("trailers", (received) => {
+          trailers = received;
+        });
+        upstream.on("end", () => isOpen() && downstream.end());
       });
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
     proxyEndpoints.push(`127.0.0.1:${server.address().port}`);
     onTestFinished(() => {
       server.close();
-      for (const socket of sockets) socket.destroy();
+      for (const connection of connections) connection.destroy();
     });
   }
   return {
     client: new Client(proxyEndpoints.join(","), { timeoutMs: 60_000 }),
     withheld,
     async deliverRequests() {
-      for (const { upstream, chunk } of withheld) upstream.write(chunk);
+      for (const { upstream, chunk } of withheld) upstream.end(chunk);
       await sleep(DELIVERY_MS);
     },
   };
@@ -68,7 +86,7 @@ test("an append that has timed out does not follow the next one", async () => {
   while (withheld.length === 0)
     error = await appendRecord(client.withTimeout(500), LATE_TEXT).catch((error) => error);
   expect(error).toBeInstanceOf(OutcomeUnknownError);
-  for (const { downstream } of withheld) downstream.destroy();
+  for (const { connection } of withheld) connection.destroy();
   await appendRecord(client, "next");
   await deliverRequests();
   const { traces } = await createClient()
