@@ -48,12 +48,20 @@ async fn killing_all_processes_loses_nothing() {
 
 #[tokio::test]
 async fn paused_nodes_cause_no_stale_read() {
+    const CORE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
     let mut cluster = TestCluster::start().await;
     let agents = create_agents(&cluster.client, 12).await;
     run_under_load(&agents, async {
         for pair in [[0, 1], [2, 3], [4, 0]] {
             pair.into_iter().for_each(|index| cluster.node_mut(index).pause().unwrap());
-            wait_for_progress(&agents).await;
+            // A shard waits for this pair if it still has a core, because the previous pair has not
+            // caught up. It must then serve without this pair once the cluster has been healthy.
+            if tokio::time::timeout(CORE_TIMEOUT, wait_for_progress(&agents)).await.is_err() {
+                pair.into_iter().for_each(|index| cluster.node_mut(index).resume().unwrap());
+                cluster.wait_until_healthy().await.unwrap();
+                pair.into_iter().for_each(|index| cluster.node_mut(index).pause().unwrap());
+                wait_for_progress(&agents).await;
+            }
             pair.into_iter().for_each(|index| cluster.node_mut(index).resume().unwrap());
             wait_for_progress(&agents).await;
         }
