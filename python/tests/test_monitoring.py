@@ -283,7 +283,7 @@ def test_dashboard_follows_nodes_that_stop_restart_and_join(page: Page) -> None:
         port, endpoint = find_base_port(), cluster.endpoints.split(",")[0]
         new_node = [os.environ["TIERMEM_BINARY"], "node", "run", "--name", MARKUP]
         new_node += ["--data-dir", str(cluster.directory / "new"), "--listen", f"127.0.0.1:{port}"]
-        new_node += ["--archive", cluster.archive_endpoint, "--zone", 'a"\nb']
+        new_node += ["--archive", cluster.archive_endpoint, "--zone", 'a"\u202eb\nc']
         health_url = f"http://127.0.0.1:{port + 2}/health"
         processes = [subprocess.Popen(command) for command in (cluster.node_commands[4], new_node)]
         try:
@@ -299,7 +299,7 @@ def test_dashboard_follows_nodes_that_stop_restart_and_join(page: Page) -> None:
             processes[1].wait()
             processes[1] = subprocess.Popen([*new_node, "--join", endpoint])
             wait_until(lambda: send_request(f"{health_url}/ready")[0] == 200)
-            expect(page.locator("#nodes")).to_contain_text(f'{MARKUP} a"\\u{{a}}b')
+            expect(page.locator("#nodes")).to_contain_text(f'{MARKUP} a"\\u{{202e}}b c')
             assert page.locator("main img").count() == 0
 
             os.kill(cluster.node_pids[0], signal.SIGKILL)

@@ -34,7 +34,11 @@ async fn interrupted_demo_cleans_up() {
     let _permit = acquire_cluster_permit().await;
     let directory = tempfile::tempdir().unwrap();
     for (signal, expected_code) in [(Signal::INT, 130), (Signal::HUP, 129)] {
-        let mut demo = create_command(&["demo"]).env("TMPDIR", directory.path()).spawn().unwrap();
+        // The tests may run with SIGHUP ignored, which the demo would keep.
+        let mut command = tokio::process::Command::new("env");
+        command.args(["--default-signal=HUP", crate::support::BINARY, "demo"]).kill_on_drop(true);
+        command.env("TMPDIR", directory.path()).stdout(std::process::Stdio::piped());
+        let mut demo = command.spawn().unwrap();
         let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
         while !lines.next_line().await.unwrap().expect("the demo starts").contains("Importing") {}
         assert_eq!(stop_child(&mut demo, signal).await.code(), Some(expected_code));
