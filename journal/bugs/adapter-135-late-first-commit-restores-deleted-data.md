@@ -13,4 +13,4 @@ change, and a false positive is harmless. No adapter has changed. It needs clust
 **Cost.** Three rows are written for each deleted name, and up to 65,536 small rows stay in a shard. Once a shard has had many deletions, the first conditional commit to a group takes one more round trip to
 the leader, without replication.
 
-**Not covered.** Commits with a file or a stream, which cannot always be sent again, and commits over HTTP.
+**Not covered.** Commits with a file or a stream, which cannot always be sent again, commits over HTTP, and the attempts after four refusals (CLIENT-29).

@@ -15,4 +15,4 @@ A namespace may span shards, so an abandoned write to it costs that request once
 
 **Rejected.** A refusal under the request ID itself needs no new format, but it would fail the documented retry whenever another task of the client has committed in between.
 
-**Not covered.** Writes over HTTP, and the calls of a Python client before its `close` or a fork.
+**Not covered.** Writes over HTTP, and the calls of a Python client before a fork.

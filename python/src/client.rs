@@ -167,15 +167,20 @@ pub struct Client {
 }
 
 impl Client {
+    /// The result connects at its first call.
+    fn create_client(&self) -> tiermem_client::Result<tiermem_client::Client> {
+        let credentials = Some(self.credentials.clone());
+        let options =
+            ClientOptions { timeout: self.timeout, credentials, ..ClientOptions::default() };
+        tiermem_client::Client::new(&self.endpoints, options)
+    }
+
     fn get_client(&self, py: Python<'_>) -> PyResult<tiermem_client::Client> {
         let mut shared = self.shared.lock();
         if let Some(client) = shared.as_ref().and_then(ProcessLocal::get) {
             return Ok(client.with_timeout(self.timeout));
         }
-        let credentials = Some(self.credentials.clone());
-        let options =
-            ClientOptions { timeout: self.timeout, credentials, ..ClientOptions::default() };
-        let result = tiermem_client::Client::new(&self.endpoints, options);
+        let result = self.create_client();
         *shared = result.clone().ok().map(ProcessLocal::new);
         drop(shared);
         result.map_err(|error| convert_error(py, error))
@@ -205,8 +210,13 @@ impl Client {
         Self { endpoints, timeout, credentials, shared: self.shared.clone() }
     }
 
-    fn close(&self) {
-        self.shared.lock().take();
+    /// Drops the connections, but keeps the abandoned writes, which the next write must cancel.
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        let client = self.create_client().map_err(|error| convert_error(py, error))?;
+        let mut shared = self.shared.lock();
+        let previous = shared.take().and_then(ProcessLocal::into_inner);
+        *shared = previous.map(|previous| ProcessLocal::new(client.with_write_history(&previous)));
+        Ok(())
     }
 
     fn create_request_id(&self, py: Python<'_>) -> PyResult<Call> {

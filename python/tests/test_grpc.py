@@ -1,5 +1,6 @@
 """A client that grpcio-tools generates from the .proto files; see docs/reference/api.md."""
 
+import asyncio
 import importlib
 import itertools
 import os
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -20,6 +22,8 @@ import grpc
 import pytest
 from cluster import REPOSITORY, Cluster, run_cluster
 from secure_cluster import SecureCluster
+
+from tiermem import AsyncClient
 
 PROTO_DIRECTORY = REPOSITORY / "crates/tiermem-proto/proto"
 DOCUMENTED_ENDPOINT = "127.0.0.1:7400"
@@ -240,3 +244,59 @@ def test_cancelled_write_is_refused_by_every_node(generated, cluster, group, wri
             for call, request in (memory.Commit, cancellation), (send, late):
                 assert capture_error(api, call, request)[1] == api.ERROR_KIND_CONFLICT
     assert (group.get("a"), group.explain().expiry_delay) == (b"", None)
+
+
+@pytest.mark.parametrize("closes_client", [False, True])
+def test_next_write_cancels_an_abandoned_one(generated, closes_client):
+    """The program does not await the cancelled task, or closes the client in between."""
+    api, commits = generated.memory_pb2, queue.Queue()
+
+    class Memory(generated.memory_pb2_grpc.MemoryServicer):
+        def GetRouting(self, request, context):
+            return api.Routing(
+                map_version=1,
+                cluster_time_us=time.time_ns() // 1000,
+                cluster_version=7,
+                max_cluster_version=7,
+                nodes=[api.Routing.Node(node_id=1, endpoint=endpoint)],
+                shards=[api.Routing.Shard(shard_id=1, replica_ids=[1], leader_id=1)],
+            )
+
+        def Commit(self, request, context):
+            commits.put(request)
+            return api.CommitResponse(version=1)
+
+    class Pipeline(generated.pipeline_pb2_grpc.PipelineServicer):
+        def Run(self, requests, context):
+            for request in requests:
+                response = Memory().Commit(request.commit, context)
+                if request.commit.puts[0].name != "first":
+                    yield generated.pipeline_pb2.PipelineResponse(
+                        call_id=request.call_id, commit=response
+                    )
+
+    async def send_commits():
+        client = AsyncClient(endpoint, timeout=60)
+        group = client.group("n", "g")
+        task = asyncio.ensure_future(group.commit({"first": b""}))
+        first = await asyncio.to_thread(commits.get, timeout=60)
+        # A busy loop delays the cancelled task, but not the native call of the next commit.
+        asyncio.get_running_loop().call_soon(time.sleep, 0.2)
+        task.cancel()
+        if closes_client:
+            await asyncio.wait([task])
+            await client.close()
+        await group.commit({"second": b""})
+        return first
+
+    server = grpc.server(ThreadPoolExecutor(4))
+    generated.memory_pb2_grpc.add_MemoryServicer_to_server(Memory(), server)
+    generated.pipeline_pb2_grpc.add_PipelineServicer_to_server(Pipeline(), server)
+    endpoint = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    try:
+        first = asyncio.run(send_commits())
+    finally:
+        server.stop(None).wait()
+    expected = api.WriteCall(request_id=first.request_id, call_id=first.call_id)
+    assert [list(commit.cancelled_calls) for commit in commits.queue] == [[expected], []]

@@ -149,6 +149,19 @@ def make_async(
     return method
 
 
+class _Waiter(asyncio.Future[None]):
+    """Cancels its call within `Task.cancel`, so that the next write finds it abandoned."""
+
+    def __init__(self, call: _native.Call[Any]) -> None:
+        super().__init__()
+        self._call = call
+
+    def cancel(self, msg: object = None) -> bool:
+        if not self.done():
+            self._call.cancel()
+        return super().cancel(msg)
+
+
 class _Dispatcher:
     """Wakes the coroutines of one event loop whose native calls have ended."""
 
@@ -175,7 +188,7 @@ async def _await_call(call: _native.Call[_Result]) -> _Result:
         dispatcher = _dispatchers[loop] = _Dispatcher()
         loop.add_reader(dispatcher.queue.fileno(), dispatcher.wake_waiters)
     token = next(dispatcher.tokens)
-    waiter = dispatcher.waiters[token] = loop.create_future()
+    waiter = dispatcher.waiters[token] = _Waiter(call)
     try:
         call.start(dispatcher.queue, token)
         await waiter

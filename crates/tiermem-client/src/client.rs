@@ -103,6 +103,11 @@ impl Client {
         client
     }
 
+    /// For a client that replaces `previous`: its writes first cancel the abandoned writes of `previous`.
+    pub fn with_write_history(self, previous: &Self) -> Self {
+        Self { write_history: previous.write_history.clone(), ..self }
+    }
+
     /// Returns a client with the same connections that addresses the data of `tenant`. Any tenant
     /// but that of the token requires the admin role.
     pub fn with_tenant(&self, tenant: &str) -> Result<Self> {

@@ -4,17 +4,19 @@
 //!   that group or namespace, the client has the shard cancel it.
 //! - A client that has crashed cancels nothing. A condition on absence therefore carries a version that
 //!   the client has observed, and the shard refuses the attempt after a later deletion. Only a live client
-//!   sends another attempt.
+//!   sends another attempt. After repeated refusals it omits the version, so that deletions cannot starve it.
 //!
 //! A cluster before version 7 does neither.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tiermem_proto::GroupKey;
 use tiermem_proto::codec::version::Feature;
+use tiermem_proto::limits::FIRST_GROUP_NAME;
 use tokio::time::Instant;
 
 use crate::api::condition::Expected;
@@ -28,15 +30,14 @@ use crate::{Client, Error, ErrorKind, RequestId, Result, limits};
 
 /// The `call_id` of the call that issues a request ID. Later calls with that ID have random values.
 const FIRST_CALL_ID: u64 = 1;
+/// After this many refusals of its `observed_version`, a call sends its attempts without one.
+const MAX_OUTDATED_ATTEMPT_COUNT: u32 = 4;
 /// The size of each cache of groups. A write to a group without an entry may need one more request.
 const MAX_GROUP_COUNT: usize = 4096;
 /// The number of groups in which a write to a namespace cancels calls at the same time.
 const CONCURRENT_GROUP_COUNT: usize = 64;
 /// An abandoned call is kept for twice the deduplication window, and at least for this long.
 const MIN_RETENTION: Duration = Duration::from_secs(3600);
-/// The group under which the writes to a whole namespace are recorded and cancelled. No name is lower, so
-/// it is in the first shard of its namespace, where those writes begin.
-const FIRST_GROUP_NAME: &str = "\0";
 
 struct AbandonedCall {
     call: WriteCall,
@@ -270,6 +271,7 @@ impl Client {
             && is_repeatable
             && request.observed_version.is_none()
             && requires_absence(request);
+        let outdated_attempt_count = AtomicU32::new(0);
         // Only the call that has set an outdated `observed_version` may replace it.
         let convert_failure = |failure| match failure {
             Failure::Rejected(error) if error.detail.shard_version != 0 => {
@@ -277,6 +279,7 @@ impl Client {
                     return Failure::Aborted(error);
                 }
                 self.write_history.lock().observe_version(group, error.detail.shard_version);
+                outdated_attempt_count.fetch_add(1, Ordering::Relaxed);
                 Failure::NotSent(error.message)
             }
             failure => failure,
@@ -284,7 +287,9 @@ impl Client {
         let run_attempt = |attempt: Attempt| {
             let request_id = attempt.request_id;
             let mut request = CommitRequest { request_id, call_id, ..request.clone() };
-            if sets_observed_version {
+            if sets_observed_version
+                && outdated_attempt_count.load(Ordering::Relaxed) < MAX_OUTDATED_ATTEMPT_COUNT
+            {
                 let version = self.write_history.lock().observed_versions.get(group).copied();
                 request.observed_version = Some(version.unwrap_or(0));
             }

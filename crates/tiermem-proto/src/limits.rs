@@ -18,6 +18,9 @@ pub const MAX_RECORD_BYTES: u64 = 16 << 20;
 pub const MAX_OPERATION_COUNT: u64 = 10_000;
 /// The most calls that one commit cancels.
 pub const MAX_CANCELLED_CALL_COUNT: usize = 256;
+/// The lowest group name, which is in the first shard of its namespace. A commit to this group cancels the
+/// writes to the whole namespace in all its shards.
+pub const FIRST_GROUP_NAME: &str = "\0";
 /// The most bytes in the metadata keys and values of an object.
 pub const MAX_METADATA_BYTES: u64 = 4096;
 /// The largest gRPC message. More data needs the streaming calls.

@@ -42,11 +42,6 @@ impl Writer<'_> {
         if let Err(error) = validate_commit(&commit, self.extension.cluster_version) {
             return Ok(Execution::Malformed(error));
         }
-        if let Some(version) = commit.observed_version
-            && may_depend_on_later_deletion(&self.rows, &commit.group, &commit.conditions, version)?
-        {
-            return Ok(Execution::Malformed(create_outdated_error(version, self.shard.counter)));
-        }
         // Replicas may have applied a commit of format 3 with a build that counts no metadata.
         let metadata_bytes = commit.digest.map(|_| 0);
         let Commit { group, conditions, operations, time, due_time, .. } = commit;
@@ -62,14 +57,19 @@ impl Writer<'_> {
                 return Ok(Execution::Refused(Error::new(ErrorKind::Conflict, message)));
             }
         }
+        if let Some(version) = commit.observed_version
+            && may_depend_on_later_deletion(&self.rows, &group, &conditions, version)?
+        {
+            return Ok(Execution::Malformed(create_outdated_error(version, self.shard.counter)));
+        }
         if let Some(record) =
             existing.take_if(|_| operations.first() == Some(&Operation::DeleteGroup))
         {
             self.delete_group(&group, &record)?;
         }
 
-        let deletions = DeletionScope::list_for_operations(&group, &operations);
         let is_new_group = existing.is_none();
+        let deletions = DeletionScope::list_for_operations(&group, &operations, is_new_group);
         let is_write =
             |operation| matches!(operation, &Operation::Put { .. } | &Operation::Append { .. });
         if is_new_group && !operations.is_empty() && !operations.iter().any(is_write) {

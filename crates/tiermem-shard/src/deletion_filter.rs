@@ -1,8 +1,8 @@
 //! Refuses a delayed commit whose condition on absence holds only because of a later deletion.
 //!
 //! `Table::DeletionFilter` is a Bloom filter whose cells hold versions. A deletion writes its version to
-//! the cells of its namespace, group or object. The least version in the cells of such a scope is thus an
-//! upper bound of its latest deletion. The table has at most 2^16 rows, and needs no collection.
+//! the cells of its namespace, group, name prefix or object. The least version in the cells of such a scope
+//! is thus an upper bound of its latest deletion. The table has at most 2^16 rows, and needs no collection.
 //!
 //! A false positive only delays a commit: the refusal is not recorded, and names the version with which a
 //! live client sends it again.
@@ -18,7 +18,7 @@ use crate::rows::{self, get_row};
 use crate::writer::Writer;
 use crate::{Condition, Operation};
 
-/// A commit that deletes more objects is recorded as a deletion in its whole group.
+/// A commit that deletes more objects and ranges is recorded as a deletion in its whole group.
 const MAX_RECORDED_NAME_COUNT: usize = 32;
 
 /// The hash of what a deletion covers.
@@ -39,13 +39,47 @@ impl DeletionScope {
         Self(xxh3_64_with_seed(name.as_bytes(), self.0))
     }
 
-    /// Returns the scopes of all deletions among `operations`, whether or not their objects exist.
-    pub fn list_for_operations(group: &GroupKey, operations: &[Operation]) -> Vec<Self> {
+    fn narrow_to_prefix(self, prefix: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(prefix, !self.0))
+    }
+
+    /// The scope of a prefix of all names in a range. Its length is a power of two, so that a condition
+    /// has few prefixes to check.
+    fn narrow_to_range(self, [prefix, start, end]: [&str; 3]) -> Self {
+        let common_length = start.bytes().zip(end.bytes()).take_while(|(a, b)| a == b).count();
+        let prefix = match common_length > prefix.len() {
+            true => &start.as_bytes()[..common_length],
+            false => prefix.as_bytes(),
+        };
+        let exponent = prefix.len().checked_ilog2();
+        exponent.map_or(self, |exponent| self.narrow_to_prefix(&prefix[..1 << exponent]))
+    }
+
+    /// Returns the scopes below this group that contain the object `name`.
+    fn list_for_name(self, name: &str) -> impl Iterator<Item = Self> {
+        let prefixes = (0..usize::BITS).map_while(|exponent| name.as_bytes().get(..1 << exponent));
+        prefixes
+            .map(move |prefix| self.narrow_to_prefix(prefix))
+            .chain([self.narrow_to_object(name)])
+    }
+
+    /// Returns the scopes of all deletions among `operations`, whether or not their objects exist. A range
+    /// in an absent group covers that group, so that it also refuses a delayed creation of the group.
+    pub fn list_for_operations(
+        group: &GroupKey,
+        operations: &[Operation],
+        is_group_absent: bool,
+    ) -> Vec<Self> {
         let mut scopes = Vec::new();
         for operation in operations {
             match operation {
                 Operation::Delete { name } if scopes.len() < MAX_RECORDED_NAME_COUNT => {
                     scopes.push(Self::for_group(group).narrow_to_object(name));
+                }
+                Operation::DeleteRange { prefix, start, end }
+                    if !is_group_absent && scopes.len() < MAX_RECORDED_NAME_COUNT =>
+                {
+                    scopes.push(Self::for_group(group).narrow_to_range([prefix, start, end]));
                 }
                 Operation::Delete { .. }
                 | Operation::DeleteRange { .. }
@@ -72,6 +106,29 @@ impl DeletionScope {
     }
 }
 
+/// The name of the object that `condition` requires to be absent or empty.
+fn get_absent_name(condition: &Condition) -> Option<&str> {
+    match condition {
+        Condition::ObjectVersion(name, 0) | Condition::TraceLength(name, 0) => Some(name),
+        _ => None,
+    }
+}
+
+/// Whether a group or an object has a row although one of `conditions` requires its absence.
+pub fn may_violate_absence(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    conditions: &[Condition],
+) -> Result<bool> {
+    let Some(record) = rows::get_group_row(index, group)? else { return Ok(false) };
+    for name in conditions.iter().filter_map(get_absent_name) {
+        if rows::get_object(index, group, &record, name)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(conditions.iter().any(|condition| matches!(condition, Condition::GroupVersion(0))))
+}
+
 /// Whether a deletion after `observed_version` may be the reason why one of `conditions` holds.
 pub fn may_depend_on_later_deletion(
     index: &dyn IndexRead,
@@ -85,12 +142,8 @@ pub fn may_depend_on_later_deletion(
     let mut scopes = vec![DeletionScope::for_namespace(group.as_bytes())];
     if record.is_none_or(|record| record.version > observed_version) {
         scopes.push(group_scope);
-        scopes.extend(conditions.iter().filter_map(|condition| match condition {
-            Condition::ObjectVersion(name, 0) | Condition::TraceLength(name, 0) => {
-                Some(group_scope.narrow_to_object(name))
-            }
-            _ => None,
-        }));
+        let names = conditions.iter().filter_map(get_absent_name);
+        scopes.extend(names.flat_map(|name| group_scope.list_for_name(name)));
     }
     for scope in scopes {
         if scope.may_be_deleted_after(index, observed_version)? {

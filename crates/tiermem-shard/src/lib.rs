@@ -62,7 +62,9 @@ mod writer;
 pub use command::*;
 pub use compression::Savings;
 pub use copies::{LOCAL_COPY_COUNT, merge_locations};
-pub use deletion_filter::{create_outdated_error, may_depend_on_later_deletion};
+pub use deletion_filter::{
+    create_outdated_error, may_depend_on_later_deletion, may_violate_absence,
+};
 pub use dram_entries::DramEntries;
 pub use entry::{check_entry_version, decode_entry, encode_entry};
 pub use files::is_pack_released;

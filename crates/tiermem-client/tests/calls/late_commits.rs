@@ -155,3 +155,15 @@ async fn forwarder_does_not_renew_an_observed_version() {
         CommitRequest { namespace, group, if_version, observed_version, ..Default::default() };
     assert_eq!(forwarder.commit(request).await.unwrap_err().detail.shard_version, 40);
 }
+
+#[tokio::test]
+async fn observed_version_is_omitted_after_repeated_refusals() {
+    let (cluster, client) = start_cluster((0..4).map(|_| refuse_as_outdated())).await;
+    for name in ["a", "b"] {
+        client.group("n", "g").commit().put(name, "x").if_object_version(name, 0).await.unwrap();
+    }
+    let commits = std::mem::take(&mut cluster.state.lock().commits);
+    let has_versions: Vec<_> =
+        commits.iter().map(|request| request.observed_version.is_some()).collect();
+    assert_eq!(has_versions, [true, true, true, true, false, true]);
+}

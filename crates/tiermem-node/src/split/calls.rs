@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::boundary::resolve_in_namespace;
+use tiermem_proto::boundary::{decode_group_name, resolve_in_namespace};
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::fault::reach_failpoint;
+use tiermem_proto::limits::FIRST_GROUP_NAME;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_shard::{
-    Command, Outcome, OverrideAddress, Receipt, WriteOutcome, check_entry_version, decode_entry,
-    encode_entry,
+    Command, Commit, Outcome, OverrideAddress, Receipt, WriteOutcome, check_entry_version,
+    decode_entry, encode_entry,
 };
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -241,6 +242,33 @@ impl Node {
                     format!("only some shards of the namespace applied the write: {error}");
                 return Err(Error::new(ErrorKind::OutcomeUnknown, message));
             }
+        }
+        Ok(())
+    }
+
+    /// Applies `cancellation`, which `first_shard` has applied, to the first group of each other shard of
+    /// its namespace. An abandoned write to the namespace may still be in flight to one of them.
+    pub(crate) async fn cancel_calls_in_later_shards(
+        &self,
+        first_shard: &Shard,
+        cancellation: &Commit,
+        token_id: Option<u64>,
+    ) -> Result<()> {
+        let [tenant, namespace, _] = cancellation.group.decode_names();
+        let prefix = GroupKey::encode_prefix(&tenant, &namespace, "");
+        let mut next_key = find_second_key(first_shard, &prefix);
+        while let Some(key) = next_key {
+            let name = decode_group_name(&key).unwrap_or_default() + FIRST_GROUP_NAME;
+            let group = GroupKey::new(&tenant, &namespace, &name);
+            let key = Bytes::copy_from_slice(group.as_bytes());
+            let command = Command::Commit(Commit { group, ..cancellation.clone() });
+            let (outcome, end) = self.write_to_owner(&key, &command, token_id).await?;
+            // The owner of the group records the cancellations before any other refusal.
+            if matches!(outcome, WriteOutcome::Refused(e) if e.kind() == ErrorKind::NotLeader) {
+                let message = "a shard of the namespace split before it applied cancelled_calls";
+                return Err(Error::new(ErrorKind::OutcomeUnknown, message));
+            }
+            next_key = find_next_key(end, &prefix);
         }
         Ok(())
     }

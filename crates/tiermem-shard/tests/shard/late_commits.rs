@@ -120,3 +120,45 @@ fn deletion_before_version_7_writes_no_filter() {
     assert_eq!(shard.get_record().counter, 0);
     assert!(shard.list_rows().iter().all(|(key, _)| key[0] != 31));
 }
+
+#[test]
+fn range_deletion_refuses_only_names_with_its_prefix() {
+    let cases = [
+        (["window/", "", ""], "window/1", true),
+        (["window/", "", ""], "doc/1", false),
+        (["", "window/", "window/5"], "window/1", true),
+        (["", "window/", "window/5"], "doc/1", false),
+        (["", "window/", ""], "z", true),
+        (["", "", "window/"], "a", true),
+        (["w", "window/", "window/5"], "window/", true),
+        (["", "aé", "aü"], "aö", true),
+        (["a", "", ""], "a", true),
+    ];
+    for (bounds, name, is_refused) in cases {
+        let (mut shard, group) = (create_shard(), create_key("n", "g"));
+        let observed_version = Some(shard.commit(&group, vec![build_put("other")]).version);
+        let [prefix, start, end] = bounds.map(Into::into);
+        shard.commit(&group, vec![Operation::DeleteRange { prefix, start, end }]);
+        let commit = Commit {
+            conditions: vec![Condition::ObjectVersion(name.into(), 0)],
+            observed_version,
+            ..shard.build_commit(&group, vec![build_put(name)])
+        };
+        let outcome = shard.write(&commit);
+        assert_eq!(matches!(outcome, WriteOutcome::Refused(_)), is_refused, "{bounds:?}, {name}");
+    }
+}
+
+#[test]
+fn existing_object_is_a_recorded_conflict_despite_a_later_deletion() {
+    let (mut shard, group) = (create_shard(), create_key("n", "g"));
+    for operation in [build_put("a"), Operation::Delete { name: "a".into() }, build_put("a")] {
+        shard.commit(&group, vec![operation]);
+    }
+    let commit = Commit {
+        conditions: vec![Condition::ObjectVersion("a".into(), 0)],
+        observed_version: Some(0),
+        ..shard.build_commit(&group, vec![build_put("a")])
+    };
+    assert!(matches!(shard.write(&commit), WriteOutcome::Refused(e) if e.detail.recorded));
+}

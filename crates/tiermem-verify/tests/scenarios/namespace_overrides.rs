@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use tiermem_proto::codec::version::ClusterVersion;
+use tiermem_proto::limits::FIRST_GROUP_NAME;
 use tiermem_proto::{DEFAULT_TENANT, Error, ErrorKind, Tier, api};
 use tiermem_verify::simulation::{Cluster, ClusterOptions, SimulatedClient};
 use tiermem_verify::workload::Store;
@@ -519,4 +520,44 @@ fn restored_ttl_of_all_shards_expires_their_groups() -> Result<()> {
         clone.power_off_all();
         Ok(())
     })
+}
+
+#[test]
+fn cancellation_in_the_first_group_reaches_all_shards() -> Result<()> {
+    // A cancellation in another group of the first shard shows that the deletion does arrive late.
+    for (group, expected_groups) in [(FIRST_GROUP_NAME, &GROUPS[1..]), (GROUPS[0], &[])] {
+        run_script(async |scenario| {
+            create_namespace(scenario).await?;
+            let issue_time_us = scenario.cluster.get_unix_time_us();
+            let request_id = Some(api::RequestId { issue_time_us, nonce_high: 0, nonce_low: 1 });
+            let request =
+                api::DeleteNamespaceRequest { namespace: NAMESPACE.into(), request_id, call_id: 1 };
+            let late_deletion = async {
+                let call = async |node: Arc<tiermem_node::NodeService>| {
+                    node.delete_namespace(DEFAULT_TENANT, &request).await
+                };
+                let result = scenario.call_any_node(call).await;
+                ensure!(result.is_ok() == expected_groups.is_empty(), "{result:?}");
+                Ok(())
+            };
+            let cancel_and_write = async {
+                let call = api::WriteCall { request_id, call_id: 1, covers_namespace: true };
+                let cancellation = api::CommitRequest {
+                    namespace: NAMESPACE.into(),
+                    group: group.into(),
+                    if_version: Some(u64::MAX),
+                    cancelled_calls: vec![call],
+                    ..Default::default()
+                };
+                let result = scenario.client.commit(cancellation).await;
+                ensure!(result.as_ref().is_err_and(|error| error.detail.recorded), "{result:?}");
+                put_value(scenario, GROUPS[1], 1).await
+            };
+            interleave(scenario, AFTER_FIRST_SHARD, late_deletion, cancel_and_write).await?;
+            let names = scenario.list_groups(NAMESPACE, "", 0).await?;
+            ensure!(names == expected_groups, "the remaining groups are {names:?}");
+            Ok(())
+        })?;
+    }
+    Ok(())
 }

@@ -1,11 +1,14 @@
 //! The fields of a commit that keep delayed attempts from taking effect after later writes.
 
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{Error, GroupKey, Result, api};
-use tiermem_shard::{RequestKey, create_outdated_error, may_depend_on_later_deletion, query};
+use tiermem_proto::{Error, GroupKey, Result, api, limits};
+use tiermem_shard::{
+    Commit, Condition, RequestKey, create_outdated_error, may_depend_on_later_deletion,
+    may_violate_absence, query,
+};
 
-use super::CommitTarget;
 use super::entry::convert_conditions;
+use super::{CommitTarget, RequestIdentity};
 use crate::data::write::resolve_request_id;
 
 /// As the fields of [`tiermem_shard::Commit`].
@@ -38,7 +41,10 @@ impl Fences {
         if let Some(observed_version) = observed_version {
             let (rows, conditions) = (shard.take_snapshot().rows, convert_conditions(header));
             let result = may_depend_on_later_deletion(&rows, group, &conditions, observed_version);
-            if node.member.check_index(result)? {
+            // The shard answers a condition that does not hold with a recorded conflict.
+            if node.member.check_index(result)?
+                && !node.member.check_index(may_violate_absence(&rows, group, &conditions))?
+            {
                 let shard_version = node.member.check_index(query::get_shard(&rows))?.counter;
                 return Err(create_outdated_error(observed_version, shard_version));
             }
@@ -58,5 +64,26 @@ impl Fences {
         };
         let cancelled_calls = calls.into_iter().filter_map(convert_call).collect::<Result<_>>()?;
         Ok(Self { call_id, cancelled_calls, observed_version })
+    }
+
+    /// Returns the commit that repeats the cancellations in the later shards of the namespace, if the
+    /// target is its first group. Its condition never holds.
+    pub fn create_namespace_cancellation(
+        &self,
+        CommitTarget { group, scope, .. }: &CommitTarget,
+        identity: RequestIdentity,
+    ) -> Option<Box<Commit>> {
+        if self.cancelled_calls.is_empty() || group.decode_names()[2] != limits::FIRST_GROUP_NAME {
+            return None;
+        }
+        let request = scope.convert_request_id(identity.id, group.as_bytes());
+        let guard = scope.create_guard(identity.digest);
+        Some(Box::new(Commit {
+            conditions: vec![Condition::GroupVersion(u64::MAX)],
+            digest: guard.digest,
+            map_version: guard.map_version,
+            cancelled_calls: self.cancelled_calls.clone(),
+            ..Commit::new(request, group.clone(), Vec::new())
+        }))
     }
 }

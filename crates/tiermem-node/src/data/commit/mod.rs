@@ -193,6 +193,7 @@ impl PendingCommit {
         reach_failpoint(node_id, "Commit.after_copies").await;
         let may_need_pages = self.header.puts.iter().any(|put| put.search.is_some())
             || !self.header.deletes.is_empty();
+        let cancellation = self.fences.create_namespace_cancellation(&self.target, identity);
         let commit =
             PreparedCommit::prepare(&self.target, identity, self.header, self.values, self.fences)?;
         let result = match counting {
@@ -206,6 +207,13 @@ impl PendingCommit {
         if may_need_pages {
             let CommitTarget { node, shard, group, .. } = &self.target;
             node.page_writer.record_commit(node, shard, group);
+        }
+        if let Some(cancellation) = cancellation
+            && result.as_ref().err().is_none_or(|error| error.detail.recorded)
+        {
+            let CommitTarget { node, shard, scope, .. } = &self.target;
+            let write = node.cancel_calls_in_later_shards(shard, &cancellation, scope.token_id);
+            Box::pin(write).await.map_err(|error| error.with_request_id(identity.id))?;
         }
         result.inspect(|_| self.permit.finish_call())
     }
