@@ -10,6 +10,6 @@ Existing archives keep their tombstones, so the manual now merges in two steps, 
 
 **Tests.** `fence_of_a_stored_pack_writes_no_tombstone_to_another_service`, and the scenario `service_that_ignores_preconditions_takes_no_pack`.
 
-**Cost.** One HEAD for each fence, and one PUT for each service in ten minutes from a node that uploads. A cluster on a service that ignores the header no longer archives or backs up, and cannot be restored.
+**Cost.** One HEAD for each fence, and one PUT for each service in ten minutes from a node that uploads. A cluster on a service that ignores the header no longer archives or backs up. It could not be restored either, which was BACKUP-61.
 
 **Not done.** The cluster does not remove the tombstones that earlier builds have left beside live packs, because that would race with the deletion of those packs.

@@ -51,18 +51,18 @@ pub(crate) async fn read_required_packs(rows: &Keyspace) -> Result<BTreeMap<Pack
 }
 
 /// The sizes of the packs in the archive. Each prefix is listed at its first use.
-pub(crate) struct PackListing<'a> {
+struct PackListing<'a> {
     packs: &'a PackStore,
     prefixes: BTreeMap<(ShardId, bool), BTreeMap<PackId, u64>>,
 }
 
 impl<'a> PackListing<'a> {
-    pub fn new(packs: &'a PackStore) -> Self {
+    fn new(packs: &'a PackStore) -> Self {
         Self { packs, prefixes: BTreeMap::new() }
     }
 
     /// Whether the archive lists `pack` with at least `min_size` bytes.
-    pub async fn has_pack(&mut self, pack: PackId, min_size: u64) -> Result<bool> {
+    async fn has_pack(&mut self, pack: PackId, min_size: u64) -> Result<bool> {
         let is_backup = pack.get_backup_kind().is_some();
         let sizes = match self.prefixes.entry((pack.shard, is_backup)) {
             Entry::Occupied(entry) => entry.into_mut(),

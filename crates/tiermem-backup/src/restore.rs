@@ -4,7 +4,6 @@
 //! itself, and all start as members once all have loaded.
 
 mod damaged_rows;
-mod fallback;
 mod load;
 mod selection;
 
@@ -21,10 +20,10 @@ use tiermem_member::get_ownership;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::{Claim, PackBuilder, PackStore};
+use tiermem_storage::pack::{Claim, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::damaged_rows::{BackupReplacement, DamagedRows};
+pub use self::damaged_rows::DamagedRows;
 pub use self::load::{LoadError, load_replica};
 use self::selection::{Selection, select_backups};
 pub use self::selection::{find_source_cluster, read_source_version};
@@ -129,7 +128,7 @@ impl RestorePlan {
     pub async fn reserve_counter(&self, packs: &PackStore) -> Result<()> {
         let (shard, kind) = (ShardId::CONTROL, BackupObjectKind::Rows);
         let marker = PackId::for_backup(shard, self.map.version, BootId::default(), kind, 0);
-        self.check_write(packs.upload(marker, PackBuilder::default()).await.map(drop)).map(drop)
+        self.check_write(packs.upload_empty_pack(marker).await).map(drop)
     }
 
     /// Returns whether a write has succeeded, or an error unless the restore continues without it.

@@ -263,7 +263,10 @@ impl BackupService {
     /// Counts the shards of a restored cluster that have no backup of their own yet. Until it is 0,
     /// another restore could select other backups of the source.
     pub async fn poll_first_backups(&self) -> Result<u32> {
-        if check_backups_enabled(&self.store.member).is_err() {
+        // A service that ignores preconditions takes no backup, so the restore waits for none.
+        if check_backups_enabled(&self.store.member).is_err()
+            || self.store.packs.require_preconditions().await.is_err()
+        {
             return Ok(0);
         }
         self.control.back_up_map(0).await?;

@@ -183,23 +183,6 @@ impl NodeService {
         let without_plan = Vec::from_iter(without_plan.map(|(address, _)| *address));
         let is_loaded =
             without_plan.is_empty() && own_reports.iter().all(|report| report.is_loaded);
-        if member_map.is_none() && is_loaded {
-            let mut has_new_replacement = false;
-            for replacement in own_reports.iter().flat_map(|report| &report.extension.replacements)
-            {
-                tracing::warn!(
-                    ?replacement,
-                    "a backup lacks payloads, and an earlier one loses less"
-                );
-                has_new_replacement |=
-                    self.restore_state.damaged_rows.insert_replacement(*replacement);
-            }
-            if has_new_replacement {
-                // The next call selects the earlier backups.
-                self.call_addresses(addresses, SetPlan(None)).await?;
-                return Ok(create_progress_response(0));
-            }
-        }
         let is_resumed = request.restore_id != restore_id;
         if member_map.is_none() && (is_loaded || is_resumed) {
             let plan = self.call_addresses([plan_address], GetPlan).await?.remove(0);

@@ -11,6 +11,8 @@ shards then have one or two members left, so `backup` skips them. The script fol
 Expected: only the groups of which no survivor has the new value lack it after the restore.
 """
 
+import secrets
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -22,25 +24,35 @@ from harness.servers import stop_servers
 
 NODE_COUNT = 10
 NAMESPACES = [f"user-{index}" for index in range(400)]
+NEW_VALUES = {namespace: secrets.token_hex(16).encode() for namespace in NAMESPACES}
 
 
-def write_values(cluster, value):
-    for namespace in NAMESPACES:
+def write_values(cluster, values):
+    for namespace, value in values.items():
         cluster.client.group(namespace, "group").commit(puts={"state": value})
 
 
-def count_bad_reads(cluster):
-    """Counts the groups that do not return the new value."""
+def list_stored_namespaces(nodes):
+    """Lists the namespaces whose new value is in a segment of `nodes`."""
+    command = ["grep", "-rahoF", "-f", "-", *(node.data_directory / "segments" for node in nodes)]
+    result = subprocess.run(command, input=b"\n".join(NEW_VALUES.values()), capture_output=True)
+    stored_values = set(result.stdout.split())
+    return {namespace for namespace, value in NEW_VALUES.items() if value in stored_values}
+
+
+def list_stale_namespaces(cluster):
+    """Lists the namespaces whose group does not return the new value."""
     client = tiermem.Client(cluster.endpoints, timeout=3)
 
     def has_new_value(namespace):
         try:
-            return client.group(namespace, "group").get("state") == b"new"
+            return client.group(namespace, "group").get("state") == NEW_VALUES[namespace]
         except tiermem.TiermemError:
             return False
 
     with ThreadPoolExecutor(32) as pool:
-        return list(pool.map(has_new_value, NAMESPACES)).count(False)
+        results = zip(NAMESPACES, pool.map(has_new_value, NAMESPACES), strict=True)
+        return {namespace for namespace, is_new in results if not is_new}
 
 
 def has_declaration_step():
@@ -66,9 +78,9 @@ def check_runbook(is_control):
     with start_deployment() as deployment:
         init_options = ["--shards", "2"] if is_control else []
         source = deployment.create_cluster(*init_options, node_count=NODE_COUNT)
-        write_values(source, b"old")
+        write_values(source, dict.fromkeys(NAMESPACES, b"old"))
         source.run_checked_command("backup")
-        write_values(source, b"new")
+        write_values(source, NEW_VALUES)
         time.sleep(3)
 
         voters = {shard_id: set(nodes) for shard_id, nodes in get_voters(source).items()}
@@ -78,22 +90,20 @@ def check_runbook(is_control):
         print(f"surviving members by shard: {dict(sorted(survivor_counts.items()))}")
         if is_control and any(count in (1, 2) for count in survivor_counts.values()):
             raise SetupError("the other shard would lose its quorum")
-        expected_count = sum(
-            shard["group_count"]
-            for shard in source.list_shards()
-            if survivor_counts[shard["shard_id"]] == 0
-        )
+        if list_stored_namespaces(source.nodes) != set(NAMESPACES):
+            raise SetupError("the search of the segments does not find every new value")
         stop_servers(list(lost_nodes))
         for node in lost_nodes:
             node.erase_directory()
         time.sleep(8)
+        # No backup can have a value whose copies were all on the lost nodes.
+        survivors = [node for node in source.nodes if node not in lost_nodes]
+        lost_namespaces = set(NAMESPACES) - list_stored_namespaces(survivors)
 
         if has_declaration_step():
             resume_shards(
                 source, lost_nodes, [id_ for id_, count in survivor_counts.items() if count]
             )
-            # No backup can have a payload whose three copies were on the lost nodes.
-            expected_count = count_bad_reads(source)
         result = source.run_command("backup")
         print(f"backup exited with {result.returncode}: {result.stderr.strip()[-400:]}")
         source.stop_nodes()
@@ -104,10 +114,11 @@ def check_runbook(is_control):
         print(f"restore exited with {result.returncode}: {result.stderr.strip()[-200:]}")
         if result.returncode != 0:
             raise SetupError("the restore has failed")
-        stale_count = count_bad_reads(restored)
-        print(f"expected: at most {expected_count} of {len(NAMESPACES)} groups lack the new value")
-        print(f"actual:   {stale_count}")
-        return stale_count > expected_count
+        stale_namespaces = list_stale_namespaces(restored)
+        rolled_back_namespaces = sorted(stale_namespaces - lost_namespaces)
+        print(f"{len(stale_namespaces)} groups are stale; no survivor had {len(lost_namespaces)}")
+        print(f"stale groups that a survivor had: expected [], actual {rolled_back_namespaces}")
+        return bool(rolled_back_namespaces)
 
 
 run_main(check_runbook)

@@ -17,8 +17,7 @@ use tiermem_storage::pack::PackStore;
 use tiermem_storage::{Result, StorageError};
 use tokio::task::yield_now;
 
-use super::fallback::BackupComparison;
-use super::{BackupReplacement, RestorePlan, convert_error};
+use super::{RestorePlan, convert_error};
 use crate::format::{Manifest, decode_block, is_manifest, read_manifest, read_row_blocks};
 use crate::listing::{list_objects, read_required_packs, select_missing_packs};
 
@@ -63,7 +62,6 @@ struct Replica<'a> {
 
 /// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `checks_packs`, it fails
 /// unless the archive has the packs to which they refer. `InvalidArgument` means that `plan` is unusable.
-/// If `plan` accepts the loss of packs, it returns an earlier backup that loses less, if there is one.
 pub async fn load_replica(
     packs: &PackStore,
     index: &dyn Index,
@@ -71,7 +69,7 @@ pub async fn load_replica(
     plan: &RestorePlan,
     shard: ShardId,
     checks_packs: bool,
-) -> Result<Option<BackupReplacement>, LoadError> {
+) -> Result<(), LoadError> {
     let mut replica = Replica { index, prefix, unflushed_bytes: 0 };
     replica.load_shard(packs, plan, shard).await.map_err(
         |RowError { cause, damaged_object }| LoadError {
@@ -97,33 +95,7 @@ pub async fn load_replica(
             )).into());
         }
     }
-    let Some(&selected) = plan.manifests.get(&shard) else { return Ok(None) };
-    if !(checks_packs && plan.options.accepts_data_loss) {
-        return Ok(None);
-    }
-    let find_better_backup = async {
-        let rows = replica.take_snapshot();
-        let missing = list_missing_packs(packs, &rows).await?;
-        if missing.is_empty() {
-            return Ok(None);
-        }
-        let mut comparison = BackupComparison::new(packs, &plan.map.shards[&shard].range, &missing);
-        comparison.find_better_backup(selected, &rows).await
-    };
-    let earlier = find_better_backup.await.map_err(Error::from)?;
-    Ok(earlier.map(|earlier| BackupReplacement { shard, selected, earlier }))
-}
-
-/// Reads the payload rows after `cursor`, and advances it. The page is empty after the last row.
-pub(super) fn read_payload_page(
-    rows: &Keyspace,
-    cursor: &mut Option<Bytes>,
-) -> Result<Vec<(Bytes, Bytes)>> {
-    let start = cursor.as_ref().map_or(PAYLOAD_KEYS[0].to_vec(), |key| [&key[..], &[0]].concat());
-    let page = rows.scan(&start, PAYLOAD_KEYS[1], Direction::Forward).take(SCAN_PAGE_LENGTH);
-    let page: Vec<_> = page.collect::<Result<_>>()?;
-    *cursor = page.last().map(|(key, _)| key.clone()).or(cursor.take());
-    Ok(page)
+    Ok(())
 }
 
 /// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and still are.
@@ -261,13 +233,19 @@ impl Replica<'_> {
     }
 
     async fn count_references(&mut self, pack_sizes: &BTreeMap<PackId, u64>) -> Result<()> {
-        let (mut references, mut cursor) = (BackupPackReferences::default(), None);
+        let (mut references, mut start) =
+            (BackupPackReferences::default(), PAYLOAD_KEYS[0].to_vec());
         loop {
-            let page = read_payload_page(&self.take_snapshot(), &mut cursor)?;
-            if page.is_empty() {
-                break;
+            let (rows, mut last_key) = (self.take_snapshot(), None);
+            for row in rows.scan(&start, PAYLOAD_KEYS[1], Direction::Forward).take(SCAN_PAGE_LENGTH)
+            {
+                let (key, value) = row?;
+                references.count_payload(&key, &value)?;
+                last_key = Some(key);
             }
-            page.iter().try_for_each(|(key, value)| references.count_payload(key, value))?;
+            let Some(last_key) = last_key else { break };
+            start = [&last_key[..], &[0]].concat();
+            drop(rows);
             yield_now().await;
         }
         self.update_rows(|rows| references.write_rows(rows, pack_sizes)).await

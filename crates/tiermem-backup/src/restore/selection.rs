@@ -140,7 +140,7 @@ async fn read_shard_backups(
     Ok(ShardBackups { selected, unreadable, max_counter })
 }
 
-pub(super) fn contains_range(outer: &KeyRange, inner: &KeyRange) -> bool {
+fn contains_range(outer: &KeyRange, inner: &KeyRange) -> bool {
     let has_end = outer.end == inner.end || !inner.end.is_empty() && outer.contains(&inner.end);
     outer.contains(&inner.start) && has_end
 }
@@ -343,15 +343,8 @@ pub(super) async fn select_backups(
                 false => Error::invalid_argument(format!("{message}; select another time")),
             });
         }
-        let (object, time_us) = match damaged_rows.find_replacement(id, *object) {
-            Some(earlier) => {
-                let manifest = read_manifest::<Manifest>(packs, earlier).await;
-                (earlier, manifest.map_err(convert_error)?.time_us)
-            }
-            None => (*object, manifest.time_us),
-        };
-        manifests.insert(id, object);
-        backup_time_us = backup_time_us.max(time_us);
+        manifests.insert(id, *object);
+        backup_time_us = backup_time_us.max(manifest.time_us);
     }
     let backups = candidates.backups;
     if manifests.is_empty() || !missing_shards.is_empty() && !options.accepts_data_loss {

@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tiermem_backup::restore::{
-    BackupReplacement, DamagedRows, LoadError, RestoreOptions, RestorePlan, load_replica,
-};
+use tiermem_backup::restore::{DamagedRows, LoadError, RestoreOptions, RestorePlan, load_replica};
 use tiermem_control::{ClusterMap, RestoreOrigin};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{RESTORE_KEY, encode_row, load_row};
@@ -58,14 +56,12 @@ pub(super) struct Progress {
     pub extension: Extension<ProgressExtension>,
 }
 
-/// The fields that versions 6 and 7 have added to [`Progress`].
+/// The fields that version 6 has added to [`Progress`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(super) struct ProgressExtension {
     /// The object whose damaged rows have caused `failure`.
     pub damaged_object: Option<PackId>,
-    /// With `is_loaded`, the backups of the plan that earlier ones should replace.
-    pub replacements: Vec<BackupReplacement>,
 }
 
 /// Starts or resumes the load, if the node has a plan.
@@ -139,7 +135,7 @@ enum Load {
     Stopped,
     Running(Tasks),
     Failed(LoadError),
-    Complete(Vec<BackupReplacement>),
+    Complete,
 }
 
 pub(super) fn count_replicas(map: &ClusterMap) -> u32 {
@@ -239,7 +235,7 @@ impl NodeService {
             claim_id: row.plan.get_claim_id(),
             cluster_replica_count: count_replicas(&row.plan.map),
             loaded_count: row.loaded_shards.len() as u32,
-            is_loaded: matches!(*load, Load::Complete(_)),
+            is_loaded: matches!(*load, Load::Complete),
             failure: None,
             extension: Extension::default(),
         };
@@ -256,23 +252,16 @@ impl NodeService {
                     let result = service.load_replicas(row, &tasks).await;
                     let mut load = service.restore_state.load.lock().await;
                     if !tasks.is_stopped() {
-                        *load = result.map_or_else(Load::Failed, Load::Complete);
+                        *load = result.map_or_else(Load::Failed, |()| Load::Complete);
                     }
                 });
             }
-            Load::Running(_) => {}
-            Load::Complete(replacements) => {
-                progress.extension.0.replacements = replacements.clone()
-            }
+            Load::Running(_) | Load::Complete => {}
         }
         Ok(Some(progress))
     }
 
-    async fn load_replicas(
-        &self,
-        row: RestoreRow,
-        tasks: &Tasks,
-    ) -> Result<Vec<BackupReplacement>, LoadError> {
+    async fn load_replicas(&self, row: RestoreRow, tasks: &Tasks) -> Result<(), LoadError> {
         let _keyspaces = self.restore_state.keyspaces.lock().await;
         let RestoreRow { loaded_shards, plan, .. } = row;
         let node = plan.map.resolve_node(&self.options.info.name)?;
@@ -282,13 +271,7 @@ impl NodeService {
         let loads =
             stream::iter(replicas).map(|replica| self.load_keyspace(&packs, &plan, node, replica));
         let mut loads = loads.buffer_unordered(REPLICA_CONCURRENCY);
-        let mut replacements = Vec::new();
-        while let Some((shard, replacement)) = loads.try_next().await? {
-            // The shard does not count as loaded in the row, so a later boot finds the replacement again.
-            if let Some(replacement) = replacement {
-                replacements.push(replacement);
-                continue;
-            }
+        while let Some(shard) = loads.try_next().await? {
             let _load = self.restore_state.load.lock().await;
             let row = self.read_restore_row().map_err(Error::from)?;
             if let Some(mut row) = row.filter(|_| !tasks.is_stopped()) {
@@ -296,8 +279,7 @@ impl NodeService {
                 self.environment.index.write(vec![encode_row(RESTORE_KEY, &row)]);
             }
         }
-        self.environment.index.flush().await.map_err(Error::from)?;
-        Ok(replacements)
+        Ok(self.environment.index.flush().await.map_err(Error::from)?)
     }
 
     async fn load_keyspace(
@@ -306,15 +288,14 @@ impl NodeService {
         plan: &RestorePlan,
         node: NodeId,
         (shard, keyspace): (ShardId, KeyspaceId),
-    ) -> Result<(ShardId, Option<BackupReplacement>), LoadError> {
+    ) -> Result<ShardId, LoadError> {
         let index = &*self.environment.index;
         delete_keyspace(index, keyspace).await.map_err(Error::from)?;
-        if shard == ShardId::CONTROL {
-            return Ok((shard, None));
+        if shard != ShardId::CONTROL {
+            let checks_packs = plan.map.shards[&shard].replicas[0] == node;
+            load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs).await?;
         }
-        let checks_packs = plan.map.shards[&shard].replicas[0] == node;
-        let load = load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs);
-        Ok((shard, load.await?))
+        Ok(shard)
     }
 
     async fn finish_restore(&self, restore_id: u64) -> Result<()> {
@@ -325,7 +306,7 @@ impl NodeService {
         let (row, name) = (self.read_restore_row()?, &self.options.info.name);
         let map =
             row.map(|row| row.plan.map).filter(|map| map.get_restore_id() == Some(restore_id));
-        let (Some(map), Load::Complete(_)) = (map, &*load) else {
+        let (Some(map), Load::Complete) = (map, &*load) else {
             return Err(Error::unavailable(format!("node {name:?} has not loaded its replicas")));
         };
         let node = map.resolve_node(name)?;

@@ -8,10 +8,10 @@ use tiermem_proto::{BackupObjectKind, FileId, GroupKey, Location, PackId, codec}
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
 
+use crate::PayloadRecord;
 use crate::keys::{self, KeyReader, REQUEST_BUCKET_US, RowRange, Table};
 use crate::rows::{TimeCursor, get_shard_row};
 use crate::unlocated_payloads::{UnlocatedRow, get_inline_data};
-use crate::{PayloadRecord, Slot};
 
 /// The bounds of the keys of all rows.
 pub const ALL_KEYS: [&[u8]; 2] = [&[], &[0xFF]];
@@ -51,12 +51,6 @@ fn has_inline_data(index: &dyn IndexRead, key: &[u8], payload: &PayloadRecord) -
     let mut reader = KeyReader::new(&key);
     reader.read_group()?;
     Ok(get_inline_data(index, reader.read_slot()?)?.is_some())
-}
-
-/// Decodes the payload row with `key` and `value`.
-pub fn decode_payload_row(key: &Bytes, value: &[u8]) -> Result<(GroupKey, Slot, PayloadRecord)> {
-    let mut reader = KeyReader::new(key);
-    Ok((reader.read_group()?, reader.read_slot()?, codec::decode(value)?))
 }
 
 /// Decodes a payload row, unless the payload has an archive copy, or is inline and so a row itself.

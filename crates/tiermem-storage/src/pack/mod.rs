@@ -166,6 +166,16 @@ impl PackStore {
         self.upload_counted(pack, builder, &OpenRequests::default()).await
     }
 
+    /// As [`Self::upload`], for a pack without payloads. A late PUT of it restores no erased data, so
+    /// the service need not evaluate preconditions.
+    pub async fn upload_empty_pack(&self, pack: PackId) -> Result<()> {
+        let (builder, open_requests) = (PackBuilder::default(), OpenRequests::default());
+        let mut sent =
+            self.send_pack(pack, builder, Confirmation::Immediate, &open_requests).await?;
+        sent.requires_preconditions = false;
+        self.verify_upload(sent, &open_requests).await.map(drop)
+    }
+
     /// As [`Self::upload`]. `open_requests` then tells whether a PUT may still take effect, or has
     /// left an unverified pack.
     pub async fn upload_counted(
@@ -206,6 +216,7 @@ impl PackStore {
             footer,
             confirmation,
             has_matching_checksum,
+            requires_preconditions: true,
             has_own_check,
             is_only_copy: false,
         })

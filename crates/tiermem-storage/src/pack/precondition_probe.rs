@@ -35,7 +35,7 @@ impl PackStore {
     }
 
     /// Fails, and reports writes as failing, if a service ignores the header. All callers share one probe.
-    pub(super) async fn require_preconditions(&self) -> Result<()> {
+    pub async fn require_preconditions(&self) -> Result<()> {
         let PreconditionProbe { next_probe_time, is_ignored } = &self.precondition_probe;
         let mut next_probe_time = next_probe_time.lock().await;
         if next_probe_time.is_none_or(|time| time <= Instant::now()) {

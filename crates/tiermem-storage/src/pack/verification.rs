@@ -18,6 +18,8 @@ pub struct SentPack {
     pub(super) confirmation: Confirmation,
     /// The reply to its PUT had the checksum of the request.
     pub(super) has_matching_checksum: bool,
+    /// Its verification fails if a service ignores `If-None-Match: *`.
+    pub(super) requires_preconditions: bool,
     /// The identity of the archive was checked beside its PUT.
     pub has_own_check: bool,
     /// A payload in it keeps no other copy, so it is read back even after a proof of its checksum.
@@ -47,7 +49,7 @@ impl PackStore {
         // The probe must leave no object in another archive.
         let check_archive = async {
             self.confirm_archive(&sent, is_batched).await?;
-            self.require_preconditions().await
+            if sent.requires_preconditions { self.require_preconditions().await } else { Ok(()) }
         };
         let (pack_result, archive_result) = futures::join!(check_pack, check_archive);
         archive_result.and(pack_result)?;

@@ -126,9 +126,14 @@ fn group_keeps_its_local_copies_if_its_service_refuses_the_marker() -> Result<()
                 scenario.cluster.excuse_packs_of(&scenario.cluster);
             }
             sleep_seconds(30).await;
+            write_warm_group(scenario, 1).await?;
+            let object_counts =
+                Vec::from_iter(services.iter().map(|service| service.list_objects().len()));
             scenario.write_turn(0).await?;
-            let find_service =
-                || services.iter().find(|service| !service.list_objects().is_empty());
+            let find_service = || {
+                let mut services = services.iter().zip(&object_counts);
+                Some(services.find(|(service, count)| service.list_objects().len() > **count)?.0)
+            };
             wait_until("the pack exists", 30, async || find_service().is_some()).await?;
             let service = find_service().context("no service has the pack")?;
             service.set_faults(ArchiveFaults { is_full: true, ..Default::default() });
@@ -136,7 +141,11 @@ fn group_keeps_its_local_copies_if_its_service_refuses_the_marker() -> Result<()
             check_refused_demotion(scenario, 0, "507").await?;
             let holders = scenario.list_holders(0);
             ensure!(holders.len() >= 3, "holders={holders:?}");
+            check_refused_demotion(scenario, 1, "507").await.context("the warm group")?;
             service.set_faults(ArchiveFaults::default());
+            scenario.move_group(1, Tier::Archive).await?;
+            scenario.read(1).await?;
+            scenario.delete_group(1).await?;
             scenario.move_group(0, Tier::Archive).await?;
             scenario.read(0).await?;
             scenario.delete_group(0).await

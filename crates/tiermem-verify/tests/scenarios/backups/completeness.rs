@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
 use tiermem_proto::{BackupObjectKind, Tier};
 use tiermem_storage::pack::{PackStore, format_pack_path};
+use tiermem_verify::simulation::ObjectFaults;
 
 use super::*;
 use crate::fixture::{run_script_once, run_script_with_options, sleep_seconds, wait_until};
@@ -268,41 +269,50 @@ fn backup_and_restore_with_a_truncated_pack_are_not_confirmed() -> Result<()> {
     })
 }
 
-/// BACKUP-54. The pack of the latest write of one group is lost.
+/// BACKUP-60. The pack of one group is lost, and the only change of an intact group adds no payload.
 #[test]
-fn accepted_loss_restores_a_complete_backup_unless_an_intact_group_has_changed() -> Result<()> {
-    for (changed_count, expects_earlier_backup) in [(0, true), (1, false)] {
-        run_script_once(create_options(900, 3600), async |scenario| {
-            let (cluster, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
-            scenario.write_turns().await?;
-            cluster.create_backup().await?;
-            let earlier = read_groups(scenario, cluster).await?;
-            scenario.write_turn(lost_group).await?;
-            scenario.move_group(lost_group, Tier::Archive).await?;
-            for group in 0..changed_count {
-                scenario.write_turn(group).await?;
-            }
-            cluster.create_backup().await?;
-            let later = read_groups(scenario, cluster).await?;
+fn accepted_loss_of_a_pack_rolls_no_intact_group_back() -> Result<()> {
+    run_script_once(create_options(900, 3600), async |scenario| {
+        let (cluster, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
+        scenario.write_turns().await?;
+        cluster.create_backup().await?;
+        scenario.delete_group(0).await?;
+        scenario.write_turn(lost_group).await?;
+        scenario.move_group(lost_group, Tier::Archive).await?;
+        cluster.create_backup().await?;
+        let expected = read_groups(scenario, cluster).await?;
 
-            let (target, packs) =
-                (create_isolated_nodes(scenario), scenario.list_referenced_packs());
-            target.accept_payload_loss();
-            target.skip_deletion_audits();
-            delete_objects(&target, |path| packs.contains(path)).await?;
-            target.restore(api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
-            let expected = if expects_earlier_backup { earlier } else { later };
-            ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
-            let (reader, client) = (
-                Workload::new(scenario.workload.options.clone()),
-                SimulatedClient::new(target.clone()),
-            );
-            let result = reader.read(&client, lost_group, None, false).await;
-            ensure!(result.is_ok() == expects_earlier_backup, "result={result:?}");
-            target.power_off_all();
-            Ok(())
-        })
-        .with_context(|| format!("changed_count={changed_count}"))?;
-    }
-    Ok(())
+        let (target, packs) = (create_isolated_nodes(scenario), scenario.list_referenced_packs());
+        target.accept_payload_loss();
+        target.skip_deletion_audits();
+        delete_objects(&target, |path| packs.contains(path)).await?;
+        target.restore(api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
+        ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+        let reader = Workload::new(scenario.workload.options.clone());
+        let client = SimulatedClient::new(target.clone());
+        let result = reader.read(&client, lost_group, None, false).await;
+        ensure!(result.is_err(), "result={result:?}");
+        target.power_off_all();
+        Ok(())
+    })
+}
+
+/// BACKUP-61
+#[test]
+fn restore_completes_on_a_service_that_ignores_preconditions() -> Result<()> {
+    run_script_once(create_options(900, 3600), async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        let expected = read_groups(scenario, source).await?;
+        source.power_off_all();
+
+        let target = create_isolated_nodes(scenario);
+        let faults = ObjectFaults { ignores_preconditions: true, ..Default::default() };
+        target.archive.set_object_faults(faults);
+        target.restore(api::RestoreRequest::default()).await?;
+        ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+        target.power_off_all();
+        scenario.wait_until_healthy().await
+    })
 }
