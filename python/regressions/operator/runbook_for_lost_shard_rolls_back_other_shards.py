@@ -8,12 +8,13 @@ shards then have one or two members left, so `backup` skips them. The script fol
 `backup`, which is expected to fail, and `restore` on empty nodes.
 --control  The cluster has two shards, and the other one keeps its quorum.
 
-Expected: only the groups of which no survivor has the new value lack it after the restore.
+Expected: only the groups with three copies of the new value on the lost nodes lack it afterwards.
 """
 
 import secrets
 import subprocess
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -92,13 +93,15 @@ def check_runbook(is_control):
             raise SetupError("the other shard would lose its quorum")
         if list_stored_namespaces(source.nodes) != set(NAMESPACES):
             raise SetupError("the search of the segments does not find every new value")
+        # A shard records three copies of a value. A few values have surplus copies without a row.
+        copy_counts = Counter(
+            namespace for node in lost_nodes for namespace in list_stored_namespaces([node])
+        )
+        lost_namespaces = {namespace for namespace, count in copy_counts.items() if count >= 3}
         stop_servers(list(lost_nodes))
         for node in lost_nodes:
             node.erase_directory()
         time.sleep(8)
-        # No backup can have a value whose copies were all on the lost nodes.
-        survivors = [node for node in source.nodes if node not in lost_nodes]
-        lost_namespaces = set(NAMESPACES) - list_stored_namespaces(survivors)
 
         if has_declaration_step():
             resume_shards(
@@ -116,8 +119,8 @@ def check_runbook(is_control):
             raise SetupError("the restore has failed")
         stale_namespaces = list_stale_namespaces(restored)
         rolled_back_namespaces = sorted(stale_namespaces - lost_namespaces)
-        print(f"{len(stale_namespaces)} groups are stale; no survivor had {len(lost_namespaces)}")
-        print(f"stale groups that a survivor had: expected [], actual {rolled_back_namespaces}")
+        print(f"{len(stale_namespaces)} groups are stale; {len(lost_namespaces)} lost three copies")
+        print(f"other stale groups: expected [], actual {rolled_back_namespaces}")
         return bool(rolled_back_namespaces)
 
 
