@@ -13,5 +13,5 @@
   `bad_sector_fails_the_recovery_or_hides_only_its_own_payload`. Three of 17 seeds of the simulation now have read errors.
 - **Rejected:** An exit after any failed read would let one bad sector prevent every start. Committing the location as damaged needs a new
   kind of entry, because a shard accepts no new reference to a segment of an earlier boot.
-- **Cost:** A bad sector in a recent segment delays a start by 2 s. If the only copies of a payload stay unreadable, the backups of its shard
-  fail until they are readable or the object is deleted. If that payload has no locations, splits, replacements and erasure wait too.
+- **Cost:** A bad sector in a recent segment delays a start by 2 s. If the only copies of a payload without locations stay unreadable, the
+  backups, splits, replacements and erasures of its shard wait ([DISK-20](disk-20-unreadable-unlocated-payload.md)).

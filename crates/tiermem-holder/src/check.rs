@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tiermem_proto::api::ScrubCounters;
-use tiermem_proto::{Error, FileId, Result, SegmentId};
+use tiermem_proto::{Error, FileId, Result, SegmentId, ShardId};
 use tiermem_replica::Shard;
 use tiermem_shard::{Command, query};
 use tiermem_storage::scheduler::Priority;
@@ -27,13 +27,13 @@ const MAX_SEGMENT_PAUSE: Duration = Duration::from_secs(3600);
 /// Compares the references of each shard with the disk, once this boot has rejoined it. From then
 /// on the shard accepts no new reference to a segment of an earlier boot.
 pub(crate) async fn run_restart_check(store: Arc<PayloadStore>) {
-    let mut valid_lengths = BTreeMap::new();
+    let (mut valid_lengths, mut deferred_shards) = (BTreeMap::new(), BTreeSet::new());
     loop {
         // The proposals run together, so that a shard applies those of its members in one batch.
         let (mut results, mut proposals) = (Vec::new(), Vec::new());
         for shard in store.replicas.list_data_shards() {
             let known_count = valid_lengths.len();
-            match check_shard(&store, &shard, &mut valid_lengths).await {
+            match check_shard(&store, &shard, &mut valid_lengths, &mut deferred_shards).await {
                 Ok(command) => proposals
                     .extend(command.map(|command| store.replicas.propose(shard.id, command))),
                 Err(error) => results.push(Err(error)),
@@ -51,6 +51,7 @@ pub(crate) async fn run_restart_check(store: Arc<PayloadStore>) {
         }
         if is_complete {
             valid_lengths.clear();
+            deferred_shards.clear();
             store.check_request.notified().await;
         } else {
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -58,11 +59,13 @@ pub(crate) async fn run_restart_check(store: Arc<PayloadStore>) {
     }
 }
 
-/// Returns the command that records the check, unless that is not due.
+/// Returns the command that records the check, unless that is not due. `deferred_shards` have marked
+/// their damaged segments, and wait for the locations of payloads.
 async fn check_shard(
     store: &Arc<PayloadStore>,
     shard: &Shard,
     valid_lengths: &mut BTreeMap<SegmentId, u64>,
+    deferred_shards: &mut BTreeSet<ShardId>,
 ) -> Result<Option<Command>> {
     let snapshot = shard.take_snapshot();
     if !snapshot.applied.membership.has_rejoined(store.member.id, store.member.boot) {
@@ -73,8 +76,10 @@ async fn check_shard(
         return Ok(None);
     }
     // An earlier boot may have had a copy of any payload without locations.
-    if may_have_earlier_payloads(store, shard, &snapshot)? {
-        return Err(Error::unavailable("payloads from before the restart have no locations yet"));
+    let is_deferred = may_have_earlier_payloads(store, shard, &snapshot)?;
+    let deferral = Error::unavailable("payloads from before the restart have no locations yet");
+    if is_deferred && deferred_shards.contains(&shard.id) {
+        return Err(deferral);
     }
     let references = list_references(store, &snapshot)?;
     drop(snapshot);
@@ -93,6 +98,15 @@ async fn check_shard(
     }
     if !damaged.is_empty() {
         tracing::warn!(shard = %shard.id, count = damaged.len(), "segments are missing or torn");
+    }
+    if is_deferred {
+        // An unreadable payload may never get locations, so the repair of the others does not wait.
+        if !damaged.is_empty() {
+            let files = damaged.into_iter().map(FileId::Segment).collect();
+            store.replicas.propose(shard.id, Command::MarkDamaged(files)).await?;
+        }
+        deferred_shards.insert(shard.id);
+        return Err(deferral);
     }
     let command =
         Command::FinishSegmentCheck { node: store.member.id, boot: store.member.boot, damaged };

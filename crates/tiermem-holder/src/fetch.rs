@@ -110,6 +110,21 @@ impl PayloadStore {
         }
     }
 
+    /// Whether the holder of the copy of `payload` at `location` answers that it cannot read it now.
+    pub async fn has_read_error(
+        &self,
+        payload: &PayloadRecord,
+        location: Location,
+        priority: Priority,
+    ) -> bool {
+        let Some(segment) = location.segment() else { return false };
+        let PayloadRecord { size, checksum, .. } = *payload;
+        let reads = vec![(segment, vec![Extent { offset: location.offset, size, checksum }])];
+        let timeout = compute_transfer_timeout(size.into(), priority);
+        let reply = self.member.call(segment.node, ReadPayloads { reads, priority }, timeout).await;
+        matches!(reply.as_deref(), Ok([Err(StorageError::Unavailable(_))]))
+    }
+
     /// As [`Self::fetch_payloads`], but a payload without a location is `NotFound`.
     pub(crate) async fn fetch_located_payloads(
         &self,

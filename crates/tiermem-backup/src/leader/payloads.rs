@@ -3,11 +3,14 @@
 //! A payload is copied once. Later backups refer to that copy until a migration has uploaded it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tiermem_holder::Pin;
-use tiermem_proto::{BackupObjectKind, FileId, GroupKey, Location, PackId, PayloadId, Result};
+use tiermem_proto::{
+    BackupObjectKind, FileId, GroupKey, Location, NodeId, PackId, PayloadId, Result,
+};
 use tiermem_shard::backup::export::{PAYLOAD_KEYS, decode_fresh_payload};
 use tiermem_shard::backup::{Backup, BackupRecord, ObjectRun};
 use tiermem_shard::{PayloadRecord, query};
@@ -24,6 +27,8 @@ use crate::host::ShardHost;
 
 pub(super) const PACK_BYTES: u64 = 16 << 20;
 const PRIORITY: Priority = Priority::Demotion;
+/// A shorter read error does not make a backup incomplete.
+const READ_ERROR_DELAY: Duration = Duration::from_secs(2);
 /// The limits of one call of `fetch_payloads`.
 const FETCH_BYTES: u64 = 2 << 20;
 const FETCH_PAYLOAD_COUNT: usize = 256;
@@ -116,6 +121,8 @@ pub(super) struct PayloadCopier<'a> {
     unread_keys: ChangedKeys,
     /// The rows whose payload had no readable local copy.
     lost_keys: BTreeSet<Bytes>,
+    /// The holders on which a read error has lasted for `READ_ERROR_DELAY` during this backup.
+    failing_holders: BTreeSet<NodeId>,
     builder: PackBuilder,
     copied_bytes: u64,
     last_error: Option<StorageError>,
@@ -154,6 +161,7 @@ impl<'a> PayloadCopier<'a> {
             copies: copies.unwrap_or_default(),
             inherited: BTreeMap::new(),
             lost_keys: BTreeSet::new(),
+            failing_holders: BTreeSet::new(),
             builder: PackBuilder::default(),
             copied_bytes: 0,
             last_error: None,
@@ -323,7 +331,10 @@ impl<'a> PayloadCopier<'a> {
     }
 
     /// Whether each copy of a live payload is on a lost node, or unreadable in a damaged file.
-    async fn is_payload_lost(&self, FreshRow { key, group, payload }: &FreshRow) -> Result<bool> {
+    async fn is_payload_lost(
+        &mut self,
+        FreshRow { key, group, payload }: &FreshRow,
+    ) -> Result<bool> {
         let lost_nodes = self.host.store.member.cluster.get_lost_nodes();
         for location in &payload.locations {
             if location.holder().is_some_and(|holder| lost_nodes.contains_key(&holder)) {
@@ -335,7 +346,12 @@ impl<'a> PayloadCopier<'a> {
             }
             let copy = PayloadRecord { locations: vec![*location], ..payload.clone() };
             let result = self.host.store.fetch_payloads(&[(group, &copy)], PRIORITY).await;
-            if !matches!(result[..], [Err(StorageError::NotFound(_) | StorageError::Corrupt(_))]) {
+            let is_unreadable = match result[..] {
+                [Err(StorageError::NotFound(_) | StorageError::Corrupt(_))] => true,
+                [Err(_)] => self.has_persistent_read_error(payload, *location).await,
+                _ => false,
+            };
+            if !is_unreadable {
                 return Ok(false);
             }
         }
@@ -344,6 +360,25 @@ impl<'a> PayloadCopier<'a> {
         let current =
             current.map(|value| decode_fresh_payload(&rows, key, &value)).transpose()?.flatten();
         Ok(current.is_some_and(|(_, current)| current == *payload && !current.is_unlocated()))
+    }
+
+    /// Whether the device keeps failing the read of the copy at `location`. That is no proof of a loss,
+    /// but an omission deletes nothing, and the next backup reads the copy again.
+    async fn has_persistent_read_error(
+        &mut self,
+        payload: &PayloadRecord,
+        location: Location,
+    ) -> bool {
+        let (store, Some(holder)) = (&self.host.store, location.holder()) else { return false };
+        if !self.failing_holders.contains(&holder) {
+            if !store.has_read_error(payload, location, PRIORITY).await {
+                return false;
+            }
+            tokio::time::sleep(READ_ERROR_DELAY).await;
+        }
+        let has_error = store.has_read_error(payload, location, PRIORITY).await;
+        self.failing_holders.extend(has_error.then_some(holder));
+        has_error
     }
 
     /// Copies the lost payloads of `rows` from earlier backups, and returns the number of those that remain

@@ -66,7 +66,8 @@ pub(crate) fn update_pin_checkpoint(host: &ReplicaHost) {
 /// Adds the recorded entries to `logs`, and gives their uncommitted entries their attachments.
 ///
 /// An unreadable block may have acknowledged entries, and its cause may have hit all nodes. The node
-/// therefore starts without it only if it `can_catch_up` from its peers.
+/// therefore starts without it only if it `can_catch_up` from its peers, or if the block has only
+/// payloads that no uncommitted entry and no unlocated row needs.
 pub(crate) async fn recover_replicas<F: Future<Output = bool>>(
     host: &ReplicaHost,
     rows: &BTreeMap<ShardId, ReplicaRow>,
@@ -83,6 +84,15 @@ pub(crate) async fn recover_replicas<F: Future<Output = bool>>(
         if duration >= BAD_SECTOR_DELAY && can_catch_up().await {
             tracing::error!(cause, "skipping the unreadable blocks; catching up from peers");
             return read_replicas(host, rows, logs, ReadErrorPolicy::Skip).await;
+        }
+        if duration >= BAD_SECTOR_DELAY {
+            match read_replicas(host, rows, logs.clone(), ReadErrorPolicy::Defer).await {
+                Err(StorageError::Unreadable(_)) => {}
+                result => {
+                    tracing::warn!(cause, "the recovery does not need the unreadable blocks");
+                    return result;
+                }
+            }
         }
         if duration >= BAD_SECTOR_DELAY + PEER_TIMEOUT {
             return Err(StorageError::Unreadable(format!(
@@ -165,6 +175,9 @@ impl<'a> PinnedPayloads<'a> {
 
         let RecoveredAttachments { copies, batch, .. } = &mut recovered;
         for (id, (pin, extent)) in ids.iter().filter_map(|id| self.extents.get_key_value(id)) {
+            if self.policy == ReadErrorPolicy::Defer {
+                self.read_payload(*id).await?;
+            }
             let file = FileId::Segment(pin.get_segment());
             copies.insert(*id, AttachedCopy::Segment(Location { file, offset: extent.offset }));
             pins.insert(pin.clone());
@@ -248,6 +261,10 @@ impl<'a> PinnedPayloads<'a> {
             self.host.segments.read(pin.get_segment(), &[*extent], Priority::Foreground).await;
         match self.policy.filter_result(result) {
             Ok(values) => Ok(values.and_then(|mut values| values.pop())),
+            // An unverified copy may have replaced an intact one in `extents`.
+            Err(StorageError::Corrupt(cause)) if self.policy == ReadErrorPolicy::Defer => {
+                Err(StorageError::Unreadable(cause))
+            }
             Err(StorageError::Corrupt(_)) => Ok(None),
             Err(error) => Err(error),
         }

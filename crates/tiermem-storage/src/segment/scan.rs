@@ -19,6 +19,9 @@ pub enum ReadErrorPolicy {
     Fail,
     /// It omits the payloads that depend on that block.
     Skip,
+    /// As `Fail`, but it lists an unreadable payload of a readable batch header without verifying it.
+    /// The caller must read each payload that it uses.
+    Defer,
 }
 
 impl ReadErrorPolicy {
@@ -139,7 +142,9 @@ impl<'a> Scanner<'a> {
         let Some(header) = header else { return Ok(None) };
         for entry in header.decode_entries(&self.read_body(&header).await?).unwrap_or_default() {
             let damage = self.find_damaged_payload(std::slice::from_ref(&entry)).await;
-            if policy.filter_result(damage)? == Some(None) {
+            let is_deferred = policy == ReadErrorPolicy::Defer
+                && matches!(damage, Err(StorageError::Unreadable(_)));
+            if is_deferred || policy.filter_result(damage)? == Some(None) {
                 entries.push(entry);
             }
         }

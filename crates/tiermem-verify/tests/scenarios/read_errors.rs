@@ -3,11 +3,26 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tiermem_proto::Location;
 use tiermem_replica::AttachedCopy;
 use tiermem_verify::simulation::ClusterOptions;
 
 use crate::attached_commits::run_attached_script;
-use crate::fixture::{run_script_once, sleep_seconds, wait_until};
+use crate::fixture::{Scenario, run_script_once, sleep_seconds, wait_until};
+
+impl Scenario {
+    fn find_holder(&self, location: Location) -> Result<usize> {
+        let machine = location.holder().and_then(|node| self.cluster.find_machine(node));
+        Ok(machine.context("the copy has no holder")?.index)
+    }
+
+    /// Adds a bad sector 10,000 bytes into the copy at `location`, past the header of its batch.
+    pub fn add_bad_sector(&self, location: Location) -> Result<()> {
+        let storage = self.cluster.get_machine(self.find_holder(location)?).get_storage();
+        storage.disk.add_bad_block(Location { offset: location.offset + 10_000, ..location });
+        Ok(())
+    }
+}
 
 #[test]
 fn read_errors_at_a_start_lose_no_commit() -> Result<()> {
@@ -91,5 +106,62 @@ fn segment_with_a_damaged_inode_is_replaced_after_a_start() -> Result<()> {
         scenario.wait_until_healthy().await?;
         ensure!(!scenario.list_locations(0).contains(&location), "the copy was not replaced");
         Ok(())
+    })
+}
+
+/// DISK-20
+#[test]
+fn unreadable_unlocated_payload_does_not_block_repairs() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.write_turn(1).await?;
+        let holders = scenario.write_unhedged_turn().await?;
+        let locators = scenario.suspend_locators();
+        sleep_seconds(1).await;
+        cluster.accept_payload_loss();
+        for copy in scenario.list_attached_copies(holders[2]) {
+            let AttachedCopy::Segment(location) = copy else { bail!("copy={copy:?}") };
+            cluster.get_machine(holders[2]).get_storage().disk.add_bad_block(location);
+        }
+        let mut lost_copies = scenario.list_locations(1);
+        lost_copies
+            .retain(|copy| scenario.find_holder(*copy).is_ok_and(|m| holders[..2].contains(&m)));
+        ensure!(!lost_copies.is_empty(), "holders={holders:?} have no copy of group 1");
+        for machine in &holders[..2] {
+            cluster.power_off(*machine);
+            cluster.wipe(*machine);
+        }
+        cluster.heal();
+        drop(locators);
+        let is_repaired = async || {
+            let locations = scenario.list_locations(1);
+            !locations.is_empty() && locations.iter().all(|copy| !lost_copies.contains(copy))
+        };
+        wait_until("the lost copies are replaced", 60, is_repaired).await?;
+        ensure!(scenario.count_unlocated_payloads() > 0, "unreadable payloads have locations");
+        scenario.delete_group(0).await
+    })
+}
+
+/// DISK-21
+#[test]
+fn bad_sector_in_a_located_payload_does_not_prevent_a_start_during_an_outage() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.commit(1, scenario.build_puts(&[(0, 20_000)])).await?;
+        scenario.wait_for_locations().await?;
+        let (holders, location) = (scenario.list_holders(1), scenario.list_locations(1)[0]);
+        (0..5).filter(|machine| !holders.contains(machine)).for_each(|m| cluster.power_off(m));
+        for _ in 0..30 {
+            scenario.write_turn(0).await?;
+            tokio::time::sleep(Duration::from_millis(350)).await;
+        }
+        let holder = scenario.find_holder(location)?;
+        cluster.power_off(holder);
+        scenario.add_bad_sector(location)?;
+        cluster.power_on(holder);
+        sleep_seconds(15).await;
+        scenario.write_turn(0).await?;
+        scenario.read(1).await.map(drop)
     })
 }

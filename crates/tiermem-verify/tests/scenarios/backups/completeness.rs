@@ -64,6 +64,43 @@ fn payload_without_a_readable_copy_is_reported_and_stops_no_backup() -> Result<(
     })
 }
 
+/// DISK-19
+#[test]
+fn bad_sectors_in_all_copies_of_a_payload_stop_no_backup() -> Result<()> {
+    run_script_once(create_options(900, 0).without_inline_commits(), async |scenario| {
+        let (cluster, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
+        scenario.commit(lost_group, scenario.build_puts(&[(0, 20_000)])).await?;
+        for location in scenario.list_locations(lost_group) {
+            scenario.add_bad_sector(location)?;
+        }
+        scenario.write_turns().await?;
+        expect_incomplete_backup(scenario).await?;
+        let target = create_isolated_nodes(scenario);
+        target.accept_payload_loss();
+        target.excuse_absent_packs();
+        let request = api::RestoreRequest { accept_data_loss: true, ..CLONE };
+        let is_complete =
+            async || target.poll_restore(&request).await.is_ok_and(|response| response.is_complete);
+        wait_until("the restore is complete", 60, is_complete).await?;
+        check_groups(scenario, &target, &read_groups(scenario, cluster).await?).await?;
+        target.power_off_all();
+        scenario.delete_group(lost_group).await
+    })
+}
+
+/// DISK-19
+#[test]
+fn backup_has_all_payloads_after_the_end_of_read_errors() -> Result<()> {
+    run_script_once(create_options(900, 0).without_inline_commits(), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.fail_segment_reads(Duration::from_secs(60));
+        expect_incomplete_backup(scenario).await?;
+        sleep_seconds(90).await;
+        scenario.cluster.create_backup().await?;
+        check_current_backup(scenario).await
+    })
+}
+
 #[test]
 fn lost_payload_is_copied_from_an_earlier_backup() -> Result<()> {
     for is_inline in [true, false] {
