@@ -5,7 +5,8 @@
 //!   entry to its headers and trailers.
 //! - Each message then starts with the `fixed64` field 179, which older decoders skip. It has the
 //!   complement of the message length, and the checksum of the other fields.
-//! - Each checksum is a CRC-32C that starts with the seed, so that it is valid only in its own call.
+//! - Each checksum is a CRC-32C that starts with the seed, so that it is valid only in its own call. That of
+//!   a message also covers its index, which reveals a missing one.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -60,6 +61,12 @@ impl CallChecksum {
         digest
     }
 
+    fn create_message_digest(self, message_index: u64) -> Digest {
+        let mut digest = self.create_digest();
+        digest.update(&message_index.to_le_bytes());
+        digest
+    }
+
     /// Covers the status and the entries of tiermem, in any order, because a proxy may add or reorder others.
     fn compute_metadata_value(self, metadata: &HeaderMap) -> u64 {
         let entries = metadata.iter().filter(|(name, _)| {
@@ -99,14 +106,19 @@ impl CallChecksum {
     /// Adds a checksum to each message. `body` must be that of tonic's encoder, whose frames have whole
     /// messages.
     pub fn add_to_messages(self, body: Body) -> Body {
-        Body::new(body.map_frame(move |frame| frame.map_data(|data| self.encode_messages(&data))))
+        let mut message_count = 0;
+        Body::new(body.map_frame(move |frame| {
+            frame.map_data(|data| self.encode_messages(&data, &mut message_count))
+        }))
     }
 
-    fn encode_messages(self, mut messages: &[u8]) -> Bytes {
+    fn encode_messages(self, mut messages: &[u8], message_count: &mut u64) -> Bytes {
         let mut output = Vec::new();
         while !messages.is_empty() {
             let (flag, length) = (messages.get_u8(), messages.get_u32() as usize);
-            let (fields, mut digest) = (&messages[..length], self.create_digest());
+            let (fields, mut digest) =
+                (&messages[..length], self.create_message_digest(*message_count));
+            *message_count += 1;
             digest.update(fields);
             let new_length = (FIELD_BYTES + length) as u32;
             output.reserve(FIELD_BYTES + PREFIX_BYTES + messages.len());
@@ -130,7 +142,8 @@ impl CallChecksum {
             header: [0; HEADER_BYTES],
             header_bytes: 0,
             missing_bytes: 0,
-            digest: self.create_digest(),
+            message_index: 0,
+            digest: self.create_message_digest(0),
         })
     }
 
@@ -160,6 +173,7 @@ struct VerifiedBody {
     header_bytes: usize,
     /// The bytes of the other fields that have not arrived.
     missing_bytes: usize,
+    message_index: u64,
     digest: Digest,
 }
 
@@ -196,7 +210,8 @@ impl VerifiedBody {
                 if !self.header.ends_with(&(self.digest.finalize() as u32).to_le_bytes()) {
                     return false;
                 }
-                (self.header_bytes, self.digest) = (0, self.checksum.create_digest());
+                (self.header_bytes, self.message_index) = (0, self.message_index + 1);
+                self.digest = self.checksum.create_message_digest(self.message_index);
             }
         }
         true
@@ -253,7 +268,7 @@ mod tests {
 
     #[test]
     fn each_changed_bit_of_a_message_is_refused() {
-        let bytes = CHECKSUM.encode_messages(b"\0\0\0\0\0\0\0\0\0\x03\x0a\x01a\0\0\0\0\0");
+        let bytes = CHECKSUM.encode_messages(b"\0\0\0\0\0\0\0\0\0\x03\x0a\x01a\0\0\0\0\0", &mut 0);
         for frame_bytes in [1, 7, bytes.len()] {
             assert!(is_accepted(CHECKSUM, &bytes, frame_bytes));
             assert!(!is_accepted(CallChecksum { seed: 8 }, &bytes, frame_bytes));
@@ -266,8 +281,16 @@ mod tests {
     }
 
     #[test]
+    fn missing_message_is_refused() {
+        let mut message_count = 0;
+        let messages = [(); 3].map(|()| CHECKSUM.encode_messages(&[0; 5], &mut message_count));
+        assert!(is_accepted(CHECKSUM, &messages.concat(), 100));
+        assert!(!is_accepted(CHECKSUM, &[&messages[0][..], &messages[2]].concat(), 100));
+    }
+
+    #[test]
     fn decoder_skips_the_checksum_field() {
-        let bytes = CHECKSUM.encode_messages(b"\0\0\0\0\x03\x0a\x01a");
+        let bytes = CHECKSUM.encode_messages(b"\0\0\0\0\x03\x0a\x01a", &mut 0);
         let mut fields = &bytes[PREFIX_BYTES..];
         assert_eq!(Put::decode(fields).unwrap(), Put { name: "a".into(), ..Put::default() });
         assert_eq!(prost::encoding::decode_key(&mut fields).unwrap().0, 179);

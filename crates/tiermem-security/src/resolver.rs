@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-/// After this long, an attempt uses the previous addresses of its host. It is well below the timeouts
+/// After this long, or after an error, an attempt uses the previous addresses of its host. It is well below the timeouts
 /// for connecting.
 const FRESH_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 /// The addresses of a lookup that started earlier than this are not used.
@@ -90,9 +90,10 @@ impl Resolver {
         }
         let HostLookups { mut latest, previous } = self.start_lookup(host)?;
         match previous.and_then(|lookup| lookup.get_recent_addresses()) {
-            Some(addresses) => timeout(FRESH_LOOKUP_TIMEOUT, latest.wait_for_result())
-                .await
-                .unwrap_or(Ok(addresses)),
+            Some(addresses) => {
+                let result = timeout(FRESH_LOOKUP_TIMEOUT, latest.wait_for_result()).await;
+                Ok(result.ok().and_then(Result::ok).unwrap_or(addresses))
+            }
             None => latest.wait_for_result().await,
         }
     }
@@ -161,6 +162,15 @@ mod tests {
             let disk_operation = tokio::task::spawn_blocking(|| ());
             timeout(Duration::from_secs(60), disk_operation).await.unwrap().unwrap();
         });
+    }
+
+    #[tokio::test]
+    async fn lookup_that_fails_at_once_yields_the_previous_addresses() {
+        let (resolver, answers) = create_resolver();
+        for byte in [1, 0, 0] {
+            answers.send(byte).unwrap();
+            assert_eq!(resolver.resolve_host("node").await.unwrap(), [([127, 0, 0, 1], 0).into()]);
+        }
     }
 
     #[tokio::test]
