@@ -32,35 +32,17 @@ impl DataService {
         let Some(request) = namespace_request.filter(|_| response.shard.is_some()) else {
             return Ok(response);
         };
-        match Box::pin(self.merge_shards(options, &request, false)).await {
+        let send = |request| self.clone().send_to_shard(options, request);
+        match Box::pin(search_shards(&request, false, send)).await {
             // The shards send the fields and the data of all their candidates, of which only few may be hits.
             Err(error) if error.kind() == ErrorKind::LimitExceeded => {
                 let key_request = api::SearchRequest { metadata_only: true, ..request.clone() };
-                let mut response = Box::pin(self.merge_shards(options, &key_request, true)).await?;
+                let mut response = Box::pin(search_shards(&key_request, true, send)).await?;
                 Box::pin(self.read_hits(options, &request, &mut response)).await?;
                 Ok(response)
             }
             result => result,
         }
-    }
-
-    /// Searches each shard of a namespace, and charges the hits that it keeps meanwhile.
-    async fn merge_shards(
-        &self,
-        options: CallOptions,
-        request: &api::SearchRequest,
-        keys_only: bool,
-    ) -> Result<api::SearchResponse> {
-        let flow = FlowId::of_tenant(self.principal.get_tenant());
-        let mut memory = self.service.get_admission()?.admit(Resource::CallMemory, flow, 1).await?;
-        let reserve_bytes = |bytes| {
-            if !keys_only {
-                check_response_size(bytes)?;
-            }
-            Ok(memory.try_grow(bytes)?)
-        };
-        let send = |request| self.clone().send_to_shard(options, request);
-        search_shards(request, keys_only, send, reserve_bytes).await
     }
 
     /// Adds the objects and the search fields to the hits of `response`, which have only their keys and

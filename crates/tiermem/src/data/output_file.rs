@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use futures::TryStreamExt;
-use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fremovexattr, fsetxattr, getxattr};
 use rustix::io::Errno;
 use tiermem_client::Download;
 
@@ -113,8 +113,14 @@ async fn replace_file(download: Download, path: &Path) -> Result<()> {
         signal = interrupted => return Err(signal.into()),
     }
     if let Some(mut file) = kept_file {
+        // A full disk must fail the copy before its first change.
+        let length = temporary.stream_position()?;
+        match fallocate(&file, FallocateFlags::KEEP_SIZE, 0, length.max(1)) {
+            Ok(()) | Err(Errno::NOTSUP) => {}
+            Err(error) => return Err(error.into()),
+        }
         temporary.rewind()?;
-        let length = io::copy(&mut temporary, &mut file)?;
+        io::copy(&mut temporary, &mut file)?;
         file.set_len(length)?;
         return Ok(file.sync_all()?);
     }
