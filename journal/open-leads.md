@@ -1,6 +1,6 @@
 # Leads that nobody has tried
 
-Model testers and the authors of the fixes reported these from reading the code, unless a run is named.
+Model testers and the authors of the fixes reported these from reading the code, unless a run is named. The reports `bugs/tester-7-*.md` end with further leads.
 
 | Section | Lead |
 |---|---|
@@ -8,12 +8,9 @@ Model testers and the authors of the fixes reported these from reading the code,
 | SERVER | One valid commit with 8 million metadata keys takes 1.5 GiB. HTTP/2 state is bounded for each connection, not for the node. |
 | SERVER | One range deletion, listing page or export page crosses all its tombstones in one step. |
 | ERASE | ERASE-15 may remain if the bucket refuses both calls about versions and the probe; see [ERASE-31](bugs/erase-31-new-process-hides-versions.md). |
-| QUORUM | An accepted loss of the control group does not wait for a `down` node that has become a member of a data shard only in entries that no answering voter has applied. That node may have an unknown split, as in QUORUM-74. |
 | PLACEMENT | After a decrease of `recall_window`, imports that were never promoted stayed on NVMe with the reason `minimum_residency`. Once, a group that was pinned to the archive stayed on NVMe after an upgrade. |
-| CLIENT | `Snapshot::data` in Rust returns empty bytes for a trace. |
 | TIME | In one run with a tie of four clocks and a hung fifth node, a forwarded client made 165 store puts in 12 s, against 3,073 before the fix of TIME-16. |
 | PLACEMENT | Continuous reads may delay the placement of a group. After a split, a commit replaces stale copies on the holders of the parent. |
-| API | `append` prints no line count after SIGINT, and `override OBJECT --ttl` exits with 1 instead of 2. A model tester saw both. |
 | SPACE | In one run, a slow download beside repeated trace reads kept a tier full, as SPACE-19 did. |
 | TIME | A backup that gets the future time of two jumped machines starts the retention of its predecessor in the future. Whether that delays an erasure past its deadline is untested. |
 | TIME | New nodes set `is_time_verifiable` whenever they have bounds. A client of format 5 on the one wrong machine of three then accepts the time of that machine for its request IDs. |

@@ -8,11 +8,10 @@ restart with correct clocks. One `get` restarts the TTL if the item is still liv
 
 Expected: the item is absent 8 s after that `get`.
 
-With --control, the clocks do not jump. With --no-refresh, that `get` leaves the TTL unchanged.
+With --control, the clocks do not jump.
 """
 
 import signal
-import sys
 import time
 
 from _machine_pause import install_clock_offsets, shift_clocks
@@ -47,7 +46,7 @@ def main(is_control):
             node.start()
         assert cluster.poll_until_healthy(40), "the cluster is not healthy after the restarts"
         store = TiermemStore(tiermem.Client(cluster.endpoints))
-        store.get(("bela",), "code", refresh_ttl="--no-refresh" not in sys.argv)
+        store.get(("bela",), "code", refresh_ttl=True)
         time.sleep(TTL_S + 3)
         item = store.get(("bela",), "code", refresh_ttl=False)
         print("expected: item=None, swept_count=1")
