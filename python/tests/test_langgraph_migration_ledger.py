@@ -488,6 +488,23 @@ def test_resolved_conflict_follows_the_source(backend, store, is_source_later, r
 
 
 @only_sqlite
+@pytest.mark.parametrize("rerun_count", [0, 1])
+def test_resolved_conflict_follows_a_ttl_refresh(backend, store, client, namespace, rerun_count):
+    backend.store.put(("user",), "key", {"n": 1})
+    assert main(backend.arguments) == 0
+    for side, ttl in (backend.store, 60), (store, 90):
+        side.put(("user",), "key", {"n": 2}, ttl=ttl)
+    for _ in range(rerun_count):
+        assert main(backend.arguments) == 0
+    expiry_time = datetime.now(timezone.utc) + timedelta(hours=3)
+    backend.store.conn.execute("UPDATE store SET expires_at = ?", [str(expiry_time)])
+    assert main(backend.arguments) == 0
+    group = client.group(f"{namespace}-store", "user.")
+    stored = read_objects(group)[_store_items.items.NAME_PREFIX + "key"]
+    assert float(stored.metadata["expires"]) == pytest.approx(expiry_time.timestamp(), abs=60)
+
+
+@only_sqlite
 def test_first_run_does_not_order_two_items_of_one_second(backend, store):
     backend.store.put(("user",), "key", {"n": 2})
     source_time = backend.store.get(("user",), "key").updated_at.replace(tzinfo=timezone.utc)

@@ -181,3 +181,19 @@ def test_automatic_compaction_does_not_restore_items_that_are_removed_during_the
     chat.on_tool_output, chat.is_compaction_due = remove_items, True
     chat.run_turn(session, "b")
     assert chat.read_history() == {"none": ["ab"], "replacement": ["b"]}.get(change, [])
+
+
+def test_compaction_passes_no_decoded_value_to_the_codec(chat):
+    def decode_in_place(value):
+        value.update(json.loads(value.pop("encoded")))
+        return value
+
+    codec = SimpleNamespace(
+        encode=lambda item: {"encoded": json.dumps(item)}, decode=decode_in_place
+    )
+    session = chat.open_session(can_compact=True, codec=codec)
+    chat.run_turn(session, "a")
+    chat.is_compaction_due = True
+    chat.run_turn(session, "b")
+    items = asyncio.run(chat.open_session(codec=codec).get_items())
+    assert [item["encrypted_content"] for item in items] == ["fact-a fact-b"]

@@ -7,6 +7,7 @@ SDK look them up on a session, and without them fall back to sequences of calls 
 from __future__ import annotations
 
 import asyncio
+import copy
 import weakref
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
@@ -257,7 +258,8 @@ class TiermemSession(SessionABC):
             if compaction and not compaction.is_due:
                 return None
             raise
-        items = _decode_items(self._item_codec, tail.items)
+        # A codec may change its argument, and `tail.items` is decoded again later.
+        items = _decode_items(self._item_codec, copy.deepcopy(tail.items))
         if compaction and compaction.is_forced and not compaction.is_automatic and tail.is_complete:
             self._select_summarized_items(compaction, tail)  # A refusal saves the model call.
 
@@ -301,7 +303,7 @@ class TiermemSession(SessionABC):
             return False
         pairs = zip(item_ids, history.items[selection], strict=True)
         values = [value for item_id, value in pairs if item_id not in exchange.summary_ids]
-        items = _decode_items(self._item_codec, values)
+        items = _decode_items(self._item_codec, copy.deepcopy(values))
         for decrypt_item in compaction.decryptors:
             items = [item for item in map(decrypt_item, items) if item is not None]
         return exchange.content.contains_items(items)

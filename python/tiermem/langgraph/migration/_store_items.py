@@ -190,8 +190,9 @@ def _import_page(
                 and old_entry.content == version.content != stored.content == old_entry.pending
                 and _have_equal_values(puts[name], found[name])
             ):
-                # Neither side has changed since the resolution of a conflict.
-                is_outdated, entry = False, entry._replace(pending=stored.content)
+                # Since the resolution of a conflict, at most a TTL was refreshed.
+                is_outdated = version.expires > stored.expires
+                entry = entry._replace(pending=stored.content)
             elif (
                 version.content != stored.content
                 and copied.isdisjoint([version.content, stored.content])
@@ -209,8 +210,9 @@ def _import_page(
                 if not _have_equal_values(puts[name], found[name]):
                     skipped.conflicting.append(key)
                     continue
-                # The stored item keeps its own times and vectors, but counts as a copy.
-                is_outdated, entry = False, entry._replace(pending=stored.content)
+                # The stored item counts as a copy, and stays unless it would expire earlier.
+                is_outdated = version.expires > stored.expires
+                entry = entry._replace(pending=stored.content)
             elif is_older and stored.content in copied and old_entry:
                 # Either the source was restored, or another source has the same key.
                 is_outdated = is_linked and ledger.is_same_source(old_entry)
