@@ -1,5 +1,9 @@
-# JS-39: a wrapper with a queue hides the SDK's compaction
+# JS-39: a wrapper with a queue hid the SDK's compaction
 
-A model tester wrapped a session in a class with a promise queue. The call stack then lacks the SDK, so its compaction is not refused, and deletes a concurrent turn. The guide had claimed a refusal.
+**Found by** a model tester, who wrapped a session in a class with a promise queue. The SDK's compaction session was not refused, and deleted a concurrent turn.
 
-This is [ADAPTER-92](adapter-92-outdated-cache.md): a relayed clear is the same call as a user's reset. It stays open, and the guide now warns of it. Its expected failure is "the SDK's compaction through a queue" in `session.test.ts`.
+**Cause.** The call stack lacks the SDK.
+
+**Fix, cost and remainder.** Those of [JS-40](js-40-wrapper-model-compaction.md). The SDK can summarize a cache from a much earlier call, so each change by another writer counts until the next clear.
+
+**Tests.** "the SDK's compaction session in a wrapper with a queue ..." and "the cache that the SDK has from ..." in `session.test.ts`.

@@ -127,14 +127,18 @@ export async function readRange(
   return { version, objects };
 }
 
-/** Deletes `group` at `ifVersion`, or only its objects if that would remove a TTL or a target. */
-export async function clearGroup(group: Group, ifVersion: number): Promise<void> {
+/**
+ * Deletes `group` at `ifVersion`, or only its objects if that would remove a TTL or a target.
+ * Returns the new version.
+ */
+export async function clearGroup(group: Group, ifVersion: number): Promise<number> {
   // An absent group also gets the commit, which makes a delayed first commit fail.
   const { target, ttlMs } = await group.getOverrides().catch((error): Overrides => {
     if (error instanceof NotFoundError) return {};
     throw error;
   });
-  await group.commit(
+  const { version } = await group.commit(
     target || ttlMs ? { deleteRanges: [{}], ifVersion } : { deleteGroup: true, ifVersion },
   );
+  return version;
 }

@@ -420,6 +420,20 @@ class FieldSession extends TiermemSession {
   override addItems = (items) => super.addItems(items);
 }
 
+function decorateMethods(target: TiermemSession) {
+  const [getItems, addItems] = [target.getItems.bind(target), target.addItems.bind(target)];
+  target.getItems = () => getItems();
+  target.addItems = (items) => addItems(items);
+  return target;
+}
+
+class DecoratedSession extends TiermemSession {
+  constructor(...parameters) {
+    super(...parameters);
+    decorateMethods(this);
+  }
+}
+
 /** Each method forwards all its arguments to `session`, through a queue. */
 function createWrapper(...otherMethods: string[]) {
   let queue = Promise.resolve();
@@ -442,12 +456,12 @@ function createWrapper(...otherMethods: string[]) {
 }
 
 describe.each([
-  ["subclass", () => new LimitedSession("chat", client, { namespace }), test],
-  ["subclass with fields", () => new FieldSession("chat", client, { namespace }), test],
-  ["complete wrapper", () => createWrapper("replaceHistoryWithCompaction"), test],
-  // ADAPTER-92: the runner clears the session and appends, as a user's reset does.
-  ["wrapper with only the methods of Session", () => createWrapper(), test.fails],
-])("a model's compaction item in a %s", (_, createTarget, defineTest) => {
+  ["subclass", () => new LimitedSession("chat", client, { namespace })],
+  ["subclass with fields", () => new FieldSession("chat", client, { namespace })],
+  ["subclass with decorators", () => new DecoratedSession("chat", client, { namespace })],
+  ["decorated object", () => decorateMethods(new TiermemSession("chat", client, { namespace }))],
+  ["complete wrapper", () => createWrapper("replaceHistoryWithCompaction")],
+])("a model's compaction item in a %s", (_, createTarget) => {
   async function runCompactedTurn(changeSession) {
     await session.addItems(createItems("a", "b"));
     await runEditedTurn(createTarget(), (output) =>
@@ -455,7 +469,7 @@ describe.each([
     );
   }
 
-  defineTest("hides no concurrent item", async () => {
+  test("hides no concurrent item", async () => {
     await runCompactedTurn(() => session.addItems(createItems("concurrent")));
     const texts = listTexts(await session.getItems());
     expect(texts.slice(texts.indexOf("compaction"))).toEqual([
@@ -465,7 +479,7 @@ describe.each([
     ]);
   });
 
-  defineTest("does not restore a cleared history", async () => {
+  test("does not restore a cleared history", async () => {
     await runCompactedTurn(() => session.clearSession()).catch((error) =>
       expect(error).toBeInstanceOf(ConflictError),
     );
@@ -484,14 +498,119 @@ test("a compaction item passes through an override of addItems", async () => {
   ]);
 });
 
-test.fails("ADAPTER-92: the SDK's compaction through a queue keeps a concurrent item", async () => {
-  const compact = () =>
-    session.addItems(createItems("concurrent")).then(() => ({ output: [SUMMARY] }));
-  const compactor = new OpenAIResponsesCompactionSession({
-    underlyingSession: createWrapper(),
-    client: { responses: { compact } },
+describe.each([
+  [
+    "a model's compaction item",
+    (target, change) =>
+      runEditedTurn(target, (output) => change().then(() => [SUMMARY, ...output])),
+  ],
+  [
+    "the SDK's compaction session",
+    (target, change) =>
+      new OpenAIResponsesCompactionSession({
+        underlyingSession: target,
+        client: { responses: { compact: () => change().then(() => ({ output: [SUMMARY] })) } },
+      }).runCompaction({ force: true }),
+  ],
+])("%s in a wrapper with a queue and only the methods of Session", (_, compact) => {
+  const OLD_SUMMARY = { ...SUMMARY, encrypted_content: "old summary" };
+  const readTexts = async () => listTexts(await otherSession.getItems());
+  let otherSession: TiermemSession;
+
+  beforeEach(async () => {
+    otherSession = new TiermemSession("chat", client, { namespace });
+    await otherSession.addItems([OLD_SUMMARY, ...createItems("a")]);
   });
-  await session.addItems(createItems("a"));
-  await Promise.allSettled([compactor.runCompaction({ force: true })]);
-  expect(listTexts(await session.getItems())).toContain("concurrent");
+
+  /** Runs `change` once, before the wrapper forwards a call of `method`. */
+  function createInterruptedWrapper(method: string, change) {
+    const wrapper = createWrapper();
+    const forward = wrapper[method];
+    wrapper[method] = async (...parameters) => {
+      wrapper[method] = forward;
+      await change();
+      return await forward(...parameters);
+    };
+    return wrapper;
+  }
+
+  test("is stored without another writer", async () => {
+    await compact(createWrapper(), async () => {});
+    expect((await otherSession.getItems())[0]).toEqual(SUMMARY);
+  });
+
+  test.each([
+    ["addItems", ["compaction", "a", "concurrent"]],
+    ["popItem", ["compaction"]],
+    ["clearSession", []],
+  ])("is refused after a concurrent %s, and can be repeated", async (method, expected) => {
+    const change = () => otherSession[method](createItems("concurrent"));
+    await expect.soft(compact(createWrapper(), change)).rejects.toThrow(ConflictError);
+    expect(await readTexts()).toEqual(expected);
+    await compact(createWrapper(), async () => {});
+    expect((await otherSession.getItems())[0]).toEqual(SUMMARY);
+  });
+
+  test("keeps an item that is appended through the same object", async () => {
+    const change = () => session.addItems(createItems("concurrent"));
+    await expect.soft(compact(createWrapper(), change)).rejects.toThrow(ConflictError);
+    expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
+  });
+
+  test("keeps an item that is appended after the last read", async () => {
+    const change = () => otherSession.addItems(createItems("concurrent"));
+    const wrapper = createInterruptedWrapper("clearSession", change);
+    await expect.soft(compact(wrapper, async () => {})).rejects.toThrow();
+    expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
+  });
+
+  test("hides no item that is appended after the clear", async () => {
+    const change = () => otherSession.addItems(createItems("concurrent"));
+    await compact(createInterruptedWrapper("addItems", change), async () => {});
+    expect((await readTexts()).at(-1)).toBe("concurrent");
+  });
+
+  // The clear is the same call as a user's reset, so it has to be durable.
+  test.fails("ADAPTER-92: keeps the history if the process ends after the clear", async () => {
+    await new Promise((resolve) => {
+      const wrapper = createInterruptedWrapper("addItems", () => new Promise(() => resolve(null)));
+      compact(wrapper, async () => {}).then(resolve, resolve);
+    });
+    expect(await readTexts()).not.toEqual([]);
+  });
+});
+
+test.each(["runCompaction", "clearSession"])(
+  "the cache that the SDK has from %s hides no concurrent item behind a queue",
+  async (method) => {
+    const compactor = new OpenAIResponsesCompactionSession({
+      underlyingSession: createWrapper(),
+      client: {
+        responses: {
+          compact: async ({ input }) => ({
+            output: [{ ...SUMMARY, encrypted_content: `${input.length} items` }],
+          }),
+        },
+      },
+    });
+    await session.addItems(createItems("a"));
+    await compactor[method]({ force: true });
+    await compactor.addItems(createItems("b", "c"));
+    await new TiermemSession("chat", client, { namespace }).addItems(createItems("concurrent"));
+    await expect.soft(compactor.runCompaction({ force: true })).rejects.toThrow(ConflictError);
+    expect(listTexts(await session.getItems())).toContain("concurrent");
+    for (const _ of createRange(2)) await compactor.runCompaction({ force: true });
+    expect(listTexts(await session.getItems())).toEqual(["compaction"]);
+  },
+);
+
+test("a reset after a concurrent append stays in effect", async () => {
+  await session.addItems([SUMMARY]);
+  for (const items of [createItems("a"), [SUMMARY]]) {
+    await session.getItems();
+    await new TiermemSession("chat", client, { namespace }).addItems([SUMMARY]);
+    await session.clearSession();
+    await session.addItems(items);
+    expect(await session.getItems()).toEqual(items);
+  }
 });

@@ -19,19 +19,21 @@ type Method = (...parameters: (object | undefined)[]) => unknown;
 
 const wrappers = new WeakSet<Method>();
 
-function wrapMethods(session: object): void {
+function wrapMethods(session: object, isSubclass: boolean): void {
   const prototype = Object.getPrototypeOf(session);
   for (const [name, index] of Object.entries(CONTEXT_INDEXES)) {
     const current = Reflect.get(session, name);
     if (typeof current !== "function" || wrappers.has(current)) continue;
+    if (!isSubclass && !Object.hasOwn(session, name)) continue;
     const method: Method = Object.hasOwn(session, name)
       ? current
       : (...parameters) => prototype[name].apply(session, parameters);
     const value = new Proxy(method, {
-      apply: (_, receiver, parameters) =>
-        calls.run({ session, name, runContext: parameters[index] }, () =>
-          method.apply(receiver, parameters),
-        ),
+      apply(_, receiver, parameters) {
+        // A decorator may have called this wrapper without the context that it has received.
+        const runContext = parameters[index] ?? getRunContext(session, name as MethodName);
+        return calls.run({ session, name, runContext }, () => method.apply(receiver, parameters));
+      },
     });
     wrappers.add(value);
     Reflect.defineProperty(session, name, { value, writable: true, configurable: true });
@@ -40,14 +42,17 @@ function wrapMethods(session: object): void {
 
 /**
  * Makes the methods of `session` record their context for `getRunContext`. The fields of a subclass
- * are defined later, so they are wrapped when the runner reads `acceptsRunContext` before a call.
+ * and decorators are defined later, so they are wrapped when the runner reads `acceptsRunContext` before a call.
  */
-export function captureRunContexts(session: { acceptsRunContext: boolean }): void {
+export function captureRunContexts(
+  session: { acceptsRunContext: boolean },
+  isSubclass: boolean,
+): void {
   let { acceptsRunContext } = session;
-  wrapMethods(session);
+  wrapMethods(session, isSubclass);
   Object.defineProperty(session, "acceptsRunContext", {
     get() {
-      wrapMethods(session);
+      wrapMethods(session, isSubclass);
       return acceptsRunContext;
     },
     set(value) {

@@ -3,7 +3,15 @@ import type {
   SessionHistoryTransactionArgs,
   SessionHistoryTransactionAwareSession,
 } from "@openai/agents-core";
-import { checkClient, clearGroup, computeDigest, retryConflicts, runInOrder } from "../adapter.js";
+import {
+  checkClient,
+  clearGroup,
+  computeDigest,
+  MAX_COUNT,
+  readRange,
+  retryConflicts,
+  runInOrder,
+} from "../adapter.js";
 import {
   checkInteger,
   checkName,
@@ -22,11 +30,13 @@ import {
   type EncodedItem,
   encodeItems,
   hasSuffix,
+  ITEM_PREFIX,
   type ItemVersion,
   planReplacement,
   readTail,
 } from "./history.js";
 import { attachView, findUnpairedIds, restoreView } from "./pending-calls.js";
+import { type Clear, ReplacementGuard } from "./replacement-guard.js";
 import { captureRunContexts, getRunContext } from "./run-context.js";
 import { listUnseenItems, planInsertion, RunViews } from "./run-views.js";
 
@@ -62,6 +72,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   protected readonly group: Group;
   protected readonly views = new RunViews();
   readonly #client: Client;
+  readonly #guard = new ReplacementGuard();
   /** The runs whose next append starts with a compaction item, which a subclass may encrypt. */
   readonly #compactingRuns = new WeakSet<object>();
 
@@ -69,7 +80,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     checkName("sessionId", sessionId);
     this.#client = checkClient(client);
     this.group = client.group(checkOptions("options", options).namespace, sessionId);
-    if (new.target !== TiermemSession) captureRunContexts(this);
+    captureRunContexts(this, new.target !== TiermemSession);
   }
 
   async getSessionId(): Promise<string> {
@@ -83,7 +94,10 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   ): Promise<AgentInputItem[]> {
     if (typeof limit === "number" && limit <= 0) return [];
     if (limit !== Infinity) checkPositiveInteger("limit", limit);
-    const { objects } = await retryConflicts(this.group, () => readTail(this.group, limit));
+    const { version, objects } = await retryConflicts(this.group, () =>
+      readTail(this.group, limit),
+    );
+    if (!runContext) this.#guard.recordRead(version);
     this.views.recordRead(runContext, objects);
     return objects.map(decodeItem);
   }
@@ -108,7 +122,9 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     return await this.runMutation(async () => {
       const tail = await readTail(this.group, 1);
       const [item] = tail.objects.map(decodeItem);
-      if (item) await this.group.commit(planReplacement(tail, 1, []));
+      if (!item) return undefined;
+      const { version } = await this.group.commit(planReplacement(tail, 1, []));
+      this.#guard.recordCommit(tail.version, version);
       return item;
     });
   }
@@ -116,7 +132,19 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   /** Deletes all items. The group is deleted too, unless it has a TTL or a target. */
   async clearSession(): Promise<void> {
     refuseSdkCompaction();
-    await this.runMutation(async () => clearGroup(this.group, (await this.group.stat()).version));
+    if (this.#guard.takeRollback()) {
+      throw new InvalidArgumentError(
+        `${this.group} is not cleared, because the call may be the rollback of a compaction that ` +
+          "the session has already undone; repeat clearSession to delete the items",
+      );
+    }
+    await this.runMutation(async () => {
+      const { version } = await this.group.stat();
+      const deletedItems = this.#guard.isOutdated(version)
+        ? await this.#readRestorableItems()
+        : undefined;
+      this.#guard.recordClear(version, await clearGroup(this.group, version), deletedItems);
+    });
   }
 
   /** Replaces all items and returns the new version, or throws `ConflictError` after a change. */
@@ -187,6 +215,8 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const { pendingIds, resumedIds } = findUnpairedIds(items);
     if (runContext && (this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction"))
       return await this.#insertCompaction(encoded, pendingIds, runContext);
+    const clear = runContext ? undefined : this.#guard.findClear(items);
+    if (clear) return await this.#completeReplacement(clear, encoded);
     const needsView = runContext && pendingIds.size + resumedIds.size > 0;
     const stored = await this.runMutation(async () => {
       const tail = await (needsView ? readTail(this.group) : readTail(this.group, 1, true));
@@ -201,10 +231,44 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
             unseenItems,
           })
         : encoded;
-      return await commitItems(this.group, planReplacement(tail, 0, batch));
+      const appended = await commitItems(this.group, planReplacement(tail, 0, batch));
+      this.#guard.recordCommit(tail.version, appended[0]?.version ?? tail.version);
+      return appended;
     });
     this.views.recordCommit(runContext, stored);
     return stored;
+  }
+
+  /** Returns the items, unless one commit could not store them again. */
+  async #readRestorableItems(): Promise<EncodedItem[] | undefined> {
+    const range = { prefix: ITEM_PREFIX };
+    const { objects } = await readRange(this.group, range, MAX_COUNT);
+    return objects.length < MAX_COUNT ? objects : undefined;
+  }
+
+  /** Stores `summary`, or else the items that `clear` has deleted, before those of other writers. */
+  async #completeReplacement(
+    { deletedItems, matchesRead }: Clear,
+    summary: EncodedItem[],
+  ): Promise<ItemVersion[]> {
+    const items = deletedItems ?? summary;
+    const stored = await this.runMutation(async () => {
+      const tail = await readTail(this.group);
+      const laterCount = tail.objects.length;
+      const commit = planReplacement(tail, laterCount, [...items, ...tail.objects]);
+      const versions = items.length > 0 ? await commitItems(this.group, commit) : [];
+      const version = versions[0]?.version ?? tail.version;
+      this.#guard.recordCommit(tail.version, version);
+      if (deletedItems)
+        this.#guard.recordRefusal(matchesRead && laterCount === 0 ? version : undefined);
+      return versions.slice(0, items.length);
+    });
+    if (!deletedItems) return stored;
+    throw new ConflictError(
+      `${this.group} has changed since a read that the compaction item may summarize, so the item ` +
+        "is not stored, and the preceding clearSession is undone; use TiermemCompactionSession or " +
+        "replaceItems, and give a wrapper class acceptsRunContext and replaceHistoryWithCompaction",
+    );
   }
 
   async #insertCompaction(
