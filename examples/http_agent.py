@@ -5,6 +5,7 @@ another node, and `TIERMEM_TOKEN` supplies a token.
 """
 
 import base64
+import hashlib
 import json
 import os
 import time
@@ -19,9 +20,17 @@ RETRYABLE_STATUSES = {429, 500, 503, 504}
 MAX_ATTEMPT_COUNT = 10
 
 
+def compute_digest(content: bytes) -> str:
+    """The `Content-Digest` that reveals a change of `content` in transit."""
+    return f"sha-256=:{base64.b64encode(hashlib.sha256(content).digest()).decode()}:"
+
+
 def call_api(path: str, body: object = None, request_id: str | None = None) -> Any:
     """GET `path`, or POST `body` to it. A write needs `request_id`, because it may be repeated."""
-    request = Request(ENDPOINT + path, None if body is None else json.dumps(body).encode())
+    content = b"" if body is None else json.dumps(body).encode()
+    request = Request(ENDPOINT + path, content or None)
+    request.add_header("Content-Digest", compute_digest(content))
+    request.add_header("Want-Content-Digest", "sha-256=1")
     request.add_header("Content-Type", "application/json")
     if token := os.environ.get("TIERMEM_TOKEN"):
         request.add_header("Authorization", f"Bearer {token}")
@@ -30,7 +39,10 @@ def call_api(path: str, body: object = None, request_id: str | None = None) -> A
     for _ in range(MAX_ATTEMPT_COUNT):
         try:
             with urlopen(request, timeout=30) as response:
-                return json.load(response)
+                reply = response.read()
+                if response.headers["Content-Digest"] == compute_digest(reply):
+                    return json.loads(reply)
+                cause = "the response has changed in transit"
         except HTTPError as error:
             cause = json.load(error)["message"]
             if error.code not in RETRYABLE_STATUSES:

@@ -300,3 +300,13 @@ def test_next_write_cancels_an_abandoned_one(generated, closes_client):
         server.stop(None).wait()
     expected = api.WriteCall(request_id=first.request_id, call_id=first.call_id)
     assert [list(commit.cancelled_calls) for commit in commits.queue] == [[expected], []]
+
+
+def test_digest_of_http_is_refused(cluster: Cluster, generated: SimpleNamespace) -> None:
+    api = generated.memory_pb2
+    with grpc.insecure_channel(cluster.endpoints.split(",")[0]) as channel:
+        commit = generated.memory_pb2_grpc.MemoryStub(channel).Commit
+        request = api.CommitRequest(namespace="digest", group="group")
+        error = capture_error(api, commit, request, metadata=[("content-digest", "sha-256=:AA==:")])
+        assert error
+        assert error[0] == grpc.StatusCode.INVALID_ARGUMENT

@@ -18,7 +18,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from cluster import Cluster, find_base_port, run_cluster, run_command, wait_until
-from playwright.sync_api import Browser, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
 import tiermem
@@ -182,6 +182,17 @@ def test_dashboard_shows_tiers_and_explains_groups(tiered: Cluster, page: Page) 
     assert all(requested.startswith(url) for requested in requested_urls)
     with tiermem.Client(tiered.endpoints, timeout=60) as client:
         assert client.group("tiers", "archive").stat().tier == "archive"
+
+
+def test_dashboard_refuses_a_changed_response(tiered: Cluster, page: Page) -> None:
+    def change_response(route: Route) -> None:
+        response = route.fetch()
+        route.fulfill(response=response, body=response.body().replace(b'"archive"', b'"nvme"   '))
+
+    page.route("**/api/explain?*", change_response)
+    page.goto(tiered.dashboard_urls[2])
+    explain_group(page, "tiers", "archive")
+    expect(page.locator("#explanation")).to_contain_text("Content-Digest mismatch")
 
 
 def test_usage_and_slow_requests_name_a_group_only_on_the_dashboard(page: Page) -> None:

@@ -1,11 +1,12 @@
 //! The HTTP port, and the HTTP and JSON transport of the `DataService` below `/v1/`. Invariants:
 //! - A request is authenticated before its body is read, and no web page can make one.
 //! - No response can be rendered as a page or run as a script.
-//! - A field, query parameter or precondition that the node does not support is refused, never ignored.
+//! - A field, query parameter, precondition or digest that the node does not support is refused, never ignored.
 //! - The OpenAPI document is generated from the routes and types that serve the requests.
 
 mod call;
 mod commit;
+pub(crate) mod digest;
 mod error;
 mod groups;
 mod json;

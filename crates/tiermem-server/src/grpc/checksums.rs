@@ -6,11 +6,15 @@ use std::task::{Context, Poll};
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use tiermem_client::checksum::CallChecksum;
+use tiermem_proto::Error;
 use tokio_util::sync::CancellationToken;
+use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
 use tonic::service::Routes;
 use tower::Service;
+
+use crate::http::digest::find_digest_field;
 
 /// Runs `serve_call` on a verified `request`. Changed bytes cancel `mismatch`, which must close the
 /// connection, because its table of headers may have changed too.
@@ -19,6 +23,10 @@ pub(super) async fn verify_call<F: Future<Output = Result<Response<Body>, Infall
     mismatch: CancellationToken,
     serve_call: impl FnOnce(Request<Body>) -> F,
 ) -> Result<Response<Body>, Infallible> {
+    if let Some(name) = find_digest_field(request.headers()) {
+        let message = format!("gRPC does not support {name}; TLS detects changed bytes");
+        return Ok(Status::from(Error::invalid_argument(message)).into_http());
+    }
     let checksum = match CallChecksum::verify_request_headers(request.headers()) {
         Ok(checksum) => checksum,
         Err(status) => {

@@ -17,6 +17,7 @@ use tiermem_proto::{Error, ErrorKind, REQUEST_ID_METADATA_KEY, Result, TIMEOUT_M
 use tiermem_security::check_browser_request;
 use tokio::time::Instant;
 
+use super::digest::{Algorithm, add_response_digest};
 use super::error::{HttpError, HttpResult};
 use crate::access::{check_no_origin, create_denial};
 use crate::account::StreamAccount;
@@ -41,6 +42,8 @@ pub(super) struct Call {
     pub options: CallOptions,
     pub account: Arc<StreamAccount>,
     pub request_id: Option<api::RequestId>,
+    /// Present if the response needs a digest.
+    pub digest_algorithm: Option<Algorithm>,
 }
 
 /// The value of the header `name`, which must not be repeated.
@@ -110,7 +113,9 @@ pub(super) async fn authenticate_request(
     let guard = begin_data_call(&connection)?;
     let account = StreamAccount::open(&service, principal.get_tenant(), connection);
     let request_id = get_header(headers, REQUEST_ID_METADATA_KEY)?;
+    let digest_algorithm = request.extensions().get().copied();
     let call = Call {
+        digest_algorithm,
         service: DataService::new(gateway, principal)?,
         options: CallOptions { deadline: parse_deadline(headers)?, may_forward: true },
         account: account.clone(),
@@ -119,7 +124,12 @@ pub(super) async fn authenticate_request(
     call.service.confirm_lifetime("http").await.map_err(convert_token_error)?;
     let data_service = call.service.clone();
     request.extensions_mut().insert(call);
-    let (mut head, body) = next.run(request).await.into_parts();
+    let mut response = next.run(request).await;
+    if digest_algorithm.is_some() {
+        let _charge = account.charge_response(response.body().size_hint().lower() as usize);
+        response = add_response_digest(response, digest_algorithm).await;
+    }
+    let (mut head, body) = response.into_parts();
     if let Some(length @ 1..) = body.size_hint().exact() {
         head.headers.insert(CONTENT_LENGTH, length.into());
     }

@@ -130,7 +130,7 @@ impl io::Write for ResponseBuffer {
     }
 }
 
-async fn run_conversion<T: Send + 'static>(
+pub(super) async fn run_conversion<T: Send + 'static>(
     body_bytes: usize,
     convert: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T> {
@@ -138,7 +138,7 @@ async fn run_conversion<T: Send + 'static>(
         return Ok(convert());
     }
     let result = tokio::task::spawn_blocking(convert).await;
-    result.map_err(|error| Error::unavailable(format!("cannot convert the JSON body: {error}")))
+    result.map_err(|error| Error::unavailable(format!("cannot convert the body: {error}")))
 }
 
 fn parse_json<T: DeserializeOwned>(content: &[u8]) -> Result<T> {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::response::Response;
-use hyper::Request;
+use axum::response::{IntoResponse, Response};
+use hyper::{Method, Request};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -24,7 +24,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
-use super::routes::create_router;
+use super::digest::{Algorithm, add_response_digest, verify_content};
+use super::error::HttpError;
+use super::routes::{DOCUMENT, create_router};
 use crate::flow_control::client_socket::ClientSocket;
 use crate::flow_control::response_body::run_until_stalled;
 use crate::gateway::Gateway;
@@ -122,10 +124,21 @@ impl HttpServer {
         mut request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
         request.extensions_mut().insert(connection.clone());
-        if request.uri().path().starts_with("/v1/") {
-            return self.router.clone().oneshot(request).await;
+        let digest_algorithm = Algorithm::select_for_response(request.headers())
+            .filter(|_| request.method() != Method::HEAD);
+        if let Some(algorithm) = digest_algorithm {
+            request.extensions_mut().insert(algorithm);
         }
-        let (_guard, (head, _)) = (connection.begin_call(), request.into_parts());
-        Ok(monitoring::handle_request(&self.monitor, &head).await.map(Body::new))
+        let is_api_path = request.uri().path().starts_with("/v1/");
+        let takes_no_body = !is_api_path || request.uri().path() == DOCUMENT;
+        let response = if takes_no_body && let Err(error) = verify_content(request.headers(), b"") {
+            HttpError::from(error).into_response()
+        } else if is_api_path {
+            self.router.clone().oneshot(request).await?
+        } else {
+            let (_guard, (head, _)) = (connection.begin_call(), request.into_parts());
+            monitoring::handle_request(&self.monitor, &head).await.map(Body::new)
+        };
+        Ok(add_response_digest(response, digest_algorithm).await)
     }
 }

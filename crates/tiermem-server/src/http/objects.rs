@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, future, stream};
+use hyper::body::Body as _;
 use hyper::header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG};
 use hyper::{HeaderMap, Method, StatusCode};
 use schemars::JsonSchema;
@@ -16,6 +17,7 @@ use tiermem_proto::{Error, ErrorKind, Result, limits};
 
 use super::call::{Call, Parameters};
 use super::commit::CommitResponse;
+use super::digest::CONTENT_DIGEST;
 use super::error::{HttpError, HttpResult};
 use super::json::Json;
 use super::preconditions::{ReadConditions, Selection, format_entity_tag, parse_write_condition};
@@ -30,7 +32,8 @@ const VALUE_HEADERS: [(&str, &str); 3] = [
     ("content-disposition", "attachment"),
     ("accept-ranges", "bytes"),
 ];
-/// A read is repeated if its range depends on a size that has changed since the previous read.
+/// A read is repeated if its range depends on a size that has changed since the previous read. The digest
+/// of a streamed value precedes its bytes, so it takes two reads of the same version.
 const MAX_READ_COUNT: usize = 8;
 
 #[derive(Deserialize)]
@@ -146,6 +149,7 @@ pub(super) async fn get_object(
     let (conditions, is_head) =
         (ReadConditions::parse(&head.headers)?, head.method == Method::HEAD);
     let mut requested = if is_head { 0..0 } else { conditions.predict_range() };
+    let mut stream_digest = None;
     for _ in 0..MAX_READ_COUNT {
         let (api::Object { version, size, .. }, body) =
             open_value(&call, &path, &requested, touch && !is_head).await?;
@@ -163,17 +167,29 @@ pub(super) async fn get_object(
             Selection::Unsatisfiable => return Ok(refuse_range(&path.name, size)),
         };
         if is_head || range == (requested.start.min(size)..requested.end.min(size)) {
+            let digest =
+                stream_digest.take().filter(|(source, _)| *source == (version, range.clone()));
+            let is_streamed = body.size_hint().exact().is_none();
+            if let Some(algorithm) =
+                call.digest_algorithm.filter(|_| is_streamed && digest.is_none())
+            {
+                stream_digest =
+                    Some(((version, range), algorithm.compute_stream_digest(body).await?));
+                call.service.defer_read();
+                continue;
+            }
+            let digest = digest.map(|(_, value)| [(CONTENT_DIGEST, value)]);
             let Range { start, end } = range;
             let content_range = (status == StatusCode::PARTIAL_CONTENT)
                 .then(|| [(CONTENT_RANGE, format!("bytes {start}-{}/{size}", end - 1))]);
             let length = [(CONTENT_LENGTH, end - start)];
-            let response = (status, VALUE_HEADERS, entity_tag, length, content_range, body);
+            let response = (status, VALUE_HEADERS, entity_tag, length, content_range, digest, body);
             return Ok(response.into_response());
         }
         requested = range;
         call.service.defer_read();
     }
-    Err(Error::unavailable(format!("the size of object {:?} keeps changing", path.name)).into())
+    Err(Error::unavailable(format!("object {:?} keeps changing", path.name)).into())
 }
 
 fn refuse_range(name: &str, size: u64) -> Response {

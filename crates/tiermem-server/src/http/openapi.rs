@@ -208,7 +208,7 @@ impl DocumentBuilder {
             "info": {
                 "title": "tiermem",
                 "version": env!("CARGO_PKG_VERSION"),
-                "description": "The data API of tiermem. Any node accepts any request.",
+                "description": "The data API of tiermem. Any node accepts any request. It verifies `Content-Digest`, and honors `Want-Content-Digest` (RFC 9530).",
             },
             "security": Vec::from_iter(has_credentials.then(|| json!({"token": []}))),
             "paths": self.paths,

@@ -1,24 +1,27 @@
 //! Reads the body of a request within the memory share of its tenant.
 
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use axum::body::BodyDataStream;
+use axum::body::Body;
 use axum::extract::Request;
 use bytes::{Bytes, BytesMut};
-use futures::StreamExt;
+use hyper::HeaderMap;
 use hyper::body::Body as _;
 use hyper::header::{CONTENT_ENCODING, CONTENT_RANGE, TRANSFER_ENCODING};
 use tiermem_admission::Resource;
 use tiermem_proto::limits::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, check_limit};
 use tiermem_proto::{Error, Result};
 
+use super::digest::DigestVerifier;
 use crate::account::{Charge, StreamAccount, UNCOUNTED_MESSAGE_BYTES};
 use crate::flow_control::stall::{StallTimer, TRANSFER_TIMEOUT};
 
 pub(super) struct RequestBody {
-    frames: BodyDataStream,
+    frames: Body,
+    verifier: DigestVerifier,
     /// The `Content-Length`; `None` for a chunked body.
     pub declared_bytes: Option<u64>,
     received_bytes: u64,
@@ -39,19 +42,36 @@ impl RequestBody {
         if codings.any(|value| !value.as_bytes().eq_ignore_ascii_case(b"chunked")) {
             return Err(Error::invalid_argument("the header transfer-encoding must be `chunked`"));
         }
-        let declared_bytes = request.body().size_hint().exact();
-        let frames = request.into_body().into_data_stream();
-        Ok(Self { frames, declared_bytes, received_bytes: 0, unread: Bytes::new(), account })
+        let (head, body) = request.into_parts();
+        Self::from_parts(&head.headers, body, account)
     }
 
-    /// Returns 1 to `max_bytes` bytes, or `None` at the end. A truncated body is an error.
+    /// Takes only the digests from `headers`.
+    pub fn from_parts(
+        headers: &HeaderMap,
+        frames: Body,
+        account: Arc<StreamAccount>,
+    ) -> Result<Self> {
+        let (verifier, declared_bytes) =
+            (DigestVerifier::new(headers)?, frames.size_hint().exact());
+        Ok(Self {
+            frames,
+            verifier,
+            declared_bytes,
+            received_bytes: 0,
+            unread: Bytes::new(),
+            account,
+        })
+    }
+
+    /// Returns 1 to `max_bytes` bytes, or `None` at the end. A truncated or changed body is an error.
     async fn read_bytes(
         &mut self,
         timer: &mut StallTimer,
         max_bytes: usize,
     ) -> Result<Option<Bytes>> {
         while self.unread.is_empty() {
-            let frame = poll_fn(|context| match self.frames.poll_next_unpin(context) {
+            let frame = poll_fn(|context| match Pin::new(&mut self.frames).poll_frame(context) {
                 Poll::Ready(frame) => Poll::Ready(frame.transpose().map_err(|error| {
                     Error::unavailable(format!("the request was interrupted: {error}"))
                 })),
@@ -59,7 +79,12 @@ impl RequestBody {
                     timer.poll_expiry(context, &self.account, TRANSFER_TIMEOUT).map(Err)
                 }
             });
-            let Some(frame) = frame.await? else { return Ok(None) };
+            let Some(frame) = frame.await? else {
+                return self.verifier.verify_digests().map(|()| None);
+            };
+            frame.trailers_ref().map_or(Ok(()), |trailers| self.verifier.add_fields(trailers))?;
+            let frame = frame.into_data().unwrap_or_default();
+            self.verifier.add_content(&frame);
             timer.record_transfer(frame.len());
             self.received_bytes += frame.len() as u64;
             self.unread = frame;

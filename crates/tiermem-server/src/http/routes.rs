@@ -25,7 +25,7 @@ use super::types::Empty;
 use super::{commit, groups, objects, placement, read, search};
 use crate::gateway::Gateway;
 
-const DOCUMENT: &str = "/v1/openapi.json";
+pub(super) const DOCUMENT: &str = "/v1/openapi.json";
 const NAMESPACE: &str = "/v1/namespaces/{namespace}";
 const GROUP: &str = "/v1/namespaces/{namespace}/groups/{group}";
 const OBJECT: &str = "/v1/namespaces/{namespace}/groups/{group}/objects/{*name}";
@@ -62,7 +62,7 @@ async fn refuse_preconditions(request: Request) -> HttpResult<Request> {
 /// A route that ignored a body would also ignore a condition in it. `{}` has none.
 async fn refuse_body(Extension(call): Extension<Call>, request: Request) -> HttpResult<Request> {
     let (head, body) = request.into_parts();
-    let content = RequestBody::new(Request::new(body), call.account)?.read_to_end().await;
+    let content = RequestBody::from_parts(&head.headers, body, call.account)?.read_to_end().await;
     if !matches!(content.map_err(HttpError::from_body_error)?.trim_ascii(), b"" | b"{}") {
         let message = "the route takes no body; for a condition, use If-Match on an object, or POST .../commit";
         return Err(Error::invalid_argument(message).into());

@@ -32,6 +32,7 @@ use super::requests::LATENCY_BOUNDS;
 use super::sample::{Gauges, NodeHealth};
 use super::slow_requests::{RECENT_REQUEST_COUNT, SlowRequest};
 use super::usage::UsageReport;
+use crate::http::digest::{WANT_CONTENT_DIGEST, verify_content};
 use crate::options::derive_http_address;
 use crate::security::Security;
 use crate::status::{describe_cluster, merge_node_status};
@@ -223,7 +224,7 @@ impl Collector {
                 connection
             }
         };
-        let mut request = Request::get(path).header(HOST, "localhost");
+        let mut request = Request::get(path).header(HOST, "localhost").header(WANT_CONTENT_DIGEST, "sha-256=1");
         if let Some(token) = &self.token {
             request = request.header(AUTHORIZATION, format!("Bearer {}", token.expose()));
         }
@@ -231,8 +232,10 @@ impl Collector {
         if !response.status().is_success() {
             return Err(format!("the HTTP status is {}", response.status()).into());
         }
-        let body = Limited::new(response.into_body(), MAX_REPORT_BYTES).collect().await?;
-        Ok((connection, serde_json::from_slice(&body.to_bytes())?))
+        let (head, body) = response.into_parts();
+        let content = Limited::new(body, MAX_REPORT_BYTES).collect().await?.to_bytes();
+        verify_content(&head.headers, &content)?;
+        Ok((connection, serde_json::from_slice(&content)?))
     }
 }
 

@@ -30,12 +30,26 @@ const state = { range: "10m", overview: null, timer: null, refreshCount: 0, expl
 async function fetchJson(path, query) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: { "Want-Content-Digest": "sha-256=1", ...(token && { Authorization: `Bearer ${token}` }) },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  if (response.ok) return response.json();
-  const message = escapeName((await response.text()).trim());
-  throw Object.assign(new Error(message), { status: response.status });
+  const text = await readVerifiedText(response);
+  if (response.ok) return JSON.parse(text);
+  throw Object.assign(new Error(escapeName(text.trim())), { status: response.status });
+}
+
+/** Returns the body of `response`, unless it differs from its Content-Digest. */
+async function readVerifiedText(response) {
+  const content = await response.arrayBuffer();
+  const expected = response.headers.get("Content-Digest");
+  // Only a proxy that serves the page without TLS, under a name other than localhost, lacks `subtle`.
+  if (expected && crypto.subtle) {
+    const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", content));
+    if (expected !== `sha-256=:${btoa(String.fromCharCode(...digest))}:`) {
+      throw new Error("bytes have changed in transit: Content-Digest mismatch");
+    }
+  }
+  return new TextDecoder().decode(content);
 }
 
 /** Interpolates within a bucket, as Prometheus does. Returns null for an empty histogram. */
