@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 mod prefault;
+mod release;
 mod thread_cache;
 
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -90,12 +91,14 @@ unsafe impl GlobalAlloc for SplitAllocator {
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
+/// Years, so that only [`release`] purges. mimalloc would not track its free memory with a negative delay.
+const PURGE_DELAY_MS: libc::c_long = 1 << 40;
 
 /// Keeps freed memory for reuse by any thread. By default it soon returns to the kernel, and each
 /// reuse then stalls a thread in page faults. The resident size stays near its peak.
 pub fn retain_freed_memory() {
     // SAFETY: the option exists, and the caller has not started another thread.
-    unsafe { mi_option_set(PURGE_DELAY_OPTION, -1) };
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     for (parameter, value) in [
         (libc::M_ARENA_MAX, 1),

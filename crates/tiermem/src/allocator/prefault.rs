@@ -2,11 +2,14 @@
 //!
 //! mimalloc asks for huge pages. In a virtual machine, the first access to one takes 1 to 5 ms, for
 //! which a request thread would stall its whole node. This thread allocates the memory that mimalloc
-//! would hand out next, writes to it, and frees it. See `journal/design/long-polls.md`.
+//! would hand out next, writes to it, and frees it. It also runs [`super::release`].
+//! See `journal/design/long-polls.md`.
 
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_free, mi_malloc};
+
+use super::release::ReleasePolicy;
 
 /// One size for the small pages of mimalloc and one for its medium pages, which grow in separate address
 /// ranges. Requests seldom use these sizes, so the blocks come from unused pages.
@@ -21,9 +24,10 @@ const MAX_INTERVAL: Duration = Duration::from_secs(1);
 /// Starts the thread, which runs until the process exits. It needs [`super::retain_freed_memory`].
 pub fn start_prefault_thread() -> std::io::Result<()> {
     let run_passes = || {
-        let mut interval = MIN_INTERVAL;
+        let (mut interval, mut release_policy) = (MIN_INTERVAL, ReleasePolicy::default());
         loop {
             std::thread::sleep(interval);
+            release_policy.release_after_growth();
             let fault_count = count_page_faults();
             prefault_reserve();
             interval = match count_page_faults() > fault_count {
