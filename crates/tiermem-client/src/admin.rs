@@ -42,7 +42,7 @@ impl Client {
         F: Future<Output = Result<Response<T>, Status>>,
     {
         self.call_unary(Target::AnyNode, self.begin_write(None), |attempt| {
-            let mut request = Request::new(message.clone());
+            let mut request = attempt.wrap_message(message.clone());
             if let Some(id) = attempt.request_id {
                 let id = format_request_id(id).parse().expect("digits are valid metadata");
                 request.metadata_mut().insert(tiermem_proto::REQUEST_ID_METADATA_KEY, id);

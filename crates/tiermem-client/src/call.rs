@@ -16,7 +16,7 @@ use tonic::{Code, Request, Status};
 
 use crate::channel::Channel;
 use crate::locks::Mutex;
-use crate::peer::{InterruptedCall, describe_status, iterate_causes};
+use crate::peer::{InterruptedCall, Peer, describe_status, iterate_causes};
 use crate::request_id::generate_request_id;
 use crate::retry::{Decision, Failure, RetryState, Semantics};
 use crate::router::{PROBE_INTERVAL, Route};
@@ -29,6 +29,8 @@ pub(crate) const STALL_THRESHOLD: Duration = Duration::from_millis(200);
 const QUEUED_CHECK_DIVISOR: u32 = 8;
 /// How many failed attempts of a stream may extend the deadline without reading more of its source.
 const MAX_DEADLINE_EXTENSIONS: u32 = 3;
+/// The limit for an attempt of a node that forwards a call. The caller usually ends it earlier.
+pub(crate) const MAX_FORWARDED_DURATION: Duration = Duration::from_secs(3600);
 
 /// What a streaming attempt tells the attempt loop.
 #[derive(Default)]
@@ -45,6 +47,11 @@ pub(crate) struct Progress {
     pub new_request_id: Option<RequestId>,
     /// The source of the upload has replaced the request ID of the call.
     pub source_request_id: Option<RequestId>,
+}
+
+fn record_progress(progress: &Mutex<Progress>, peer: &Peer) {
+    progress.lock().last_time = Some(Instant::now());
+    peer.record_activity();
 }
 
 /// One attempt of a call.
@@ -65,7 +72,10 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub fn create_memory_stub(&self) -> MemoryClient<Channel> {
-        MemoryClient::new(self.route.connection.channel.with_tenant(self.tenant.as_ref()))
+        let (progress, peer) = (self.progress.clone(), self.route.connection.peer.clone());
+        let mut channel = self.route.connection.channel.with_tenant(self.tenant.as_ref());
+        channel.record_progress = Some(Arc::new(move || record_progress(&progress, &peer)));
+        MemoryClient::new(channel)
             // The header of a read stream has all names and metadata.
             .max_decoding_message_size(
                 limits::MAX_MESSAGE_BYTES + limits::MAX_READ_PLAN_BYTES as usize,
@@ -101,8 +111,7 @@ impl Attempt {
     }
 
     pub fn record_progress(&self) {
-        self.progress.lock().last_time = Some(Instant::now());
-        self.route.connection.peer.record_activity();
+        record_progress(&self.progress, &self.route.connection.peer);
     }
 
     /// Extracts the message of a gRPC call, or classifies its failure.
@@ -183,7 +192,7 @@ impl Client {
             route,
             request_id,
             may_replace_request_id: false,
-            send_deadline: deadline - self.options.timeout / 10,
+            send_deadline: self.forwarded_deadline.unwrap_or(deadline - self.options.timeout / 10),
             progress: Arc::default(),
             tenant: self.selected_tenant.clone(),
             forwarded_token_id: self.forwarded_token_id,
@@ -216,10 +225,12 @@ impl Client {
         F: Future<Output = Result<T, Failure>>,
     {
         let mut extension_count = 0;
+        let limit_deadline =
+            |time: Instant| self.forwarded_deadline.map_or(time, |limit| limit.min(time));
         let mut interrupted_call: Option<InterruptedCall> = None;
         for attempt_index in 0.. {
             let routing = self.router.wait_for_route(target, attempt_index);
-            let Ok(route) = timeout_at(deadline, routing).await else {
+            let Ok(route) = timeout_at(limit_deadline(deadline), routing).await else {
                 state.handle_failure(Failure::NotSent(self.router.describe_problems(target)));
                 break;
             };
@@ -294,17 +305,20 @@ impl Client {
             if is_waiting_for_source {
                 deadline += last_time.unwrap_or(start_time).elapsed();
             }
-            if Instant::now() + backoff >= deadline {
+            if Instant::now() + backoff >= limit_deadline(deadline) {
                 break;
             }
             if !backoff.is_zero() {
                 sleep(backoff).await;
             }
         }
+        let limit = match limit_deadline(deadline) < deadline {
+            true => "its deadline".into(),
+            false => format!("the timeout of {:?}", self.options.timeout),
+        };
         Err(state.describe_timeout(&format!(
-            "the cluster at {} did not complete the request within the timeout of {:?}",
+            "the cluster at {} did not complete the request within {limit}",
             tiermem_proto::join_abbreviated(&self.router.list_seeds(), ","),
-            self.options.timeout
         )))
     }
 
@@ -318,6 +332,7 @@ impl Client {
         future: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         let start = Instant::now();
+        let deadline = self.forwarded_deadline.map_or(deadline, |_| start + MAX_FORWARDED_DURATION);
         let watch_attempt = async {
             sleep_until(deadline.min(start + STALL_THRESHOLD)).await;
             loop {

@@ -22,6 +22,7 @@ use tonic::transport::{self, ClientTlsConfig, Endpoint};
 
 use crate::checksum::{CallChecksum, create_mismatch_status};
 use crate::locks::Mutex;
+use crate::progress_body::{ProgressBody, RecordProgress};
 use crate::{Error, Result};
 
 /// When a peer last showed that its connection works.
@@ -31,7 +32,7 @@ pub(crate) type ActivityTime = Arc<Mutex<Option<Instant>>>;
 #[derive(Clone)]
 pub(crate) struct ChannelFactory {
     trust_store: Option<TrustStore>,
-    resolver: Resolver,
+    pub resolver: Resolver,
     authorization: Option<HeaderValue>,
     /// The tenant of the token, or the default one.
     pub tenant: Arc<str>,
@@ -112,6 +113,7 @@ impl ChannelFactory {
             checksum_mismatch: self.trust_store.is_none().then(CancellationToken::new),
             authorization,
             tenant: None,
+            record_progress: None,
             activity_time,
             cluster_identity: self.cluster_identity.clone(),
         }
@@ -135,6 +137,8 @@ pub(crate) struct Channel {
     checksum_mismatch: Option<CancellationToken>,
     authorization: Option<HeaderValue>,
     tenant: Option<HeaderValue>,
+    /// It is called while the bytes of a large request or response move.
+    pub record_progress: Option<RecordProgress>,
     /// Each received frame sets it, because a whole message may take seconds on a slow link.
     activity_time: ActivityTime,
     cluster_identity: Arc<AtomicU64>,
@@ -173,13 +177,22 @@ impl Service<Request<Body>> for Channel {
             *activity_time.lock() = Some(Instant::now());
             frame
         };
-        let observe_body = |body: Body| Body::new(body.map_frame(record_frame));
+        let record_progress = self.record_progress.clone();
+        let observe_body = |body: Body| {
+            ProgressBody::wrap_response(Body::new(body.map_frame(record_frame)), record_progress)
+        };
+        let observe_request = |body| ProgressBody::wrap_request(body, self.record_progress.clone());
         let Some(mismatch) = self.checksum_mismatch.clone() else {
-            return self.inner.call(request).map_ok(|response| response.map(observe_body)).boxed();
+            return self
+                .inner
+                .call(request.map(observe_request))
+                .map_ok(|response| response.map(observe_body))
+                .boxed();
         };
         let checksum = CallChecksum::generate_seed();
         checksum.add_to_metadata(request.headers_mut());
-        let response = self.inner.call(request.map(|body| checksum.add_to_messages(body)));
+        let response =
+            self.inner.call(request.map(|body| observe_request(checksum.add_to_messages(body))));
         response
             .map_ok(move |response| checksum.verify_response(response.map(observe_body), mismatch))
             .boxed()

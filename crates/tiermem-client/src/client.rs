@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tiermem_proto::GroupKey;
+use tokio::time::Instant;
 use tonic::codegen::http::HeaderValue;
 
 use crate::api::{
@@ -12,6 +13,7 @@ use crate::api::{
     Routing, StatRequest, StatResponse,
 };
 use crate::call::Attempt;
+use crate::call::MAX_FORWARDED_DURATION;
 use crate::channel::ChannelFactory;
 use crate::cluster_time::TimeCache;
 use crate::late_commits::{TrackedWrite, WriteHistory};
@@ -58,6 +60,8 @@ pub struct Client {
     pub(crate) forwarded_token_id: Option<u64>,
     /// Set by [`Client::with_forwarded_map_version`].
     pub(crate) forwarded_map_version: Option<u64>,
+    /// Set by [`Client::with_forwarded_deadline`].
+    pub(crate) forwarded_deadline: Option<Instant>,
     pub(crate) time_cache: Arc<Mutex<TimeCache>>,
     pub(crate) write_history: Arc<Mutex<WriteHistory>>,
 }
@@ -91,6 +95,7 @@ impl Client {
             selected_tenant: None,
             forwarded_token_id: None,
             forwarded_map_version: None,
+            forwarded_deadline: None,
             time_cache: Arc::default(),
             write_history: Arc::default(),
         })
@@ -125,6 +130,14 @@ impl Client {
     /// `map_version`.
     pub fn with_forwarded_map_version(self, map_version: u64) -> Self {
         Self { forwarded_map_version: Some(map_version), ..self }
+    }
+
+    /// For a node that forwards calls: the leader queues them until `admission_deadline`, and no attempt
+    /// starts later. The timeout then limits only the retries. An attempt lasts while its node answers
+    /// probes and leads, as it would if the caller had called that node.
+    pub fn with_forwarded_deadline(self, admission_deadline: Option<Instant>) -> Self {
+        let deadline = admission_deadline.unwrap_or(Instant::now() + MAX_FORWARDED_DURATION);
+        Self { forwarded_deadline: Some(deadline), ..self }
     }
 
     /// The tenant whose data this client addresses.

@@ -42,6 +42,7 @@ pub mod locks;
 mod peer;
 mod pipeline;
 mod placement;
+mod progress_body;
 mod read;
 mod request_id;
 mod requirement;
@@ -66,7 +67,7 @@ pub use placement::encode_ttl;
 pub use read::{ReadBuilder, Snapshot};
 pub use request_id::{format_request_id, parse_request_id};
 pub use search::SearchBuilder;
-pub use status::probe_node_status;
+pub use status::{probe_node_status, probe_node_status_within};
 pub use tiermem_proto::api::{
     Metric, NameRange, Object, RangeRead, RequestId, SearchHit, SearchResponse, StatResponse,
     Target, Trace,

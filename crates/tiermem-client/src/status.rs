@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use tiermem_security::Resolver;
+use tonic::transport::Endpoint;
 
 use crate::api::admin_client::AdminClient;
 use crate::api::{ClusterStatus, GetStatusRequest, NodeStatus};
@@ -87,9 +89,12 @@ fn count_reached_members(status: &ClusterStatus) -> usize {
 
 /// A stub with its own connection, whose calls make one attempt.
 fn create_admin_stub(channels: &ChannelFactory, endpoint: &str) -> Option<AdminClient<Channel>> {
-    let channel =
-        channels.connect_lazily(&channels.create_endpoint(endpoint).ok()?, Default::default());
-    Some(AdminClient::new(channel).max_decoding_message_size(limits::MAX_MESSAGE_BYTES))
+    Some(connect_admin_stub(channels, &channels.create_endpoint(endpoint).ok()?))
+}
+
+fn connect_admin_stub(channels: &ChannelFactory, endpoint: &Endpoint) -> AdminClient<Channel> {
+    let channel = channels.connect_lazily(endpoint, Default::default());
+    AdminClient::new(channel).max_decoding_message_size(limits::MAX_MESSAGE_BYTES)
 }
 
 /// Asks one node for its status, in one attempt on a new connection and without a timeout.
@@ -99,4 +104,20 @@ pub async fn probe_node_status(
 ) -> Option<NodeStatus> {
     let mut stub = create_admin_stub(&ChannelFactory::new(credentials), endpoint)?;
     Some(stub.get_node_status(GetStatusRequest {}).await.ok()?.into_inner())
+}
+
+/// As [`probe_node_status`], within `timeout`, and with the addresses that `resolver` yields.
+pub async fn probe_node_status_within(
+    endpoint: &str,
+    credentials: &ClientCredentials,
+    resolver: Resolver,
+    timeout: Duration,
+) -> Option<NodeStatus> {
+    let mut channels = ChannelFactory::new(credentials);
+    channels.resolver = resolver;
+    // The addresses of a host share this timeout, so one that drops packets leaves time for the next.
+    let endpoint = channels.create_endpoint(endpoint).ok()?.connect_timeout(timeout);
+    let mut stub = connect_admin_stub(&channels, &endpoint);
+    let response = tokio::time::timeout(timeout, stub.get_node_status(GetStatusRequest {})).await;
+    Some(response.ok()?.ok()?.into_inner())
 }

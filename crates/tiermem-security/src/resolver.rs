@@ -18,6 +18,8 @@ use tokio::time::{Instant, timeout};
 const FRESH_LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 /// The addresses of a lookup that started earlier than this are not used.
 const MAX_ADDRESS_AGE: Duration = Duration::from_secs(300);
+/// Exceeds the 5 s after which the C library asks the second name server.
+const ADVANCE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(6);
 
 type LookupResult = Result<Vec<SocketAddr>, Arc<io::Error>>;
 type LookupFunction = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
@@ -36,8 +38,8 @@ impl Lookup {
         result.map_err(|error| io::Error::new(error.kind(), error))
     }
 
-    fn get_recent_addresses(&self) -> Option<Vec<SocketAddr>> {
-        self.result.borrow().clone()?.ok().filter(|_| self.start_time.elapsed() < MAX_ADDRESS_AGE)
+    fn get_addresses(&self, max_age: Duration) -> Option<Vec<SocketAddr>> {
+        self.result.borrow().clone()?.ok().filter(|_| self.start_time.elapsed() < max_age)
     }
 }
 
@@ -53,6 +55,7 @@ struct HostLookups {
 pub struct Resolver {
     look_up_host: Arc<LookupFunction>,
     hosts: Arc<Mutex<HashMap<String, HostLookups>>>,
+    max_address_age: Duration,
 }
 
 impl Default for Resolver {
@@ -62,10 +65,24 @@ impl Default for Resolver {
 }
 
 impl Resolver {
-    fn new(
+    /// Creates a resolver that calls the blocking function `look_up_host` instead of `getaddrinfo`.
+    pub fn new(
         look_up_host: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static,
     ) -> Self {
-        Self { look_up_host: Arc::new(look_up_host), hosts: Arc::default() }
+        Self {
+            look_up_host: Arc::new(look_up_host),
+            hosts: Arc::default(),
+            max_address_age: MAX_ADDRESS_AGE,
+        }
+    }
+
+    /// Resolves `address`, and returns a resolver that yields the result at once. The timeout of a probe then
+    /// covers only its node. Previous addresses of any age count, so the probe must check which node answers.
+    pub async fn resolve_in_advance(&self, address: &str) -> io::Result<Self> {
+        let resolver = Self { max_address_age: Duration::MAX, ..self.clone() };
+        let addresses =
+            timeout(ADVANCE_LOOKUP_TIMEOUT, resolver.resolve_address(address)).await??;
+        Ok(Self::new(move |_| Ok(addresses.clone())))
     }
 
     /// Returns the addresses of `address`, a `HOST:PORT`.
@@ -89,7 +106,7 @@ impl Resolver {
             return Ok(vec![(ip, 0).into()]);
         }
         let HostLookups { mut latest, previous } = self.start_lookup(host)?;
-        match previous.and_then(|lookup| lookup.get_recent_addresses()) {
+        match previous.and_then(|lookup| lookup.get_addresses(self.max_address_age)) {
             Some(addresses) => {
                 let result = timeout(FRESH_LOOKUP_TIMEOUT, latest.wait_for_result()).await;
                 Ok(result.ok().and_then(Result::ok).unwrap_or(addresses))
@@ -103,7 +120,7 @@ impl Resolver {
         let mut hosts = self.hosts.lock().unwrap_or_else(PoisonError::into_inner);
         let previous = match hosts.get(host) {
             Some(lookups) if lookups.latest.result.borrow().is_none() => return Ok(lookups.clone()),
-            Some(HostLookups { latest, .. }) if latest.get_recent_addresses().is_some() => {
+            Some(HostLookups { latest, .. }) if latest.get_addresses(Duration::MAX).is_some() => {
                 Some(latest.clone())
             }
             lookups => lookups.and_then(|lookups| lookups.previous.clone()),
@@ -171,6 +188,18 @@ mod tests {
             answers.send(byte).unwrap();
             assert_eq!(resolver.resolve_host("node").await.unwrap(), [([127, 0, 0, 1], 0).into()]);
         }
+    }
+
+    #[tokio::test]
+    async fn probe_uses_old_addresses_while_the_lookup_blocks() {
+        let (resolver, answers) = create_resolver();
+        answers.send(1).unwrap();
+        let expected = resolver.resolve_address("node:7400").await.unwrap();
+        let resolver = Resolver { max_address_age: Duration::ZERO, ..resolver };
+        let probe_resolver = resolver.resolve_in_advance("node:7400").await.unwrap();
+        assert_eq!(probe_resolver.resolve_address("node:7400").await.unwrap(), expected);
+        drop(answers);
+        resolver.resolve_address("node:7400").await.unwrap_err();
     }
 
     #[tokio::test]

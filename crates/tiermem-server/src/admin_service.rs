@@ -12,6 +12,7 @@ use tiermem_node::NodeService;
 use tiermem_proto::Error;
 use tiermem_proto::api::admin_server::Admin;
 use tiermem_proto::api::{self, ClusterStatus, GetStatusRequest, NodeStatus};
+use tiermem_security::Resolver;
 use tokio::sync::Semaphore;
 use tonic::{Request, Response};
 
@@ -77,8 +78,12 @@ impl Admin for Gateway {
 
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<ClusterStatus> {
         Ok(Response::new(
-            collect_cluster_status(self.authorize_admin(&request)?, &self.client_credentials)
-                .await?,
+            collect_cluster_status(
+                self.authorize_admin(&request)?,
+                &self.client_credentials,
+                &self.resolver,
+            )
+            .await?,
         ))
     }
 
@@ -229,9 +234,10 @@ pub(crate) fn add_cpu_time(status: NodeStatus) -> NodeStatus {
     NodeStatus { cpu_time_us: cpu_time.as_micros() as u64, ..status }
 }
 
-async fn collect_cluster_status(
+pub(crate) async fn collect_cluster_status(
     service: Arc<NodeService>,
     credentials: &ClientCredentials,
+    resolver: &Resolver,
 ) -> Result<ClusterStatus, Error> {
     // The other nodes stay idle. They detect the failures that this one cannot see within four seconds.
     service.get_node().iter().for_each(|node| node.member.activity.record_demand());
@@ -246,13 +252,13 @@ async fn collect_cluster_status(
     let timeout_factor =
         service.get_node().map_or(1, |node| node.member.activity.get_timeout_factor());
     let nodes = map.nodes.iter().map(|(id, record)| async move {
-        let _permit = permits.acquire().await;
         let reported = match record.state {
             _ if id.0 == local.node_id => Some(local.clone()),
             NodeState::Lost { .. } => None,
             state => {
                 let timeout = compute_status_timeout(state, node_count, timeout_factor);
-                fetch_node_status(&record.info.endpoint, credentials, timeout).await
+                fetch_node_status(&record.info.endpoint, credentials, resolver, permits, timeout)
+                    .await
             }
         };
         merge_node_status(*id, record, map, reported)
@@ -273,10 +279,13 @@ fn compute_status_timeout(state: NodeState, node_count: usize, timeout_factor: u
 async fn fetch_node_status(
     endpoint: &str,
     credentials: &ClientCredentials,
+    resolver: &Resolver,
+    permits: &Semaphore,
     timeout: Duration,
 ) -> Option<NodeStatus> {
-    let fetch = tiermem_client::probe_node_status(endpoint, credentials);
-    tokio::time::timeout(timeout, fetch).await.ok().flatten()
+    let resolver = resolver.resolve_in_advance(endpoint).await.ok()?;
+    let _permit = permits.acquire().await;
+    tiermem_client::probe_node_status_within(endpoint, credentials, resolver, timeout).await
 }
 
 #[cfg(test)]

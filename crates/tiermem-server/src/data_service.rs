@@ -13,7 +13,7 @@ mod unary;
 use std::sync::Arc;
 
 use tiermem_admission::{FlowId, Resource, run_with_deadline};
-use tiermem_client::{Client, ClientOptions};
+use tiermem_client::Client;
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{ErrorKind, Result, api};
 use tokio::time::Instant;
@@ -137,10 +137,9 @@ impl DataService {
         let call = async {
             let permit =
                 admission.admit(Resource::Forwards, FlowId::of_tenant(caller.tenant), 1).await?;
-            let max_timeout = ClientOptions::default().timeout;
-            let timeout =
-                options.deadline.map_or(max_timeout, |time| max_timeout.min(time - Instant::now()));
-            permit.run_work(forward(client.with_timeout(timeout), request)).await
+            permit
+                .run_work(forward(client.with_forwarded_deadline(options.deadline), request))
+                .await
         };
         // Boxed, so that the common path does not carry the state of a whole client call.
         let call = Box::pin(run_with_deadline(options.deadline, call));

@@ -10,6 +10,7 @@ use tiermem_admission::Resource;
 use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_node::{Caller, NodeService, convert_to_unknown_outcome, refresh_map};
 use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, Error, ErrorKind, Result};
+use tiermem_security::Resolver;
 
 use crate::ServerError;
 use crate::access::{AccessControl, Principal};
@@ -29,6 +30,8 @@ pub(crate) struct Gateway {
     pub request_metrics: Arc<RequestMetrics>,
     /// For calls to the gRPC API of other nodes.
     pub client_credentials: ClientCredentials,
+    /// Shares its lookups with the connections to the peers.
+    pub resolver: Resolver,
 }
 
 /// Whether a call that is interrupted may have changed the cluster.
@@ -59,6 +62,7 @@ impl Gateway {
             audit_log: Arc::default(),
             request_metrics,
             client_credentials,
+            resolver: security.peer_connector.resolver.clone(),
         })
     }
 

@@ -50,6 +50,7 @@ use self::http::listener::HttpServer;
 use self::monitoring::Monitor;
 use self::security::Security;
 
+pub use tiermem_storage::pack::select_service_address;
 pub use tiermem_storage::{Workers, is_catching_panics};
 
 pub use self::attributes::Attributes;
@@ -79,7 +80,7 @@ impl NodeServer {
     pub async fn bind(options: ServerOptions, workers: Workers) -> Result<Self, ServerError> {
         let node_options = options.resolve()?;
         let security = Security::new(&options)?;
-        let archive = options.connect_archive()?;
+        let archive = options.connect_archive(&security.peer_connector.resolver)?;
         let directory = Arc::new(DataDirectory::open(&options.data_directory, &options.name)?);
         directory.check_archive_url(options.config.archive.get_normalized_url())?;
         let mut directory_identity =

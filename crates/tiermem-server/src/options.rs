@@ -1,5 +1,6 @@
 //! The options of a node process, and the addresses that follow from them.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,8 +10,9 @@ use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_member::NodeOptions;
 use tiermem_proto::BootId;
+use tiermem_security::Resolver;
 use tiermem_security::{Credentials, SERVER_NAME};
-use tiermem_storage::pack::{self, PrivateService};
+use tiermem_storage::pack::{self, PrivateService, ServiceHost};
 
 use crate::ServerError;
 
@@ -40,6 +42,8 @@ pub struct ServerOptions {
     pub moved_from: Option<String>,
     /// The addresses of the bundled archive services, which must have the same `credentials`.
     pub archive_addresses: Vec<SocketAddr>,
+    /// The host names from which `archive_addresses` were resolved. Each connection resolves them again.
+    pub archive_host_names: BTreeMap<SocketAddr, String>,
     /// The configuration. `archive.url` must be set.
     pub config: Config,
     /// The memory for calls and streams in progress; `None` if it is not limited.
@@ -98,16 +102,24 @@ impl ServerOptions {
         })
     }
 
-    pub(crate) fn connect_archive(&self) -> Result<Arc<dyn ObjectStore>, ServerError> {
+    pub(crate) fn connect_archive(
+        &self,
+        resolver: &Resolver,
+    ) -> Result<Arc<dyn ObjectStore>, ServerError> {
         let archive = &self.config.archive;
         let url = archive.url.as_deref();
         let url =
             url.ok_or_else(|| ServerError::InvalidOptions("archive.url is not set".into()))?;
+        let find_host = |address| {
+            let name = self.archive_host_names.get(&address)?.clone();
+            Some(ServiceHost { name, resolver: resolver.clone() })
+        };
         let connect = |address: Option<&SocketAddr>| match (address.copied(), &self.credentials) {
             (Some(address), Some(credentials)) => {
                 let (key_id, secret) = credentials.derive_archive_keys();
                 let service = PrivateService {
                     address,
+                    host: find_host(address),
                     server_name: SERVER_NAME,
                     tls_config: credentials.get_trust_store().create_client_config(),
                     key_id,
@@ -115,10 +127,7 @@ impl ServerOptions {
                 };
                 pack::connect_private(url, service)
             }
-            // The `AWS_*` variables are meant for other services than the bundled one.
-            (Some(address), None) => {
-                pack::connect_with_variables(url, Some(&format!("http://{address}")), [])
-            }
+            (Some(address), None) => pack::connect_plain_service(url, address, find_host(address)),
             (None, _) => pack::connect(url, archive.endpoint.as_deref()),
         };
         let store = match &self.list_archive_services()[..] {
@@ -217,6 +226,7 @@ mod tests {
                 seed_endpoints: Vec::new(),
                 moved_from: None,
                 archive_addresses: Vec::new(),
+                archive_host_names: BTreeMap::new(),
                 config: Config::default(),
                 memory_budget_bytes: None,
                 credentials: None,

@@ -56,6 +56,7 @@ impl TestNode {
             seed_endpoints: Vec::new(),
             moved_from: None,
             archive_addresses: vec![archive_address],
+            archive_host_names: Default::default(),
             config: Default::default(),
             memory_budget_bytes: None,
             credentials: None,

@@ -11,7 +11,7 @@ use tiermem_archive::{ArchiveOptions, ArchiveServer, DEFAULT_BUCKET};
 use tiermem_config::{ArchiveConfig, Config};
 use tiermem_launcher::SUPERVISED_VARIABLE;
 use tiermem_security::{Credentials, DIRECTORY_VARIABLE, check_listen_address};
-use tiermem_server::{NodeServer, ServerOptions, Workers};
+use tiermem_server::{NodeServer, ServerOptions, Workers, select_service_address};
 
 use crate::connection::DEFAULT_NODE_ADDRESS;
 use crate::logging::{FORMAT_VARIABLE, LogFormat};
@@ -95,8 +95,8 @@ pub struct NodeArguments {
     /// Addresses of all bundled archive services of the cluster, unless archive.url is set; packs
     /// are spread over them [default: 127.0.0.1:7403]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    #[arg(value_parser = resolve_address)]
-    archive: Vec<SocketAddr>,
+    #[arg(value_parser = parse_archive_address)]
+    archive: Vec<ArchiveAddress>,
     /// Failure domain, such as a rack; replicas are spread over zones
     #[arg(long)]
     zone: Option<String>,
@@ -133,6 +133,9 @@ impl NodeArguments {
             config,
             memory_budget_bytes: Some(memory_budget_bytes),
             archive_addresses,
+            archive_host_names: (self.archive.into_iter())
+                .filter_map(|service| Some((service.address, service.host_name?)))
+                .collect(),
             credentials,
         };
         let node = NodeServer::bind(options, workers).await?;
@@ -158,13 +161,13 @@ impl NodeArguments {
                 }
                 return Ok(Vec::new());
             }
-            (Some(url), _, Some(address)) => {
+            (Some(url), _, Some(ArchiveAddress { address, .. })) => {
                 bail!("--archive is {address}, but archive.url is {url:?}; set only one of them")
             }
             (None, Some(endpoint), _) => {
                 bail!("archive.endpoint is {endpoint:?}, but archive.url is not set")
             }
-            (None, None, Some(_)) => self.archive.clone(),
+            (None, None, Some(_)) => self.archive.iter().map(|service| service.address).collect(),
             (None, None, None) if is_loopback(self.listen) => {
                 vec![DEFAULT_ARCHIVE_ADDRESS.parse()?]
             }
@@ -214,7 +217,23 @@ impl ArchiveArguments {
 
 fn resolve_address(text: &str) -> Result<SocketAddr> {
     let addresses = text.to_socket_addrs().context("expected HOST:PORT")?;
-    addresses.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
+    select_service_address(addresses).context("the host has no address")
+}
+
+/// One value of `--archive`.
+#[derive(Clone)]
+struct ArchiveAddress {
+    /// The address at the start of the node.
+    address: SocketAddr,
+    host_name: Option<String>,
+}
+
+fn parse_archive_address(text: &str) -> Result<ArchiveAddress> {
+    let parts = text.rsplit_once(':').filter(|_| text.parse::<SocketAddr>().is_err());
+    Ok(ArchiveAddress {
+        address: resolve_address(text)?,
+        host_name: parts.map(|(host, _)| host.into()),
+    })
 }
 
 fn is_loopback(address: SocketAddr) -> bool {

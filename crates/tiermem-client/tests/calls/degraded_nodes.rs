@@ -128,3 +128,15 @@ async fn upload_is_retried_after_its_source_was_idle_for_the_timeout() {
     group.commit().put_with("a", Put::from_stream(source)).await.unwrap();
     assert_eq!(cluster.state.lock().value.len(), (2 << 20) + 3);
 }
+
+#[tokio::test]
+async fn message_that_keeps_moving_outlasts_the_timeout() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().read_part_bytes = Some(usize::MAX);
+    let value = vec![7; 4_000_000];
+    cluster.connect().group("n", "g").commit().put("a", value.clone()).await.unwrap();
+    cluster.proxies.iter().for_each(|proxy| proxy.limit_bandwidth());
+    // The message takes over 8 s.
+    let group = cluster.connect().with_timeout(Duration::from_secs(6)).group("n", "g");
+    assert!(group.read().object("a").await.unwrap().objects["a"].data == value);
+}

@@ -64,6 +64,8 @@ pub struct State {
     pub identities: [Option<routing::Identity>; 3],
     /// The cluster identity in the latest call that was no probe, and not in a pipeline.
     pub expected_identity: u64,
+    /// Replaces `READ_PART_BYTES`.
+    pub read_part_bytes: Option<usize>,
     pub faults: VecDeque<Fault>,
     /// For each call that reached the leader, whether it was direct.
     pub calls: Vec<bool>,
@@ -359,8 +361,9 @@ impl Memory for MockNode {
             ..Default::default()
         };
         let data = [value, &state.records.concat()].concat();
-        let data_parts =
-            data.chunks(READ_PART_BYTES).map(|c| read_part::Part::Data(c.to_vec().into()));
+        let data_parts = data
+            .chunks(state.read_part_bytes.unwrap_or(READ_PART_BYTES))
+            .map(|c| read_part::Part::Data(c.to_vec().into()));
         let parts: Vec<_> =
             [read_part::Part::Header(header)].into_iter().chain(data_parts).collect();
         let context = Arc::new((self.cluster.clone(), fault));

@@ -51,7 +51,8 @@ impl DataService {
             let upload = timer.check(self.service.begin_commit(caller, &header).await);
             trace.finish(&upload);
             if options.requires_forwarding(&upload) {
-                let forwarder = self.gateway.get_caller_forwarder(caller)?;
+                let forwarder =
+                    self.gateway.get_caller_forwarder(caller)?.with_forwarded_deadline(None);
                 let admission = self.service.get_admission()?.clone();
                 return forward_upload(forwarder, admission, account, header, parts).await;
             }

@@ -161,7 +161,7 @@ impl Collector {
         let mut calls = Vec::new();
         for (id, record) in &map.nodes {
             let call = self.fetch_report(record, idle_connections.remove(id), &path);
-            calls.push(async move { (id, record, timeout(REPORT_TIMEOUT, call).await) });
+            calls.push(async move { (id, record, call.await) });
         }
         let mut replies = stream::iter(calls).buffer_unordered(MAX_CONCURRENT_REPORTS);
         let cluster_id = map.cluster_id.to_string();
@@ -176,7 +176,7 @@ impl Collector {
             };
             let mut status = None;
             // Another node may have taken over the address. One that rejoins has no cluster ID.
-            match reply.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            match reply {
                 Ok((connection, report))
                     if report.name == info.name
                         && ["", &cluster_id].contains(&report.cluster_id.as_str()) =>
@@ -214,17 +214,33 @@ impl Collector {
         if matches!(record.state, NodeState::Lost { .. }) {
             return Err("the node is lost".into());
         }
-        let mut connection = match connection.filter(Connection::is_ready) {
+        let (address, mut connector) =
+            (derive_http_address(&record.info.endpoint)?, self.connector.clone());
+        let connection = connection.filter(Connection::is_ready);
+        if connection.is_none() {
+            connector.resolver = connector.resolver.resolve_in_advance(&address).await?;
+        }
+        timeout(REPORT_TIMEOUT, self.request_report(connection, &connector, &address, path)).await?
+    }
+
+    async fn request_report(
+        &self,
+        connection: Option<Connection>,
+        connector: &Connector,
+        address: &str,
+        path: &str,
+    ) -> Result<(Connection, NodeReport), Box<dyn StdError + Send + Sync>> {
+        let mut connection = match connection {
             Some(connection) => connection,
             None => {
-                let address = derive_http_address(&record.info.endpoint)?;
-                let socket = TokioIo::new(self.connector.connect(&address).await?);
+                let socket = TokioIo::new(connector.connect(address).await?);
                 let (connection, driver) = http1::handshake(socket).await?;
                 tokio::spawn(driver);
                 connection
             }
         };
-        let mut request = Request::get(path).header(HOST, "localhost").header(WANT_CONTENT_DIGEST, "sha-256=1");
+        let mut request =
+            Request::get(path).header(HOST, "localhost").header(WANT_CONTENT_DIGEST, "sha-256=1");
         if let Some(token) = &self.token {
             request = request.header(AUTHORIZATION, format!("Bearer {}", token.expose()));
         }

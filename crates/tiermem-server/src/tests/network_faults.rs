@@ -171,3 +171,60 @@ async fn forwarder_reports_a_leader_that_it_cannot_reach() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_lookups_make_no_node_unreachable() {
+    let root = tempfile::tempdir().unwrap();
+    let options = join_all(start_nodes(root.path(), 5).await.into_iter().map(TestNode::stop)).await;
+    let endpoints = options.iter().map(|node| format!("localhost:{}", node.listen_address.port()));
+    let endpoints = Vec::from_iter(endpoints);
+    let start_node = |options| {
+        TestNode::start(ServerOptions { advertise_host: Some("localhost".into()), ..options })
+    };
+    let nodes = try_join_all(options.into_iter().map(start_node)).await.unwrap();
+    let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+    let client = Client::new(&endpoints.join(","), options).unwrap();
+    client.init(api::InitRequest { endpoints, shard_count: 1 }).await.unwrap();
+    wait_for_status(&client, |status| status.healthy).await;
+    let (gateway, deadline) = (&nodes[0].gateway, Instant::now() + TIMEOUT);
+    loop {
+        // The C library waits this long for the first name server.
+        let resolver = tiermem_security::Resolver::new(|_| {
+            std::thread::sleep(Duration::from_secs(5));
+            Ok(vec![([127, 0, 0, 1], 0).into()])
+        });
+        let (service, credentials) = (gateway.get_service().unwrap(), &gateway.client_credentials);
+        let status = admin_service::collect_cluster_status(service, credentials, &resolver).await;
+        if status.unwrap().nodes.iter().filter(|node| node.reachable).count() == 5 {
+            break;
+        }
+        assert!(Instant::now() < deadline, "running nodes are reported as unreachable");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_name_is_resolved_for_each_connection() {
+    let root = tempfile::tempdir().unwrap();
+    let credentials = tiermem_security::Credentials::generate(&root.path().join("credentials"));
+    let mut options = start_nodes(root.path(), 1).await.remove(0).stop().await;
+    for (index, credentials) in [None, Some(credentials.unwrap())].into_iter().enumerate() {
+        let archive = ArchiveServer::bind(ArchiveOptions {
+            credentials: credentials.clone(),
+            advertise_host: None,
+            data_directory: root.path().join(format!("moved-{index}")),
+            listen_address: ([127, 0, 0, 3], 0).into(),
+            emulator: Default::default(),
+        });
+        let archive = archive.await.unwrap();
+        let address = archive.local_address();
+        tokio::spawn(archive.serve(std::future::pending()));
+        let old_address = SocketAddr::from(([127, 0, 0, 4], address.port()));
+        options.archive_addresses = vec![old_address];
+        options.archive_host_names = [(old_address, "archive".into())].into();
+        options.credentials = credentials;
+        let resolver = tiermem_security::Resolver::new(move |name| {
+            Ok(Vec::from_iter((name == "archive").then(|| SocketAddr::new(address.ip(), 0))))
+        });
+        options.connect_archive(&resolver).unwrap().list_with_delimiter(None).await.unwrap();
+    }
+}

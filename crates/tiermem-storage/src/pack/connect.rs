@@ -8,6 +8,7 @@ use object_store::client::{HttpClient, HttpConnector};
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use object_store::{path::Path, prefix::PrefixStore};
 use reqwest::Url;
+use tiermem_security::Resolver;
 
 use super::pacing::PacingConnector;
 use super::settings::{Settings, VIRTUAL_HOSTED_STYLE};
@@ -20,15 +21,46 @@ struct FixedConnector(reqwest::Client);
 
 /// Keeps the lookups of reqwest off the threads for disk operations.
 #[derive(Clone, Default)]
-struct ArchiveResolver(tiermem_security::Resolver);
+struct ArchiveResolver {
+    resolver: Resolver,
+    /// The host of a bundled service, which replaces that in the URL.
+    service_host: Option<String>,
+}
 
 impl reqwest::dns::Resolve for ArchiveResolver {
     fn resolve(&self, name: reqwest::dns::Name) -> reqwest::dns::Resolving {
-        let resolver = self.0.clone();
+        let Self { resolver, service_host } = self.clone();
         Box::pin(async move {
-            let addresses = resolver.resolve_host(name.as_str()).await?;
+            let addresses = match service_host {
+                Some(host) => {
+                    Vec::from_iter(select_service_address(resolver.resolve_host(&host).await?))
+                }
+                None => resolver.resolve_host(name.as_str()).await?,
+            };
             Ok(Box::new(addresses.into_iter()) as reqwest::dns::Addrs)
         })
+    }
+}
+
+/// The one of the `addresses` of a host at which a server listens.
+pub fn select_service_address(
+    addresses: impl IntoIterator<Item = SocketAddr>,
+) -> Option<SocketAddr> {
+    addresses.into_iter().min_by_key(SocketAddr::is_ipv6)
+}
+
+/// The host name of a bundled service. It is resolved for each connection, because the service may move.
+#[derive(Clone)]
+pub struct ServiceHost {
+    /// The name, without a port.
+    pub name: String,
+    /// Resolves `name`.
+    pub resolver: Resolver,
+}
+
+impl From<ServiceHost> for ArchiveResolver {
+    fn from(host: ServiceHost) -> Self {
+        Self { resolver: host.resolver, service_host: Some(host.name) }
     }
 }
 
@@ -54,6 +86,28 @@ pub fn connect_with_variables(
     endpoint: Option<&str>,
     variables: impl IntoIterator<Item = (String, String)>,
 ) -> Result<Arc<dyn ObjectStore>> {
+    connect_with_resolver(url, endpoint, variables, ArchiveResolver::default())
+}
+
+/// Opens `url` on a bundled service without credentials. It uses no proxy and no `AWS_*` variable.
+pub fn connect_plain_service(
+    url: &str,
+    address: SocketAddr,
+    host: Option<ServiceHost>,
+) -> Result<Arc<dyn ObjectStore>> {
+    // Such a service refuses any other name in the header `Host`.
+    let authority =
+        host.as_ref().map_or(address.to_string(), |_| format!("localhost:{}", address.port()));
+    let resolver = host.map(ArchiveResolver::from).unwrap_or_default();
+    connect_with_resolver(url, Some(&format!("http://{authority}")), [], resolver)
+}
+
+fn connect_with_resolver(
+    url: &str,
+    endpoint: Option<&str>,
+    variables: impl IntoIterator<Item = (String, String)>,
+    resolver: ArchiveResolver,
+) -> Result<Arc<dyn ObjectStore>> {
     install_crypto_provider();
     let settings = Settings::new(variables);
     let mut builder = settings.create_builder()?;
@@ -70,7 +124,7 @@ pub fn connect_with_variables(
             builder.with_skip_signature(true).with_access_key_id("").with_secret_access_key("");
     }
     let Some(endpoint) = endpoint else {
-        let connector = create_connector(|| settings.configure_client(false), url)?;
+        let connector = create_connector(|| settings.configure_client(false), resolver, url)?;
         return open_bucket(builder, connector, url, &settings, is_unsigned);
     };
     // The same client reaches the token service, which needs TLS.
@@ -80,7 +134,7 @@ pub fn connect_with_variables(
         let client = settings.configure_client(is_plain_http)?;
         Ok(if is_loopback(&endpoint) { client.no_proxy() } else { client })
     };
-    let connector = create_connector(configure_client, endpoint.as_str())?;
+    let connector = create_connector(configure_client, resolver, endpoint.as_str())?;
     let builder = builder
         .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint.as_str().trim_end_matches('/'))
         .with_allow_http(true);
@@ -91,6 +145,8 @@ pub fn connect_with_variables(
 pub struct PrivateService<'a> {
     /// Where it listens.
     pub address: SocketAddr,
+    /// It replaces the IP address of `address`.
+    pub host: Option<ServiceHost>,
     /// The name in its certificate.
     pub server_name: &'a str,
     /// Verifies its certificate.
@@ -104,18 +160,19 @@ pub struct PrivateService<'a> {
 /// Opens `url` on `service` without sending a request. It uses no proxy and no `AWS_*` variable.
 pub fn connect_private(url: &str, service: PrivateService<'_>) -> Result<Arc<dyn ObjectStore>> {
     install_crypto_provider();
-    let PrivateService { address, server_name, tls_config, key_id, secret_key } = service;
+    let PrivateService { address, host, server_name, tls_config, key_id, secret_key } = service;
     let configure_client = || {
         let client =
             reqwest::Client::builder().no_proxy().tls_backend_preconfigured(tls_config.clone());
-        Ok(client.resolve(server_name, address))
+        Ok(if host.is_some() { client } else { client.resolve(server_name, address) })
     };
     let settings = Settings::new([]);
     let builder = (settings.create_builder()?)
         .with_endpoint(format!("https://{server_name}:{}", address.port()))
         .with_access_key_id(key_id)
         .with_secret_access_key(secret_key);
-    let connector = create_connector(configure_client, &address.to_string())?;
+    let resolver = host.clone().map(ArchiveResolver::from).unwrap_or_default();
+    let connector = create_connector(configure_client, resolver, &address.to_string())?;
     open_bucket(builder, connector, url, &settings, false)
 }
 
@@ -189,9 +246,9 @@ fn parse_endpoint(endpoint: &str) -> Result<Url> {
 /// Uploads have their own connections, because a connection stays on the runtime that opened it.
 fn create_connector(
     configure: impl Fn() -> Result<reqwest::ClientBuilder>,
+    resolver: ArchiveResolver,
     target: &str,
 ) -> Result<PacingConnector<FixedConnector>> {
-    let resolver = ArchiveResolver::default();
     let create_client = || build_client(configure()?.dns_resolver(resolver.clone()), target);
     Ok(PacingConnector {
         connector: FixedConnector(create_client()?),

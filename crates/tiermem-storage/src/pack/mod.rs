@@ -53,7 +53,10 @@ pub use self::checksum_proof::{DamagedBody, MatchingChecksum};
 pub use self::claims::{Claim, ClaimExtension, format_claim_id, parse_claim_id};
 use self::client::{ArchiveClient, FetchedRange};
 pub use self::confirmation::{CONFIRMATION_BATCH_LENGTH, Confirmation};
-pub use self::connect::{PrivateService, connect, connect_private, connect_with_variables};
+pub use self::connect::{
+    PrivateService, ServiceHost, connect, connect_plain_service, connect_private,
+    connect_with_variables, select_service_address,
+};
 use self::deletion_queue::DeletionQueue;
 pub use self::deletion_queue::PackDeletion;
 pub use self::format::PackBuilder;

@@ -101,6 +101,7 @@ async fn restore_refuses_a_source_address_that_fails_the_handshake() {
 
     let (key_id, secret) = secure.credentials.derive_archive_keys();
     let service = PrivateService {
+        host: None,
         address: secure.cluster.archive().unwrap().endpoint().parse().unwrap(),
         server_name: SERVER_NAME,
         tls_config: secure.credentials.get_trust_store().create_client_config(),

@@ -72,6 +72,7 @@ async fn archive_requires_tls_and_its_keys() {
     let (key_id, secret) = secure.credentials.derive_archive_keys();
     let connect_store = |secret_key: &str| {
         let service = PrivateService {
+            host: None,
             address: address.parse().unwrap(),
             server_name: SERVER_NAME,
             tls_config: secure.credentials.get_trust_store().create_client_config(),
