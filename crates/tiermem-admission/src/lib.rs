@@ -35,6 +35,7 @@ pub use queue::{FlowId, QueueStatus};
 pub use rejection::{Rejection, RejectionReason};
 pub use resource::{
     BULK_STEP_BYTES, Resource, SEARCH_STEP_COST, SMALL_CALL_BYTES, compute_call_cost,
+    compute_connection_capacity,
 };
 pub use stages::{Stage, StageTimer, StageTimes, begin_stage};
 pub use task_group::{TaskGroup, record_usage, select_usage_account};

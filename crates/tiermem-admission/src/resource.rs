@@ -21,6 +21,15 @@ const FULL_BUDGET_BYTES: u64 = 4096 * MIB;
 /// With a lower budget, one message of the largest size would fill a resource.
 const MIN_BUDGET_BYTES: u64 = FULL_BUDGET_BYTES / 4;
 
+/// The memory of a client connection with its first streams.
+const CONNECTION_BYTES: u64 = 128 << 10;
+
+/// The most client connections on one port of a node whose memory budget is `budget_bytes`.
+pub fn compute_connection_capacity(budget_bytes: u64) -> usize {
+    let spare_bytes = budget_bytes.saturating_sub(FULL_BUDGET_BYTES);
+    (spare_bytes.max(budget_bytes.max(MIN_BUDGET_BYTES) / 4) / CONNECTION_BYTES) as usize
+}
+
 /// The slots of [`Resource::Calls`] or [`Resource::Forwards`] for a call that moves `bytes`.
 pub fn compute_call_cost(bytes: u64) -> u64 {
     1 + bytes / SLOT_BYTES
@@ -78,11 +87,15 @@ pub enum Resource {
     StalledMemory,
     /// The open pipeline streams beyond the first of each connection. Each takes about 40 KB while it is idle.
     PipelineStreams,
+    /// The other gRPC streams beyond the first few of each connection. Each takes about 20 KB.
+    CallStreams,
+    /// The running changes of tenants and tokens. Each sends the whole access table to every node.
+    AccessChanges,
 }
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 24] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -105,6 +118,8 @@ impl Resource {
         Self::ResponseMemory,
         Self::StalledMemory,
         Self::PipelineStreams,
+        Self::CallStreams,
+        Self::AccessChanges,
     ];
 
     /// The value of the label `resource` in the metrics.
@@ -132,6 +147,8 @@ impl Resource {
             Self::ResponseMemory => "response_memory",
             Self::StalledMemory => "stalled_memory",
             Self::PipelineStreams => "pipeline_streams",
+            Self::CallStreams => "call_streams",
+            Self::AccessChanges => "access_changes",
         }
     }
 
@@ -170,7 +187,11 @@ impl Resource {
                 let message_bytes = MAX_MESSAGE_BYTES as u64;
                 Limits { reserve: message_bytes + scale(limits.reserve - message_bytes), ..scaled }
             }
-            Self::StreamBuffers | Self::StalledMemory | Self::SearchMemory => scaled,
+            Self::StreamBuffers
+            | Self::StalledMemory
+            | Self::SearchMemory
+            | Self::PipelineStreams
+            | Self::CallStreams => scaled,
             _ => limits,
         }
     }
@@ -237,6 +258,9 @@ impl Resource {
                 Limits { max_delay: Duration::from_secs(2), ..Limits::new(16 * SEARCH_STEP_COST) }
             }
             Self::PipelineStreams => Limits { hard_limit: 12_288, ..Limits::new(8192) },
+            // The capacity is that of `Calls` and `Forwards` with their queues.
+            Self::CallStreams => Limits { hard_limit: 24_576, ..Limits::new(16_384) },
+            Self::AccessChanges => Limits { max_delay: Duration::from_secs(10), ..Limits::new(8) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

@@ -23,6 +23,9 @@ pub const MAX_CANCELLED_CALL_COUNT: usize = 256;
 pub const FIRST_GROUP_NAME: &str = "\0";
 /// The most bytes in the metadata keys and values of an object.
 pub const MAX_METADATA_BYTES: u64 = 4096;
+/// The most metadata keys in one commit. Each takes about 160 bytes of memory on every replica. Any 1,000
+/// objects fit, and so does each page of an export.
+pub const MAX_METADATA_KEY_COUNT: u64 = 2_500_000;
 /// The largest gRPC message. More data needs the streaming calls.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// The largest payload. Larger values and records are split.
@@ -207,6 +210,8 @@ pub fn validate_commit(request: &CommitRequest) -> Result<()> {
             return Err(Error::invalid_argument(message));
         }
     }
+    let key_count: usize = request.puts.iter().map(|put| put.metadata.len()).sum();
+    check_metadata_key_count(key_count as u64)?;
     for put in &request.puts {
         if !matches!(Kind::try_from(put.kind), Ok(Kind::State | Kind::Vector | Kind::Blob)) {
             return Err(Error::invalid_argument(format!(
@@ -226,6 +231,11 @@ pub fn validate_commit(request: &CommitRequest) -> Result<()> {
         }
     }
     validate_trace_offsets(request)
+}
+
+/// Checks the number of metadata keys in all puts of a commit.
+pub fn check_metadata_key_count(key_count: u64) -> Result<()> {
+    check_limit("the number of metadata keys in the commit", key_count, MAX_METADATA_KEY_COUNT)
 }
 
 fn validate_trace_offsets(request: &CommitRequest) -> Result<()> {

@@ -1,8 +1,10 @@
 //! The `Access` service.
 
+use std::fmt::Debug;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tiermem_admission::{FlowId, Permit, Resource, run_with_deadline};
 use tiermem_control::{AccessCommand, Quota, TokenRecord};
 use tiermem_proto::api::access_server::Access;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
@@ -10,7 +12,8 @@ use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, li
 use tiermem_security::{Secret, Token};
 use tonic::{Request, Response};
 
-use crate::gateway::{Gateway, run_change};
+use crate::gateway::{Effect, Gateway, run_change, run_until_stopped};
+use crate::grpc::deadline::parse_deadline;
 use crate::grpc::{Reply, extract_request_id, find_audited_call, get_principal};
 use crate::token_limits::{remove_expired_tokens, resolve_limits};
 
@@ -31,12 +34,24 @@ fn resolve_secret<T>(request: &Request<T>, version: ClusterVersion) -> Result<Se
     })
 }
 
+impl Gateway {
+    /// Waits for the turn of a change. A refusal has no effect, unlike the timeout of a running change.
+    async fn admit_access_change<T: Debug>(&self, request: &Request<T>) -> Result<Permit> {
+        let service = self.authorize_admin(request)?;
+        let admission = service.get_admission()?;
+        let permit = async { Ok(admission.admit(Resource::AccessChanges, FlowId::NODE, 1).await?) };
+        let permit = run_with_deadline(parse_deadline(request.metadata()), permit);
+        run_until_stopped(&service, Effect::None, permit).await
+    }
+}
+
 #[tonic::async_trait]
 impl Access for Gateway {
     async fn put_tenant(
         &self,
         request: Request<api::PutTenantRequest>,
     ) -> Reply<api::AccessChangeResponse> {
+        let _permit = self.admit_access_change(&request).await?;
         let service = self.confirm_admin(&request).await?;
         let api::PutTenantRequest { name, create, max_bytes, max_requests_per_second } =
             request.get_ref().clone();
@@ -110,6 +125,7 @@ impl Access for Gateway {
         &self,
         request: Request<api::CreateTokenRequest>,
     ) -> Reply<api::CreateTokenResponse> {
+        let _permit = self.admit_access_change(&request).await?;
         let service = self.confirm_admin(&request).await?;
         let api::CreateTokenRequest { tenant, admin, metrics, label, limited } =
             request.get_ref().clone();

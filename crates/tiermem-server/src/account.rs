@@ -17,7 +17,8 @@ pub(crate) const LARGE_MESSAGE_BYTES: usize = 2 * BULK_STEP_BYTES as usize;
 const METADATA_KEY_BYTES: u64 = 160;
 const UNCOUNTED_METADATA_KEY_COUNT: u64 = 400;
 /// The resources that a stream can hold while it waits for its client.
-const CLIENT_RESOURCES: [Resource; 4] = [
+const CLIENT_RESOURCES: [Resource; 5] = [
+    Resource::CallStreams,
     Resource::RequestMemory,
     Resource::MetadataMemory,
     Resource::CallMemory,

@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use futures::future::{BoxFuture, Either, Ready, ok};
 use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
+use tiermem_admission::FlowId;
 use tiermem_node::NodeService;
 use tiermem_proto::Result;
 use tiermem_security::{CallGuard, ConnectionHandle};
@@ -23,7 +24,9 @@ use crate::access::{AuthenticationError, Principal, check_no_origin};
 use crate::account::StreamAccount;
 use crate::audit::AuditedCall;
 use crate::data_service::DataService;
-use crate::flow_control::connections::{begin_data_call, get_connection};
+use crate::flow_control::connections::{
+    StreamPermit, admit_stream, begin_data_call, get_connection,
+};
 use crate::flow_control::response_body::ResponseBody;
 use crate::gateway::Gateway;
 use crate::grpc::method::DataMethod;
@@ -39,6 +42,7 @@ pub(crate) struct Authentication<Inner> {
 /// What a call holds until its response has been sent.
 struct AcceptedCall {
     guard: Option<CallGuard>,
+    stream_permit: StreamPermit,
     /// `None` for an operator call.
     accounting: Option<(DataMethod, Arc<StreamAccount>)>,
     audited_call: Option<Arc<AuditedCall>>,
@@ -78,6 +82,14 @@ fn accept_call(gateway: &Arc<Gateway>, request: &mut Request<Body>) -> Result<Ac
     if let Some(audited_call) = &audited_call {
         request.extensions_mut().insert(Arc::downgrade(audited_call));
     }
+    let stream_permit = match method {
+        // It has a resource of its own.
+        Some(DataMethod::Pipeline) => StreamPermit::default(),
+        Some(_) => {
+            admit_stream(&service, request.extensions(), FlowId::of_tenant(principal.get_tenant()))?
+        }
+        None => admit_stream(&service, request.extensions(), FlowId::NODE)?,
+    };
     let guard = begin_call(&connection, method)?;
     let accounting = method.map(|method| {
         let account = StreamAccount::open(&service, principal.get_tenant(), connection);
@@ -91,7 +103,7 @@ fn accept_call(gateway: &Arc<Gateway>, request: &mut Request<Body>) -> Result<Ac
         .map(|_| DataService::new(gateway.clone(), principal.clone()))
         .transpose()?;
     request.extensions_mut().insert::<Principal>(principal);
-    Ok(AcceptedCall { guard, accounting, audited_call, data_service })
+    Ok(AcceptedCall { guard, stream_permit, accounting, audited_call, data_service })
 }
 
 /// Protects the connection from eviction during the call. Operator calls, and the request for the
@@ -120,7 +132,7 @@ impl AcceptedCall {
     }
 
     fn wrap_response_body(self, mut body: Body) -> Body {
-        let Self { guard, accounting, data_service, .. } = self;
+        let Self { guard, stream_permit, accounting, data_service, .. } = self;
         if let Some((method, account)) = accounting {
             let mut charged_body = ResponseBody::new(body, account);
             data_service.into_iter().for_each(|service| charged_body.require_access(service));
@@ -131,7 +143,7 @@ impl AcceptedCall {
             body = Body::new(charged_body);
         }
         Body::new(body.map_err(move |status| {
-            let _held_until_the_body_ends = &guard;
+            let _held_until_the_body_ends = (&guard, &stream_permit);
             status
         }))
     }

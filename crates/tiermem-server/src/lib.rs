@@ -117,16 +117,24 @@ impl NodeServer {
         let Self { mut boot, gateway, client_listener, http_listener, monitor, host } = self;
         let stop_listeners = CancellationToken::new();
         let _stop_listeners_on_drop = stop_listeners.clone().drop_guard();
+        let connection_capacity = (host.options.memory_budget_bytes)
+            .map_or(usize::MAX, tiermem_admission::compute_connection_capacity);
         let grpc = grpc::listener::serve_clients(
             gateway.clone(),
             client_listener,
+            connection_capacity,
             host.security.grpc_acceptor.clone(),
             host.workers.clone(),
             stop_listeners.clone(),
         );
         let http =
             HttpServer::new(gateway.clone(), monitor.clone(), host.security.http_acceptor.clone())
-                .serve_clients(http_listener, host.workers.clone(), stop_listeners.clone());
+                .serve_clients(
+                    http_listener,
+                    connection_capacity,
+                    host.workers.clone(),
+                    stop_listeners.clone(),
+                );
         let mut listeners = tokio::spawn(futures::future::join(grpc, http));
         let monitor = AbortOnDropHandle::new(tokio::spawn(monitor.run()));
         let mut shutdown = std::pin::pin!(shutdown);

@@ -54,7 +54,16 @@ pub(super) async fn submit_change(
         }
         None => command,
     };
-    submit_and_broadcast(&node.replicas, command).await
+    submit_and_broadcast(&node.replicas, command).await.map_err(|mut error| {
+        // The client issues its next ID at this time. At the floor, it would expire with the next change.
+        if error.kind() == ErrorKind::RequestExpired
+            && let Ok(bounds) = node.member.clock.estimate_bounds()
+        {
+            let now_us = node.member.get_map().convert_to_request_time(bounds.earliest_us);
+            error.detail.cluster_time_us = error.detail.cluster_time_us.max(now_us);
+        }
+        error
+    })
 }
 
 impl NodeService {

@@ -2,7 +2,7 @@
 //! has 2 bytes, and about 100 once decoded. The exact limits are checked after decoding.
 
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use tiermem_proto::limits::{MAX_METADATA_BYTES, MAX_OPERATION_COUNT};
+use tiermem_proto::limits::{MAX_METADATA_BYTES, MAX_OPERATION_COUNT, check_metadata_key_count};
 use tiermem_proto::{Error, ErrorKind, Result};
 
 use super::method::DataMethod;
@@ -42,7 +42,8 @@ pub(super) fn check_element_count(method: DataMethod, message: &[u8]) -> Result<
         DataMethod::GetRouting | DataMethod::Other => return Ok(0),
     };
     let mut totals = Totals::default();
-    count_elements(message_type, message, &mut totals).map(|()| totals.metadata_key_count)
+    count_elements(message_type, message, &mut totals)?;
+    check_metadata_key_count(totals.metadata_key_count).map(|()| totals.metadata_key_count)
 }
 
 fn count_elements(

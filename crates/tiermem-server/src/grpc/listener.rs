@@ -37,6 +37,7 @@ use super::convert_receive_error;
 use super::deadline::parse_timeout;
 use crate::authentication::Authentication;
 use crate::flow_control::client_socket::ClientSocket;
+use crate::flow_control::connections::FreeStreams;
 use crate::flow_control::response_body::run_until_stalled;
 use crate::gateway::Gateway;
 use crate::memory_service::MemoryService;
@@ -72,6 +73,7 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Execut
 pub(crate) async fn serve_clients(
     gateway: Arc<Gateway>,
     listener: TcpListener,
+    connection_capacity: usize,
     acceptor: Acceptor,
     workers: Workers,
     stop: CancellationToken,
@@ -81,19 +83,21 @@ pub(crate) async fn serve_clients(
         inner: ChecksummedRoutes(create_routes(&gateway)),
     };
     let shutdown = GracefulShutdown::new();
-    let limit = compute_connection_limits().client_count;
+    let limit = compute_connection_limits().client_count.min(connection_capacity);
     let listener = LimitedListener::new(listener, limit);
     while let Some((socket, permit)) = stop.run_until_cancelled(listener.accept()).await {
         if listener.take_eviction_count() > 0
             && let Ok(service) = gateway.get_service()
             && let Ok(node) = service.get_node()
         {
-            node.member.warnings.set(create_limit_warning(limit));
+            node.member.warnings.set(create_limit_warning(limit, connection_capacity));
         }
         let (service, connection) = (service.clone(), permit.get_handle());
         let checksum_mismatch = CancellationToken::new();
         let (mismatch, first_pipeline) = (checksum_mismatch.clone(), FirstPipeline::default());
+        let free_streams = FreeStreams::default();
         let service = service_fn(move |mut request: http::Request<Incoming>| {
+            request.extensions_mut().insert(free_streams.clone());
             request.extensions_mut().insert(first_pipeline.clone());
             let (service, connection) = (service.clone(), connection.clone());
             verify_call(request.map(Body::new), mismatch.clone(), |request| {
@@ -169,7 +173,7 @@ async fn serve_call(
     response.map(add_error_detail)
 }
 
-fn create_limit_warning(limit: usize) -> Warning {
+fn create_limit_warning(limit: usize, connection_capacity: usize) -> Warning {
     let cause = format!(
         "client connections have reached the limit of {limit}, so idle ones are closed; the \
          process may open {} files",
@@ -177,6 +181,7 @@ fn create_limit_warning(limit: usize) -> Warning {
     );
     let remedy = match limit {
         MAX_CLIENT_COUNT => "add nodes, or share one client among the agents of a process",
+        _ if limit == connection_capacity => "give the node more memory, or add nodes",
         _ => "raise the hard limit of open files (ulimit -Hn, LimitNOFILE) and restart the node",
     };
     Warning::new("connection_limit", cause, remedy).with_ttl(WARNING_TTL)

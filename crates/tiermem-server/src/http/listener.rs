@@ -8,10 +8,10 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
-use hyper::{Method, Request};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tiermem_admission::TaskGroup;
 use tiermem_security::{Acceptor, ConnectionHandle, LimitedListener};
@@ -56,10 +56,12 @@ impl HttpServer {
     pub async fn serve_clients(
         self: Arc<Self>,
         listener: TcpListener,
+        connection_capacity: usize,
         workers: Workers,
         stop: CancellationToken,
     ) {
-        let listener = LimitedListener::new(listener, compute_connection_limits().http_count);
+        let limit = compute_connection_limits().http_count.min(connection_capacity);
+        let listener = LimitedListener::new(listener, limit);
         let (connections, abort) = (TaskTracker::new(), CancellationToken::new());
         let _abort_on_drop = abort.clone().drop_guard();
         while let Some((socket, permit)) = stop.run_until_cancelled(listener.accept()).await {

@@ -364,3 +364,59 @@ async fn further_pipelines_of_a_connection_are_bounded() {
     assert_overloaded(&open_stream(&channel).await.unwrap_err(), "pipeline");
     open_stream(&node.connect().await).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn further_calls_of_a_connection_are_bounded() {
+    let fixture = Fixture::start(1).await;
+    let (node, resource) = (&fixture.nodes[0], Resource::CallStreams);
+    let mut stub = MemoryClient::new(node.connect().await);
+    let open_stream = |_| {
+        let mut stub = stub.clone();
+        tokio::spawn(async move { stub.commit_stream(stream::pending::<api::CommitPart>()).await })
+    };
+    let streams = Vec::from_iter((0..5).map(open_stream));
+    wait_until("three streams are charged", || node.get_used_bytes(resource) == 3).await;
+    let permit =
+        node.get_admission().force_admit(resource, FlowId::of_tenant(DEFAULT_TENANT), 16_384);
+    assert_overloaded(&stub.read(create_read()).await.unwrap_err(), "call_streams");
+    MemoryClient::new(node.connect().await).read(create_read()).await.unwrap();
+    streams.iter().for_each(JoinHandle::abort);
+    drop((permit, stub));
+    wait_until("nothing is charged", || node.get_used_bytes(resource) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn connections_are_limited_by_the_memory_budget() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    use tokio::io::AsyncReadExt;
+    let maximum = getrlimit(Nofile).maximum;
+    setrlimit(Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let root = tempfile::tempdir().unwrap();
+    let options = start_nodes(root.path(), 1).await.remove(0).stop().await;
+    let node = TestNode::start(ServerOptions { memory_budget_bytes: Some(0), ..options });
+    let (node, mut closures) = (node.await.unwrap(), FuturesUnordered::new());
+    for _ in 0..=tiermem_admission::compute_connection_capacity(0) {
+        let mut socket = tokio::net::TcpStream::connect(node.get_endpoint()).await.unwrap();
+        closures.push(async move { socket.read_to_end(&mut Vec::new()).await });
+    }
+    timeout(TIMEOUT / 2, closures.next()).await.expect("an idle connection is closed");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commit_with_too_many_metadata_keys_is_refused_before_it_is_decoded() {
+    let fixture = Fixture::start(1).await;
+    let node = &fixture.nodes[0];
+    let mut commit = create_commit("agent", Bytes::new());
+    let metadata = (0..1250).map(|key| (format!("{key:x}"), String::new())).collect();
+    let put = api::Put { metadata, ..commit.puts.remove(0) };
+    let put_count = tiermem_proto::limits::MAX_METADATA_KEY_COUNT / 1250 + 1;
+    commit
+        .puts
+        .extend((0..put_count).map(|index| api::Put { name: index.to_string(), ..put.clone() }));
+    // With this, the decoding of the commit would be refused as an overload.
+    let _permit = node.get_admission().force_admit(Resource::MetadataMemory, FlowId::NODE, 1 << 30);
+    let client = Client::new(&node.get_endpoint(), ClientOptions::default()).unwrap();
+    assert_eq!(client.commit(commit.clone()).await.unwrap_err().kind(), ErrorKind::LimitExceeded);
+    let status = MemoryClient::new(node.connect().await).commit(commit).await.unwrap_err();
+    assert_eq!(get_kind(&status), ErrorKind::LimitExceeded, "{status:?}");
+}

@@ -1,0 +1,24 @@
+# ACCESS-21: in a burst of `create_token` calls, many had an unknown outcome
+
+Found by a model tester.
+
+## Cause
+
+Each change sends the whole access table to every node, and nothing limited their number. Calls between the nodes timed out, and their IDs left the log of 128 requests before the retry.
+After an expiry, the client issued its next ID at the floor of that log, where it expired again.
+
+## Fix
+
+`CreateToken` and `PutTenant` wait for the resource `access_changes`, within the timeout that the client now sends. A refusal has no effect. An expiry reports the current time.
+
+## Test
+
+`token_creation_that_cannot_start_has_no_effect` in `tiermem-server`.
+
+## Cost
+
+A node runs 8 such changes at a time.
+
+## Limits
+
+A change still takes time in proportion to the table, so calls beyond that rate fail as `Unavailable`.
