@@ -334,6 +334,7 @@ impl PackEraser {
             return Err(Error::unavailable("a split has not finished"));
         }
         supersede_dropped_backups(&self.engine.replicas, &self.engine.shard).await?;
-        self.pack_registry.register_orphans(&self.engine.store.packs.list_packs(id).await?).await
+        let packs = self.engine.store.packs.list_packs_with_hidden(id).await?;
+        self.pack_registry.register_orphans(&packs).await
     }
 }

@@ -65,6 +65,13 @@ impl Bucket {
                 let status = if self.is_versioned { "<Status>Suspended</Status>" } else { "" };
                 body = format!("<VersioningConfiguration>{status}</VersioningConfiguration>");
             }
+            // The tests list only after the deletion of the key.
+            ("GET", _) if query.contains("list-type=") => body = "<ListBucketResult/>".into(),
+            // A listing of the versions below a directory has one version in each page.
+            ("GET", _) if query.contains("/&versions=") => {
+                let start = query.split_once("version-id-marker=").map_or("0", |(_, index)| index);
+                body = self.format_version_page(start.parse().unwrap());
+            }
             ("GET", _) => {
                 let expected_query = format!("prefix={}&versions=", self.key);
                 assert_eq!((path, &*query), ("/bucket", &*expected_query));
@@ -115,16 +122,31 @@ impl Bucket {
         response.body(body).unwrap()
     }
 
+    fn format_version_page(&self, index: usize) -> String {
+        let (entries, key, next) = (self.format_entries(), &self.key, index + 1);
+        format!(
+            "<ListVersionsResult>{}<IsTruncated>{}</IsTruncated><NextKeyMarker>{key}</NextKeyMarker>\
+             <NextVersionIdMarker>{next}</NextVersionIdMarker></ListVersionsResult>",
+            entries.get(index).map_or("", String::as_str),
+            next < entries.len()
+        )
+    }
+
     fn format_versions(&self) -> String {
+        format!("<ListVersionsResult>{}</ListVersionsResult>", self.format_entries().concat())
+    }
+
+    fn format_entries(&self) -> Vec<String> {
         let entries = self.versions.iter().rev().enumerate().map(|(index, (id, size))| {
             let (tag, key) = (size.map_or("DeleteMarker", |_| "Version"), &self.key);
             let is_latest = index == 0;
             format!(
                 "<{tag}><Key>{key}</Key><VersionId>{id}</VersionId>\
-                 <IsLatest>{is_latest}</IsLatest></{tag}>"
+                 <IsLatest>{is_latest}</IsLatest><Size>{}</Size></{tag}>",
+                size.unwrap_or(0)
             )
         });
-        format!("<ListVersionsResult>{}</ListVersionsResult>", String::from_iter(entries))
+        entries.collect()
     }
 
     pub fn list_sizes(&self) -> Vec<Option<usize>> {

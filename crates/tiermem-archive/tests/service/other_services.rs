@@ -192,6 +192,21 @@ async fn removal_of_a_pack_leaves_no_version_with_its_bytes() {
     }
 }
 
+/// ERASE-45
+#[tokio::test]
+async fn listing_of_a_sweep_has_the_packs_behind_delete_markers() {
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().is_versioned = true;
+    let packs = connect_packs(&endpoint, "").unwrap();
+    packs.upload(PACK, PackBuilder::default()).await.unwrap();
+    let size = bucket.lock().list_sizes()[0].unwrap() as u64;
+    bucket.lock().versions.push((usize::MAX, None));
+    assert_eq!(packs.list_packs(PACK.shard).await.unwrap(), []);
+    assert_eq!(packs.list_packs_with_hidden(PACK.shard).await.unwrap(), [(PACK, size)]);
+    packs.delete(PACK).await.unwrap();
+    assert_eq!(packs.list_packs_with_hidden(PACK.shard).await.unwrap(), []);
+}
+
 #[tokio::test]
 async fn endpoint_with_a_path_leaves_no_version_of_a_deleted_pack() {
     let (endpoint, bucket) = start_bucket().await;

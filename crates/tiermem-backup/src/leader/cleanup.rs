@@ -93,7 +93,7 @@ pub(super) async fn sweep_unknown_objects(host: &ShardHost, schedule: Schedule) 
     {
         return Ok(());
     }
-    let mut listed = host.store.packs.list_backup_objects(host.shard.id).await?;
+    let mut listed = host.store.packs.list_backup_objects_with_hidden(host.shard.id).await?;
     // This state names each listed object that a leader of this history has uploaded and not deleted.
     let rows = host.shard.take_linearizable_snapshot().await?.rows;
     let (record, counter) = (get_backups(&rows)?, query::get_shard(&rows)?.counter);

@@ -75,8 +75,8 @@ async fn sweep_shard(manager: &Arc<ClaimManager>, shard: ShardId) -> Result<()> 
             .call_leader_within(shard, SweepForeignPacks(shard), SWEEP_TIMEOUT)
             .await;
     }
-    let mut packs = manager.store.packs.list_packs(shard).await?;
-    packs.extend(manager.store.packs.list_backup_objects(shard).await?);
+    let mut packs = manager.store.packs.list_packs_with_hidden(shard).await?;
+    packs.extend(manager.store.packs.list_backup_objects_with_hidden(shard).await?);
     // A shard that is not reserved after the listing has written none of the listed packs.
     manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
     if is_reserved() {

@@ -12,6 +12,7 @@ use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{FileId, PackId, Result};
 use tiermem_shard::backup::BackupStep;
+use tiermem_shard::backup::import::get_restore_version;
 use tiermem_shard::erasure::ErasureStep;
 use tiermem_shard::uploads::{UploadStep, find_oldest_uploading_epoch, is_inventory_complete};
 use tiermem_shard::{Command, is_pack_released, query};
@@ -29,7 +30,7 @@ impl Leadership {
         let engine = &self.engine;
         self.mark_missing_packs().await?;
         engine.shard.propose(&Command::Backup(BackupStep::Invalidate)).await?;
-        let listed = engine.store.packs.list_packs(engine.shard.id).await?;
+        let listed = engine.store.packs.list_packs_with_hidden(engine.shard.id).await?;
         // No attempt of this cluster had an epoch above `last_epoch` during the listing.
         engine.shard.take_linearizable_snapshot().await?;
         let last_epoch = engine.get_shard_record()?.counter;
@@ -87,8 +88,13 @@ impl PackRegistry {
             .member
             .check_index(is_inventory_complete(&self.engine.shard.take_snapshot().rows))?
         {
-            self.register_orphans(&self.engine.store.packs.list_packs(self.engine.shard.id).await?)
-                .await?;
+            let (packs, shard) = (&self.engine.store.packs, &self.engine.shard);
+            let restore_version = get_restore_version(&shard.take_snapshot().rows);
+            let listed = match self.engine.member.check_index(restore_version)? {
+                Some(_) => packs.list_packs_with_hidden(shard.id).await?,
+                None => packs.list_packs(shard.id).await?,
+            };
+            self.register_orphans(&listed).await?;
             self.engine.shard.propose(&Command::Upload(UploadStep::ConfirmInventory)).await?;
         }
         Ok(())

@@ -4,6 +4,8 @@
 //! HTTP client. Invariant: the removal of a pack succeeds only once no version has its bytes. A bucket
 //! without versioning gets one additional GET for each removal.
 
+mod hidden_packs;
+
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -157,6 +159,8 @@ struct VersionPage {
     version: Vec<Version>,
     delete_marker: Vec<Version>,
     is_truncated: bool,
+    next_key_marker: String,
+    next_version_id_marker: String,
 }
 
 #[derive(Deserialize)]
@@ -165,6 +169,8 @@ struct Version {
     key: String,
     version_id: String,
     is_latest: bool,
+    #[serde(default)]
+    size: u64,
 }
 
 #[derive(Default, Deserialize)]
@@ -179,6 +185,7 @@ enum Selection {
     NoncurrentVersions,
 }
 
+#[derive(Clone)]
 struct VersionService {
     client: HttpClient,
     bucket: Arc<BucketAccess>,
@@ -194,6 +201,7 @@ impl std::fmt::Debug for VersionService {
 #[async_trait]
 impl HttpService for VersionService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        hidden_packs::record_listing(self, &request);
         let is_pack = request.uri().path().ends_with(".pack");
         let is_control_object =
             ["/claims/", "/sequence/"].iter().any(|part| request.uri().path().contains(part));
