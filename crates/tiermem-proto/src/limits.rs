@@ -16,6 +16,8 @@ pub const MAX_OBJECT_BYTES: u64 = 1 << 30;
 pub const MAX_RECORD_BYTES: u64 = 16 << 20;
 /// The most conditions, deletes, puts and appended records in a commit, or selections in a read.
 pub const MAX_OPERATION_COUNT: u64 = 10_000;
+/// The embeddings of all puts in one request.
+pub const MAX_TOTAL_EMBEDDING_COUNT: u64 = 20 * MAX_OPERATION_COUNT;
 /// The most calls that one commit cancels.
 pub const MAX_CANCELLED_CALL_COUNT: usize = 256;
 /// The lowest group name, which is in the first shard of its namespace. A commit to this group cancels the

@@ -2,14 +2,15 @@
 //! has 2 bytes, and about 100 once decoded. The exact limits are checked after decoding.
 
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use tiermem_proto::limits::{MAX_METADATA_BYTES, MAX_OPERATION_COUNT, check_metadata_key_count};
+use tiermem_proto::limits::{
+    MAX_METADATA_BYTES, MAX_OPERATION_COUNT, MAX_TOTAL_EMBEDDING_COUNT, check_metadata_key_count,
+};
 use tiermem_proto::{Error, ErrorKind, Result};
 
 use super::method::DataMethod;
 
 /// One operation can be an append, its record and its initial offset.
 const MAX_ELEMENT_COUNT: u64 = 3 * MAX_OPERATION_COUNT;
-const MAX_TOTAL_EMBEDDING_COUNT: u64 = 20 * MAX_OPERATION_COUNT;
 
 /// The messages that have repeated fields, or contain such messages.
 #[derive(Clone, Copy)]

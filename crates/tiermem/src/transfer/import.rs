@@ -4,6 +4,8 @@
 //! - Nothing is written until the whole export has been verified.
 //! - A group that takes several calls holds a marker object until it is complete. The commit of a
 //!   page also records the page count in the marker, so a rerun applies no page twice.
+//! - A page with too many embeddings takes several commits. All but the last have only puts, which a
+//!   rerun may repeat.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -15,11 +17,13 @@ use clap::Args;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tiermem_client::api::{
-    ExportPage, GetOverridesRequest, NameRange, Overrides, RangeRead, SetOverridesRequest,
+    ExportEntry, ExportPage, GetOverridesRequest, NameRange, Overrides, RangeRead, SearchFields,
+    SetOverridesRequest,
 };
 use tiermem_client::{
     Bytes, Client, CommitBuilder, Error, ErrorKind, Group, Kind, Put, REPLAY_LIMIT_BYTES, RequestId,
 };
+use tiermem_proto::limits::MAX_TOTAL_EMBEDDING_COUNT;
 use tokio::sync::Semaphore;
 
 use super::data_file::{self, DataReader, MAX_BUFFERED_PAGE_BYTES, Position, StoredGroup};
@@ -335,7 +339,9 @@ impl Importer {
         };
         let overrides = stored.header.overrides.filter(|value| *value != Overrides::default());
         // A commit that deletes a group and writes no object would leave it absent.
-        let needs_marker = stored.boundaries.len() > 2
+        let has_marker = snapshot.objects.contains_key(&self.marker_name);
+        let mut needs_marker = has_marker
+            || stored.boundaries.len() > 2
             || stored.is_empty
             || stored.has_object_targets
             || overrides.is_some();
@@ -350,22 +356,30 @@ impl Importer {
         for (index, bounds) in pages.skip(committed_count.saturating_sub(1)) {
             let mut reader = DataReader::open(path, bounds[0], bounds[1].size).await?;
             let page = reader.read_page().await?;
-            if index >= committed_count {
-                let mut commit = begin_commit(version);
-                if index == 0 && version != 0 {
+            let batches = match index >= committed_count {
+                true => read_batches(&page, reader, progress.clone()).await?,
+                false => Vec::new(),
+            };
+            let batch_count = batches.len();
+            needs_marker |= batch_count > 1;
+            for (batch_index, batch) in batches.into_iter().enumerate() {
+                let (mut commit, is_first) =
+                    (begin_commit(version), (index, batch_index) == (0, 0));
+                if is_first && version != 0 {
                     commit = commit.delete_group();
                 }
                 if needs_marker {
-                    let marker = Put::new("").metadata(PAGE_COUNT_KEY, (index + 1).to_string());
+                    let page_count = index + usize::from(batch_index + 1 == batch_count);
+                    let marker = Put::new("").metadata(PAGE_COUNT_KEY, page_count.to_string());
                     commit = commit.put_with(&self.marker_name, marker);
                 }
-                if let Some(request_id) = unresolved_id.filter(|_| index == 0) {
+                if let Some(request_id) = unresolved_id.filter(|_| is_first && !has_marker) {
                     commit = commit.request_id(request_id);
                 }
-                let result = commit_page(commit, &page, reader, progress.clone()).await;
+                let result = batch.send_commit(commit).await;
                 let error = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
                 *unresolved_id =
-                    error.and_then(|error| error.detail.request_id).filter(|_| index == 0);
+                    error.and_then(|error| error.detail.request_id).filter(|_| is_first);
                 match result.as_ref().err().map(get_error_kind) {
                     // Without a marker, a later attempt cannot tell this commit from another one.
                     Some(Some(ErrorKind::OutcomeUnknown)) if !needs_marker => {
@@ -414,13 +428,36 @@ impl Importer {
     }
 }
 
-/// Sends `commit` with the entries of `page` and the data of `reader`, and returns the version.
-async fn commit_page(
-    mut commit: CommitBuilder,
+/// The writes of one commit.
+#[derive(Default)]
+struct Batch<'a> {
+    puts: Vec<(&'a str, Put)>,
+    appends: Vec<(&'a ExportEntry, Vec<Bytes>)>,
+    embedding_count: u64,
+}
+
+impl Batch<'_> {
+    /// Sends `commit` with these writes, and returns the version.
+    async fn send_commit(self, mut commit: CommitBuilder) -> Result<u64> {
+        for (name, put) in self.puts {
+            commit = commit.put_with(name, put);
+        }
+        for (entry, records) in self.appends {
+            commit = commit.append(&entry.name, records);
+            if entry.start_offset > 0 {
+                commit = commit.initial_offset(&entry.name, entry.start_offset);
+            }
+        }
+        Ok(commit.await?.version)
+    }
+}
+
+/// Converts the entries of `page` and the data of `reader` to at least one batch. The last has all appends.
+async fn read_batches(
     page: &ExportPage,
     reader: DataReader,
     progress: Arc<GroupProgress>,
-) -> Result<u64> {
+) -> Result<Vec<Batch<'_>>> {
     let size = data_file::measure_page(page)?;
     let chunks = stream::try_unfold(reader, |mut reader| async {
         let data = reader.read_data().await;
@@ -441,29 +478,31 @@ async fn commit_page(
         ensure!(data.len() as u64 == size, "a page has {} bytes, expected {size}", data.len());
         (data, None)
     };
+    let (mut batches, mut batch, mut appends) = (Vec::new(), Batch::default(), Vec::new());
     for entry in &page.entries {
         if entry.kind() == Kind::Trace {
             let records = entry.record_sizes.iter().map(|size| data.split_to(*size as usize));
-            commit = commit.append(&entry.name, records);
-            if entry.start_offset > 0 {
-                commit = commit.initial_offset(&entry.name, entry.start_offset);
-            }
+            appends.push((entry, records.collect()));
             continue;
         }
         let fields = data.split_to(entry.search_field_size as usize);
         let value_size = entry.size as usize - fields.len();
         let mut put = large_value.take().unwrap_or_else(|| Put::new(data.split_to(value_size)));
         if !fields.is_empty() {
-            let fields = prost::Message::decode(fields).context("cannot decode search fields")?;
-            put = put.search_fields(tiermem_client::api::SearchFields {
-                allow_mixed_dimensions: true,
-                ..fields
-            });
+            let fields: SearchFields =
+                prost::Message::decode(fields).context("cannot decode search fields")?;
+            let embedding_count = fields.embeddings.len() as u64;
+            if batch.embedding_count + embedding_count > MAX_TOTAL_EMBEDDING_COUNT {
+                batches.push(std::mem::take(&mut batch));
+            }
+            batch.embedding_count += embedding_count;
+            put = put.search_fields(SearchFields { allow_mixed_dimensions: true, ..fields });
         }
         let put = entry.metadata.iter().fold(put, |put, (key, value)| put.metadata(key, value));
-        commit = commit.put_with(&entry.name, put.kind(entry.kind()));
+        batch.puts.push((&entry.name, put.kind(entry.kind())));
     }
-    Ok(commit.await?.version)
+    batches.push(Batch { appends, ..batch });
+    Ok(batches)
 }
 
 /// Advances the bar by at most the size of one group, however often its pages are sent.

@@ -179,6 +179,22 @@ async fn tenant_keeps_data_ages_and_overrides_and_is_not_touched() {
     }
 }
 
+/// EXPORT-22
+#[tokio::test]
+async fn page_with_more_embeddings_than_a_commit_permits_is_imported() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    let group = client.group("source", "routes");
+    append_records(&group, 1).await;
+    for index in 0..201 {
+        let put = (0..1000).fold(Put::new("route"), |put, _| put.embedding([1.0, 2.0]));
+        group.commit().put_with(format!("route-{index}"), put).await.unwrap();
+    }
+    fixture.get_summary("export", &["--namespace=source"]).await;
+    fixture.get_summary("import", &["--namespace=copy"]).await;
+    assert_same_groups(vec![group], list_groups(client, "copy").await).await;
+}
+
 #[tokio::test]
 async fn ttl_of_the_target_namespace_counts_from_the_import() {
     let fixture = Fixture::start().await;
