@@ -64,7 +64,7 @@ impl NodeService {
             Error::unavailable(format!(
                 "node {:?} belongs to no cluster yet; {}",
                 self.options.info.name,
-                advice.as_deref().unwrap_or("run `tiermem init`, or start it with --join")
+                advice.as_deref().unwrap_or("run `tiermem restore` to recover a cluster from its backups, `tiermem init` for a new one, or start it with --join")
             ))
         })
     }

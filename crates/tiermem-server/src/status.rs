@@ -342,5 +342,7 @@ mod tests {
         assert_eq!(status.problems, ["shard 2: no leader"]);
         let status = summarize_cluster(Vec::new(), &BTreeMap::new(), &Prices::default());
         assert!(!status.healthy && status.problems[0].contains("tiermem init"));
+        // STATUS-22
+        assert!(status.problems[0].contains("from its backups, run `tiermem restore`"));
     }
 }

@@ -103,20 +103,22 @@ pub(super) fn assess_health(
     shards: &BTreeMap<u32, Vec<u32>>,
     replicas_by_shard: &BTreeMap<u32, Replicas>,
 ) -> ClusterStatus {
-    let mut conditions =
-        if shards.is_empty() && nodes.iter().any(|node| !node.conditions.is_empty()) {
-            merge_node_conditions(nodes)
-        } else if shards.is_empty() {
-            let remedy = "run `tiermem init` to create one, or wait until the node has joined";
-            vec![create_problem("no_cluster", "this node belongs to no cluster yet", remedy)]
-        } else {
-            [
-                list_shard_conditions(nodes, shards, replicas_by_shard),
-                list_down_nodes(nodes, shards),
-                merge_node_conditions(nodes),
-            ]
-            .concat()
-        };
+    let mut conditions = if shards.is_empty()
+        && nodes.iter().any(|node| !node.conditions.is_empty())
+    {
+        merge_node_conditions(nodes)
+    } else if shards.is_empty() {
+        let remedy = "to recover a cluster from its backups, run `tiermem restore`; only for a new \
+                          cluster, run `tiermem init`; otherwise wait until the node has joined";
+        vec![create_problem("no_cluster", "this node belongs to no cluster yet", remedy)]
+    } else {
+        [
+            list_shard_conditions(nodes, shards, replicas_by_shard),
+            list_down_nodes(nodes, shards),
+            merge_node_conditions(nodes),
+        ]
+        .concat()
+    };
     set_resume_remedy(&mut conditions, nodes, shards);
     summarize_conditions(ClusterStatus { conditions, ..Default::default() }, !shards.is_empty())
 }
