@@ -67,7 +67,7 @@ impl Term {
     fn measure_age(&self, member: &Member) -> Result<(BackupRecord, Option<Duration>)> {
         let (rows, time_us) = (self.shard.take_snapshot().rows, member.get_unix_time_us());
         let record = member.check_index(get_backups(&rows))?;
-        let origin_us = member.get_map().clock.wall_origin_us;
+        let origin_us = member.get_map().get_creation_time_us();
         let confirmed_us = member.get_confirmed_time_us().unwrap_or(origin_us);
         let cluster_age = Duration::from_micros(confirmed_us.saturating_sub(origin_us));
         let age = self.change_clock.lock().measure_age(&rows, &record, time_us, cluster_age);

@@ -53,6 +53,11 @@ impl ClusterMap {
         }
     }
 
+    /// The earliest known Unix time at which the cluster existed.
+    pub fn get_creation_time_us(&self) -> u64 {
+        self.extension.creation_time_us.unwrap_or(u64::MAX).min(self.clock.wall_origin_us)
+    }
+
     /// Applies [`crate::Command::AnchorClocks`].
     pub(crate) fn anchor_clocks(&mut self, time_us: u64) {
         let offset_us = self.clock.convert(time_us).0.checked_signed_diff(time_us);

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, NodeId, ShardId, VOTER_COUNT};
 
 use crate::{ClusterMap, NodeInfo, NodeRecord, NodeState, ShardChange};
@@ -172,6 +173,9 @@ impl ClusterMap {
                 if !(0.0..=1e9).contains(&scale) {
                     let message = format!("time_scale is {scale}; it must be between 0 and 1e9");
                     return Err(Error::invalid_argument(message));
+                }
+                if self.extension.cluster_version.supports(Feature::CREATION_TIME) {
+                    self.extension.creation_time_us.get_or_insert(self.clock.wall_origin_us);
                 }
                 self.clock = self.clock.rescale(wall_time_us, scale);
                 if is_configured {

@@ -26,6 +26,9 @@ pub struct MapExtension {
     /// The offsets of the TTL clock and the request clock.
     #[serde(skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub clock_offsets: crate::ClockOffsets,
+    /// The first `wall_origin_us` of the clock, once a change of the time scale has replaced it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub creation_time_us: Option<u64>,
     /// The retained backups of the map, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub backups: Vec<crate::ControlBackup>,

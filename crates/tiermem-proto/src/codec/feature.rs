@@ -168,6 +168,12 @@ impl Feature {
     /// Shard: the leader stores index pages of format 4, and proposes `DropSearchPages`.
     pub const SEARCH_PAGE_FORMAT_4: Self = Self(ClusterVersion::V7);
 
+    /// Restore: a node reports the shards whose backups lack payloads.
+    pub const INCOMPLETE_BACKUP_REPORTS: Self = Self(ClusterVersion::V7);
+
+    /// Control: the first change of the time scale records `creation_time_us` in the map.
+    pub const CREATION_TIME: Self = Self(ClusterVersion::V7);
+
     /// Shard: the deletion of an absent object is recorded for erasure, because of refused puts.
     pub const ABSENT_OBJECT_ERASURE: Self = Self(ClusterVersion::V7);
 

@@ -164,3 +164,18 @@ fn shards_that_the_claim_of_a_discarded_history_does_not_name_are_deleted() -> R
         check_current_backup(scenario).await
     })
 }
+
+/// BACKUP-56
+#[test]
+fn changes_of_the_time_scale_and_restarts_do_not_postpone_the_first_backup() -> Result<()> {
+    crate::fixture::run_script_once(create_options(300, 3600), async |scenario| {
+        scenario.write_turns().await?;
+        for time_scale in 2..8 {
+            crate::fixture::sleep_seconds(50).await;
+            scenario.get_service(0)?.set_time_scale(time_scale.into()).await?;
+            scenario.cluster.power_off_all();
+            scenario.wait_until_healthy().await?;
+        }
+        check_current_backup(scenario).await
+    })
+}
