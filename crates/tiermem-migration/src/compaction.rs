@@ -56,11 +56,12 @@ impl Compactor {
         self.compact_queued_files(&self.engine.compactions, &mut BTreeSet::new()).await
     }
 
-    /// During an urgent erasure, it reserves the groups that were busy until the end of the next run.
+    /// During an urgent or forced erasure, it reserves the groups that were busy until the end of the next run.
     pub(crate) async fn rewrite_queued_packs(&self) -> Result<TaskReport> {
         let mut busy_groups = BTreeSet::new();
         let result = self.compact_queued_files(&self.engine.pack_rewrites, &mut busy_groups).await;
-        if !self.engine.store.erasure.is_urgent() {
+        let erasure = &self.engine.store.erasure;
+        if !erasure.is_urgent() && !erasure.has_open_call() {
             busy_groups.clear();
         }
         self.engine.claims.lock().reserved_groups = busy_groups;

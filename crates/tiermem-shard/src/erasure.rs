@@ -16,7 +16,7 @@ use tiermem_storage::index::IndexRead;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backup::import::get_restore_version;
-use crate::keys::{self, Key, RowRange, Table};
+use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::query;
 use crate::request_results::redact_row;
 use crate::rows::{Garbage, GarbageKind, get_row, get_shard_row};
@@ -155,6 +155,25 @@ pub fn find_resumable_pass(index: &dyn IndexRead) -> Result<Option<ArchivePass>>
 /// Reads the hashes of the deletions with `sequences`, which start at 0.
 pub fn list_deletions(index: &dyn IndexRead, sequences: Range<u64>) -> Result<BTreeSet<u64>> {
     select_deletions(sequences).scan(index).map(|row| Ok(codec::decode(&row?.1)?)).collect()
+}
+
+/// Whether the name of a group starts with `prefix`, among those whose keys start with the hash and the
+/// tenant `scope`.
+pub fn has_group_with_prefix(index: &dyn IndexRead, scope: &[u8], prefix: &str) -> Result<bool> {
+    let select_groups =
+        |start: &[u8]| Key::new(Table::Groups).with_bytes(start).into_prefix_range();
+    let mut range = select_groups(scope);
+    // Several namespaces can have the same hash.
+    while let Some((key, _)) = { range.scan(index).next().transpose()? } {
+        let [tenant, namespace, _] = KeyReader::new(&key).read_group()?.decode_names();
+        let select_prefix =
+            |prefix| select_groups(&GroupKey::encode_prefix(&tenant, &namespace, prefix));
+        if select_prefix(prefix).scan(index).next().transpose()?.is_some() {
+            return Ok(true);
+        }
+        range.start = select_prefix("").end;
+    }
+    Ok(false)
 }
 
 /// The sequence numbers of the entries in the garbage queue.

@@ -55,7 +55,8 @@ impl EraseArguments {
             Some(address) => format!("'{address}' is deleted, but cannot confirm the erasure"),
             None => "cannot confirm the erasure".into(),
         });
-        for name in result?.lost_nodes {
+        let response = result?;
+        for name in response.lost_nodes {
             print_diagnostic(format_args!("warning: node {name:?} is lost; destroy its disk"));
         }
         // A repeated command finds no data either, so this is not a failure.
@@ -73,6 +74,14 @@ impl EraseArguments {
                 "the data is erased, but the start of an erased group name remains: {}; only an \
                  export and import into a new cluster removes it",
                 boundaries.join(", ")
+            );
+        } else {
+            ensure!(
+                response.retaining_shard_ids.is_empty(),
+                "the data is erased, but the lower boundaries of the shards {:?} keep the start of \
+                 a group name that no remaining group has; `tiermem erase ADDRESS` checks one \
+                 address, and only an export and import into a new cluster removes such a name",
+                response.retaining_shard_ids
             );
         }
         print_line("erased")

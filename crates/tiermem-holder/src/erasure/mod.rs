@@ -9,6 +9,7 @@
 //!   `reclaim` has deleted the file under the deletion rule.
 //! - A pass can be interrupted at any step. Only its end is recorded, so the next one repeats it.
 
+mod boundaries;
 mod deadline;
 mod exports;
 mod live_bytes;
@@ -144,6 +145,11 @@ impl ErasureState {
     /// Whether this node, or a shard of which it has a replica, has used half of `erasure.deadline`.
     pub fn is_urgent(&self) -> bool {
         self.is_urgent.load(Ordering::Relaxed)
+    }
+
+    /// Whether a caller of `Admin.Erase` may be waiting.
+    pub fn has_open_call(&self) -> bool {
+        self.progress.lock().calls.values().any(|call| call.poll_time.elapsed() < TOKEN_TIMEOUT)
     }
 
     /// Whether a caller of `Admin.Erase` has polled this node within `RECENT_CALL_AGE`, and during the
@@ -420,6 +426,7 @@ impl PeerCall for Erase {
 }
 
 pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
+    boundaries::register_calls(store);
     store
         .member
         .calls
@@ -451,5 +458,9 @@ pub async fn poll_erasure(store: &PayloadStore, token: u64) -> api::EraseRespons
         is_extension
     });
     let lost_nodes = lost.into_iter().map(|(_, peer)| peer.info.name.clone()).collect();
-    api::EraseResponse { pending, lost_nodes }
+    let retaining_shard_ids = match pending.is_empty() {
+        true => boundaries::list_retaining_shards(store, &map).await,
+        false => Vec::new(),
+    };
+    api::EraseResponse { pending, lost_nodes, retaining_shard_ids }
 }

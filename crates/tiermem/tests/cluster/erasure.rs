@@ -380,3 +380,21 @@ async fn erase_reports_a_prefix_that_only_a_boundary_keeps() {
         assert_eq!(diagnostics.contains("keeps \"carol-\""), is_expected, "{diagnostics}");
     }
 }
+
+/// ERASE-12
+#[tokio::test]
+async fn erase_without_an_address_fails_once_only_a_boundary_has_a_name() {
+    let cluster = start_cluster(Duration::from_secs(86_400)).await;
+    let command_line = cluster.create_command_line();
+    let groups = ["carol-1", "carol-3", "dave"].map(|name| cluster.client.group("users", name));
+    for group in &groups {
+        group.commit().put("object", "data").await.unwrap();
+    }
+    command_line.get_text(&["shard", "split", "--at", "users/carol"]).await;
+    groups[0].delete().await.unwrap();
+    assert_eq!(command_line.get_text(&["erase", "--max-wait=120s"]).await, "erased\n");
+    groups[1].delete().await.unwrap();
+    let output = command_line.run(&["erase", "--max-wait=120s"], b"").await;
+    assert_eq!(output.stdout, b"");
+    expect_failure(output, &["keep the start of a group name"]);
+}

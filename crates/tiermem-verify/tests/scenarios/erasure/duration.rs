@@ -95,10 +95,11 @@ fn new_leader_resumes_the_pass_at_version_5() {
 /// Deletes one of two objects that share a pack. `request_migration` then keeps their group busy, at
 /// intervals that are shorter than a request to the archive.
 fn check_deadline_of_busy_group(
+    deadline_seconds: u64,
     request_migration: impl AsyncFn(&Scenario) -> Result<()>,
 ) -> Result<()> {
     const DELETED_VALUE: &[u8] = b"the value of the deleted object";
-    let mut options = create_deadline_options(180);
+    let mut options = create_deadline_options(deadline_seconds);
     options.config.backup.retention = Duration::from_secs(5);
     options.config.policy = Default::default();
     options.config.policy.time_scale = 200_000.0;
@@ -126,18 +127,29 @@ fn check_deadline_of_busy_group(
 
 #[test]
 fn continuous_moves_do_not_starve_a_pack_rewrite() -> Result<()> {
-    check_deadline_of_busy_group(async |scenario| {
-        let api::CommitRequest { namespace, group, .. } = build_put("busy", "", 0);
-        let request = api::MoveRequest { namespace, group, tier: api::Tier::Nvme.into() };
-        let service = scenario.get_service(scenario.find_leader()?)?;
-        service.move_group(DEFAULT_TENANT, &request).await?;
-        Ok(())
+    check_deadline_of_busy_group(180, move_busy_group)
+}
+
+/// ERASE-40
+#[test]
+fn continuous_moves_do_not_starve_a_forced_erasure() -> Result<()> {
+    check_deadline_of_busy_group(86_400, async |scenario| {
+        poll_erasure(scenario).await;
+        move_busy_group(scenario).await
     })
+}
+
+async fn move_busy_group(scenario: &Scenario) -> Result<()> {
+    let api::CommitRequest { namespace, group, .. } = build_put("busy", "", 0);
+    let request = api::MoveRequest { namespace, group, tier: api::Tier::Nvme.into() };
+    let service = scenario.get_service(scenario.find_leader()?)?;
+    service.move_group(DEFAULT_TENANT, &request).await?;
+    Ok(())
 }
 
 #[test]
 fn continuous_uploads_do_not_starve_a_pack_rewrite() -> Result<()> {
-    check_deadline_of_busy_group(async |scenario| {
+    check_deadline_of_busy_group(180, async |scenario| {
         let name = format!("object-{}", scenario.cluster.get_elapsed_time().as_millis());
         scenario.client.commit(build_put("busy", &name, 100)).await?;
         Ok(())
