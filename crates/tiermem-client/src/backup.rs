@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use crate::api::{CreateBackupRequest, CreateBackupResponse, RestoreRequest, RestoreResponse};
+use crate::api::{
+    CreateBackupRequest, CreateBackupResponse, IncompleteBackupPolicy, RestoreRequest,
+    RestoreResponse,
+};
 use crate::retry::Semantics;
 use crate::shard_map::Target;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -52,6 +55,13 @@ impl Client {
                 |mut stub, request| async move { stub.restore(request).await },
             );
             let response: RestoreResponse = poll.await?;
+            if request.incomplete_backups() == IncompleteBackupPolicy::Skip
+                && response.incomplete_backups != request.incomplete_backups
+            {
+                return Err(Error::invalid_argument(
+                    "the nodes cannot skip incomplete backups; upgrade them, and repeat the restore",
+                ));
+            }
             if response.is_complete {
                 return Ok(response);
             }

@@ -5,6 +5,7 @@
 //! waits for their first backup. A source can return at any time, so a plan is checked again when a command
 //! resumes it, and before the nodes start.
 
+mod incomplete_backups;
 mod participant;
 
 use std::collections::BTreeSet;
@@ -50,6 +51,15 @@ impl NodeService {
         addresses: &[String],
         request: &api::RestoreRequest,
     ) -> Result<api::RestoreResponse> {
+        let response = self.advance_restore(addresses, request).await?;
+        Ok(api::RestoreResponse { incomplete_backups: request.incomplete_backups, ..response })
+    }
+
+    async fn advance_restore(
+        &self,
+        addresses: &[String],
+        request: &api::RestoreRequest,
+    ) -> Result<api::RestoreResponse> {
         let _coordination = self.restore_state.coordination.lock().await;
         if request.restore_id == 0 {
             // The operator may have repaired the archive since the previous command.
@@ -67,6 +77,7 @@ impl NodeService {
         let mut founders = describe_founders(&nodes);
         founders.nodes.sort_by(|left, right| left.info.name.cmp(&right.info.name));
         founders.default_config.archive.durable = self.config().archive.inferred_durable;
+        incomplete_backups::validate_policy(request, &founders)?;
         let claim_id = compute_claim_id(&founders.nodes);
         let is_requested_cluster =
             |id: BootId| ["", &id.to_string()].contains(&request.cluster_id.as_str());
@@ -159,7 +170,7 @@ impl NodeService {
             backup_time_us: first_report.origin.backup_time_us,
             replica_count: first_report.cluster_replica_count,
             loaded_replica_count,
-            empty_shard_ids: Vec::new(),
+            ..Default::default()
         };
         let own_reports = Vec::from_iter(outsiders.iter().filter_map(|(_, report)| *report));
         let failure = own_reports
@@ -184,16 +195,29 @@ impl NodeService {
         let is_loaded =
             without_plan.is_empty() && own_reports.iter().all(|report| report.is_loaded);
         let is_resumed = request.restore_id != restore_id;
+        let incomplete_shards = own_reports.iter().filter(|_| is_loaded);
+        let incomplete_shards = BTreeSet::from_iter(
+            incomplete_shards.flat_map(|report| &report.extension.incomplete_shards).copied(),
+        );
         if member_map.is_none() && (is_loaded || is_resumed) {
             let plan = self.call_addresses([plan_address], GetPlan).await?.remove(0);
             let plan =
                 plan.ok_or_else(|| Error::unavailable("another command has discarded the plan"))?;
-            if !self.is_plan_current(&plan, &founders, is_resumed).await? {
+            let policy = request.incomplete_backups();
+            if !self.is_plan_current(&plan, &founders, is_resumed).await?
+                || !self.accept_backups(&plan, &founders, policy, &incomplete_shards).await?
+            {
                 self.call_addresses(addresses, SetPlan(None)).await?;
                 return Ok(describe_restore(&plan.map));
             }
         }
+        let mut response =
+            create_progress_response(own_reports.iter().map(|report| report.loaded_count).sum());
         if is_loaded {
+            let affected_shards = self.restore_state.damaged_rows.list_incomplete_shards();
+            response.rolled_back_shard_ids =
+                affected_shards.difference(&incomplete_shards).map(|id| id.0).collect();
+            response.incomplete_shard_ids = incomplete_shards.iter().map(|id| id.0).collect();
             let addresses = Vec::from_iter(outsiders.iter().map(|(address, _)| *address));
             self.call_addresses(addresses, FinishRestore(restore_id)).await?;
         } else if !without_plan.is_empty()
@@ -201,7 +225,7 @@ impl NodeService {
         {
             self.call_addresses(without_plan, SetPlan(Some(plan))).await?;
         }
-        Ok(create_progress_response(own_reports.iter().map(|report| report.loaded_count).sum()))
+        Ok(response)
     }
 
     /// Creates a plan. It writes to the archive only after all checks, because a running source stops its
@@ -384,6 +408,6 @@ fn describe_restore(map: &tiermem_control::ClusterMap) -> api::RestoreResponse {
         backup_time_us: origin.map_or(0, |origin| origin.backup_time_us),
         replica_count: participant::count_replicas(map),
         loaded_replica_count: 0,
-        empty_shard_ids: Vec::new(),
+        ..Default::default()
     }
 }

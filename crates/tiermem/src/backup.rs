@@ -3,9 +3,9 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use tiermem_client::ErrorKind;
-use tiermem_client::api::{BackupStatus, RestoreRequest};
+use tiermem_client::api::{BackupStatus, IncompleteBackupPolicy, RestoreRequest};
 use tiermem_launcher::MIN_NODE_COUNT;
 
 use crate::connection::Connection;
@@ -42,11 +42,22 @@ pub struct RestoreArguments {
     /// Start shards without a backup empty, and continue if packs are missing
     #[arg(long)]
     accept_data_loss: bool,
+    /// What to do if the newest backup of a shard lacks payloads [default: fail if it has an earlier one]
+    #[arg(long, value_name = "ACTION", requires = "accept_data_loss")]
+    incomplete_backups: Option<IncompleteBackupAction>,
     /// Number of archive services of the source, or 1 for a bucket; only a backup of format 4 needs it
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
     archive_service_count: Option<u32>,
     #[command(flatten)]
     connection: Connection,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum IncompleteBackupAction {
+    /// Restore it; the reads of the missing payloads fail
+    Keep,
+    /// Restore the last complete backup of that shard, if it has one
+    Skip,
 }
 
 fn parse_time_us(text: &str) -> Result<u64> {
@@ -105,15 +116,26 @@ impl RestoreArguments {
             accept_data_loss: self.accept_data_loss,
             restore_id: 0,
             archive_service_count: self.archive_service_count.unwrap_or(0),
+            incomplete_backups: match self.incomplete_backups {
+                None => IncompleteBackupPolicy::Unspecified,
+                Some(IncompleteBackupAction::Keep) => IncompleteBackupPolicy::Keep,
+                Some(IncompleteBackupAction::Skip) => IncompleteBackupPolicy::Skip,
+            }
+            .into(),
         };
         let (mut print_progress, mut has_loaded_replicas) = (create_progress_printer(), false);
         let restore = client.restore(request, |progress| {
             let (loaded_count, count) = (progress.loaded_replica_count, progress.replica_count);
-            if !progress.empty_shard_ids.is_empty() {
-                print_diagnostic(format_args!(
-                    "warning: the shards {:?} have no backup, and start empty",
-                    progress.empty_shard_ids
-                ));
+            let warnings = [
+                (&progress.empty_shard_ids, "have no backup, and start empty"),
+                (&progress.rolled_back_shard_ids, "start from earlier backups, which are complete"),
+                (
+                    &progress.incomplete_shard_ids,
+                    "lack payloads; recover the unreadable objects within backup.retention",
+                ),
+            ];
+            for (ids, warning) in warnings.into_iter().filter(|(ids, _)| !ids.is_empty()) {
+                print_diagnostic(format_args!("warning: the shards {ids:?} {warning}"));
             }
             has_loaded_replicas |= progress.pending_backup_count == 0;
             print_progress(match progress.pending_backup_count {

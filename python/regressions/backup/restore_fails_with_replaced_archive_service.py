@@ -4,7 +4,7 @@ empty archive service replaces a lost one". The error of `restore` names the sam
 Trigger: the first archive service has a complete backup. A second one is appended, and two more backups follow. All
 nodes and the second service are lost. The operator lists an empty service in its place.
 
-Expected: `restore --accept-data-loss` succeeds, and each group has one of its values.
+Expected: `restore --accept-data-loss` succeeds, with `--incomplete-backups skip` if it asks for a choice, and each group has one of its values.
 With --control, the second service survives.
 """
 
@@ -43,8 +43,11 @@ def check_restore(is_control: bool) -> bool:
             deployment.start_archive(EMPTY_PORT)
             deployment.archive_addresses = f"{first_address},127.0.0.1:{EMPTY_PORT}"
         cluster = deployment.start_empty_nodes()
+        options = ["--accept-data-loss"]
         for _ in range(3):
-            result = cluster.run_command("restore", "--accept-data-loss", timeout_s=40)
+            result = cluster.run_command("restore", *options, timeout_s=40)
+            if "--incomplete-backups skip" in result.stderr:
+                options.append("--incomplete-backups=skip")
             print(f"restore exited with {result.returncode}: {result.stderr.strip()}")
             if result.returncode == 0:
                 client = tiermem.Client(cluster.endpoints, timeout=30)

@@ -64,6 +64,8 @@ def check_restore(is_control):
             deployment.request_object("DELETE", pack_keys[0])
         restored = deployment.start_empty_nodes()
         result = restored.run_command("restore", "--accept-data-loss")
+        if "--incomplete-backups keep" in result.stderr:
+            result = restored.run_command("restore", "--accept-data-loss", "--incomplete-backups=keep")
         print(f"restore exited with {result.returncode}: {result.stdout} {result.stderr}")
         if result.returncode != 0:
             raise SetupError("the restore has failed")

@@ -56,7 +56,7 @@ def run_case(is_control):
             node.destroy()
             end_read_errors(node)
         cluster.start_all_nodes()
-        cluster.run_checked_command("restore", "--accept-data-loss")
+        cluster.run_checked_command("restore", "--accept-data-loss", "--incomplete-backups=keep")
         cluster.poll_until_healthy(5)
         failures = find_bad_reads(cluster.create_client(), values)
         print(f"expected: the restored cluster has all {len(values)} intact values")

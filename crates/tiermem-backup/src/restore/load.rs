@@ -61,7 +61,8 @@ struct Replica<'a> {
 }
 
 /// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `checks_packs`, it fails
-/// unless the archive has the packs to which they refer. `InvalidArgument` means that `plan` is unusable.
+/// unless the archive has the packs to which they refer, or `plan` accepts data loss. Returns whether it
+/// has found missing payloads. `InvalidArgument` means that `plan` is unusable.
 pub async fn load_replica(
     packs: &PackStore,
     index: &dyn Index,
@@ -69,7 +70,7 @@ pub async fn load_replica(
     plan: &RestorePlan,
     shard: ShardId,
     checks_packs: bool,
-) -> Result<(), LoadError> {
+) -> Result<bool, LoadError> {
     let mut replica = Replica { index, prefix, unflushed_bytes: 0 };
     replica.load_shard(packs, plan, shard).await.map_err(
         |RowError { cause, damaged_object }| LoadError {
@@ -77,9 +78,12 @@ pub async fn load_replica(
             damaged_object,
         },
     )?;
-    if checks_packs && !plan.options.accepts_data_loss {
+    if checks_packs {
         let missing =
             list_missing_packs(packs, &replica.take_snapshot()).await.map_err(Error::from)?;
+        if plan.options.accepts_data_loss {
+            return Ok(!missing.is_empty());
+        }
         if missing.contains(&get_absent_pack()) {
             return Err(Error::invalid_argument(format!(
                 "the backup of shard {shard} lacks payloads that its source could not read; select \
@@ -95,7 +99,7 @@ pub async fn load_replica(
             )).into());
         }
     }
-    Ok(())
+    Ok(false)
 }
 
 /// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and still are.

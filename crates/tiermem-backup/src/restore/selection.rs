@@ -37,7 +37,8 @@ pub(super) struct Selection {
 /// What one shard has written.
 struct ShardBackups {
     /// The newest manifest of each chain within the time limit, newest first. A split starts a chain, and
-    /// an earlier one may be the only backup of the keys of the child.
+    /// an earlier one may be the only backup of the keys of the child. The predecessor of an incomplete
+    /// backup follows it.
     selected: Vec<(PackId, Manifest)>,
     /// The damaged or deleted manifests that may be within the time limit.
     unreadable: Vec<(PackId, StorageError)>,
@@ -131,7 +132,9 @@ async fn read_shard_backups(
             result => result.map_err(convert_error)?,
         };
         if is_within_limit(&manifest) {
-            objects.retain(|object| !manifest.row_objects.contains(object));
+            if damaged_rows.list_affected_shards(object).is_empty() {
+                objects.retain(|object| !manifest.row_objects.contains(object));
+            }
             selected.push((object, manifest));
         } else {
             unreadable.retain(|(later, _)| manifest.extension.superseded_manifests.contains(later));
@@ -170,6 +173,23 @@ impl Candidates {
         let selected = self.backups.iter().flat_map(|shard| &shard.selected);
         let covering = selected.filter(|(_, manifest)| contains_range(&manifest.range, range));
         covering.max_by_key(|(object, _)| self.compute_rank(object))
+    }
+
+    /// Finds the newest backup of the current history that has the keys of `range`, and is not known to
+    /// lack payloads of `shard`.
+    fn find_complete_backup(
+        &self,
+        shard: ShardId,
+        range: &KeyRange,
+        damaged_rows: &DamagedRows,
+    ) -> Option<&(PackId, Manifest)> {
+        let selected = self.backups.iter().flat_map(|shard| &shard.selected);
+        let complete = selected.filter(|(object, manifest)| {
+            contains_range(&manifest.range, range)
+                && !self.superseded.contains(object)
+                && !damaged_rows.list_affected_shards(*object).contains(&shard)
+        });
+        complete.max_by_key(|(object, _)| self.compute_rank(object))
     }
 
     /// Finds the newest backup with the keys of `range`, unless it precedes a dropped split of `shard`.
@@ -318,7 +338,9 @@ pub(super) async fn select_backups(
 
     let (mut manifests, mut missing_shards, mut backup_time_us) = (BTreeMap::new(), Vec::new(), 0);
     for (id, shard) in state.data_shards() {
-        let Some(selected @ (object, manifest)) = candidates.find_newest_backup(&shard.range)
+        let complete = candidates.find_complete_backup(id, &shard.range, damaged_rows);
+        let Some(selected @ (object, manifest)) =
+            complete.or_else(|| candidates.find_newest_backup(&shard.range))
         else {
             missing_shards.push(id.0);
             continue;

@@ -62,6 +62,8 @@ pub(super) struct Progress {
 pub(super) struct ProgressExtension {
     /// The object whose damaged rows have caused `failure`.
     pub damaged_object: Option<PackId>,
+    /// Once `is_loaded`: the shards that this node has checked, and whose backups lack payloads.
+    pub incomplete_shards: BTreeSet<ShardId>,
 }
 
 /// Starts or resumes the load, if the node has a plan.
@@ -135,7 +137,8 @@ enum Load {
     Stopped,
     Running(Tasks),
     Failed(LoadError),
-    Complete,
+    /// It has the shards whose backups lack payloads.
+    Complete(BTreeSet<ShardId>),
 }
 
 pub(super) fn count_replicas(map: &ClusterMap) -> u32 {
@@ -235,7 +238,7 @@ impl NodeService {
             claim_id: row.plan.get_claim_id(),
             cluster_replica_count: count_replicas(&row.plan.map),
             loaded_count: row.loaded_shards.len() as u32,
-            is_loaded: matches!(*load, Load::Complete),
+            is_loaded: matches!(*load, Load::Complete(_)),
             failure: None,
             extension: Extension::default(),
         };
@@ -252,16 +255,25 @@ impl NodeService {
                     let result = service.load_replicas(row, &tasks).await;
                     let mut load = service.restore_state.load.lock().await;
                     if !tasks.is_stopped() {
-                        *load = result.map_or_else(Load::Failed, |()| Load::Complete);
+                        *load = result.map_or_else(Load::Failed, Load::Complete);
                     }
                 });
             }
-            Load::Running(_) | Load::Complete => {}
+            Load::Complete(shards) => {
+                progress.loaded_count += shards.len() as u32;
+                progress.extension.0.incomplete_shards = shards.clone();
+            }
+            Load::Running(_) => {}
         }
         Ok(Some(progress))
     }
 
-    async fn load_replicas(&self, row: RestoreRow, tasks: &Tasks) -> Result<(), LoadError> {
+    /// Returns the shards whose backups lack payloads. The row omits them, so a restart finds them again.
+    async fn load_replicas(
+        &self,
+        row: RestoreRow,
+        tasks: &Tasks,
+    ) -> Result<BTreeSet<ShardId>, LoadError> {
         let _keyspaces = self.restore_state.keyspaces.lock().await;
         let RestoreRow { loaded_shards, plan, .. } = row;
         let node = plan.map.resolve_node(&self.options.info.name)?;
@@ -271,7 +283,12 @@ impl NodeService {
         let loads =
             stream::iter(replicas).map(|replica| self.load_keyspace(&packs, &plan, node, replica));
         let mut loads = loads.buffer_unordered(REPLICA_CONCURRENCY);
-        while let Some(shard) = loads.try_next().await? {
+        let mut incomplete_shards = BTreeSet::new();
+        while let Some((shard, is_incomplete)) = loads.try_next().await? {
+            if is_incomplete {
+                incomplete_shards.insert(shard);
+                continue;
+            }
             let _load = self.restore_state.load.lock().await;
             let row = self.read_restore_row().map_err(Error::from)?;
             if let Some(mut row) = row.filter(|_| !tasks.is_stopped()) {
@@ -279,7 +296,8 @@ impl NodeService {
                 self.environment.index.write(vec![encode_row(RESTORE_KEY, &row)]);
             }
         }
-        Ok(self.environment.index.flush().await.map_err(Error::from)?)
+        self.environment.index.flush().await.map_err(Error::from)?;
+        Ok(incomplete_shards)
     }
 
     async fn load_keyspace(
@@ -288,14 +306,14 @@ impl NodeService {
         plan: &RestorePlan,
         node: NodeId,
         (shard, keyspace): (ShardId, KeyspaceId),
-    ) -> Result<ShardId, LoadError> {
+    ) -> Result<(ShardId, bool), LoadError> {
         let index = &*self.environment.index;
         delete_keyspace(index, keyspace).await.map_err(Error::from)?;
-        if shard != ShardId::CONTROL {
-            let checks_packs = plan.map.shards[&shard].replicas[0] == node;
-            load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs).await?;
-        }
-        Ok(shard)
+        let checks_packs = plan.map.shards[&shard].replicas[0] == node;
+        let is_incomplete = shard != ShardId::CONTROL
+            && load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs)
+                .await?;
+        Ok((shard, is_incomplete))
     }
 
     async fn finish_restore(&self, restore_id: u64) -> Result<()> {
@@ -306,7 +324,7 @@ impl NodeService {
         let (row, name) = (self.read_restore_row()?, &self.options.info.name);
         let map =
             row.map(|row| row.plan.map).filter(|map| map.get_restore_id() == Some(restore_id));
-        let (Some(map), Load::Complete) = (map, &*load) else {
+        let (Some(map), Load::Complete(_)) = (map, &*load) else {
             return Err(Error::unavailable(format!("node {name:?} has not loaded its replicas")));
         };
         let node = map.resolve_node(name)?;

@@ -37,6 +37,7 @@ const CLONE: api::RestoreRequest = api::RestoreRequest {
     accept_data_loss: false,
     restore_id: 0,
     archive_service_count: 0,
+    incomplete_backups: 0,
 };
 
 fn create_options(max_age_seconds: u64, retention_seconds: u64) -> ClusterOptions {

@@ -334,6 +334,60 @@ fn accepted_loss_of_a_pack_rolls_no_intact_group_back() -> Result<()> {
     })
 }
 
+/// BACKUP-54. The archive loses a pack that the two newest backups need, or that all three need.
+#[test]
+fn operator_chooses_between_an_incomplete_backup_and_an_earlier_one() -> Result<()> {
+    use api::IncompleteBackupPolicy::{Keep, Skip};
+    for (policy, has_complete_backup) in [(Keep, true), (Skip, true), (Skip, false)] {
+        run_script_once(create_options(900, 3600), async |scenario| {
+            let (source, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
+            scenario.write_turns().await?;
+            let mut expected = read_groups(scenario, source).await?;
+            if has_complete_backup {
+                source.create_backup().await?;
+            }
+            scenario.write_turn(lost_group).await?;
+            scenario.move_group(lost_group, Tier::Archive).await?;
+            for _ in 0..2 {
+                scenario.write_turns().await?;
+                source.create_backup().await?;
+            }
+            let is_rolled_back = policy == Skip && has_complete_backup;
+            if !is_rolled_back {
+                expected = read_groups(scenario, source).await?;
+            }
+            let packs = scenario.list_referenced_packs();
+            source.power_off_all();
+
+            let target = create_isolated_nodes(scenario);
+            target.accept_payload_loss();
+            target.skip_deletion_audits();
+            delete_objects(&target, |path| packs.contains(path)).await?;
+            let mut request = api::RestoreRequest { accept_data_loss: true, ..Default::default() };
+            expect_refusal(&target, request.clone(), "--incomplete-backups").await?;
+            request.set_incomplete_backups(policy);
+            let mut shard_counts = (0, 0);
+            for poll_count in 0.. {
+                ensure!(poll_count < 120, "the restore is not complete");
+                sleep_seconds(1).await;
+                let Ok(response) = target.poll_restore(&request).await else { continue };
+                shard_counts.0 += response.rolled_back_shard_ids.len();
+                shard_counts.1 += response.incomplete_shard_ids.len();
+                request.restore_id = response.restore_id;
+                if response.is_complete {
+                    break;
+                }
+            }
+            let expected_counts = if is_rolled_back { (1, 0) } else { (0, 1) };
+            ensure!(shard_counts == expected_counts, "shard_counts={shard_counts:?}");
+            ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+            target.power_off_all();
+            scenario.wait_until_healthy().await
+        })?;
+    }
+    Ok(())
+}
+
 /// BACKUP-61
 #[test]
 fn restore_completes_on_a_service_that_ignores_preconditions() -> Result<()> {

@@ -215,11 +215,11 @@ fn restore_refuses_an_archive_without_one_of_its_unregistered_services() -> Resu
     })
 }
 
+/// BACKUP-54
 #[test]
-#[should_panic(expected = "of its packs are damaged or missing")] // BACKUP-54
-fn accepted_loss_of_an_archive_service_restores_earlier_backups() {
+fn accepted_loss_of_an_archive_service_restores_earlier_backups() -> Result<()> {
     // The seed decides which service gets the rows and the payloads of a backup.
-    (0..8).try_for_each(|seed| restore_without_appended_service(seed, true)).unwrap();
+    (0..8).try_for_each(|seed| restore_without_appended_service(seed, true))
 }
 
 #[test]
@@ -258,6 +258,9 @@ fn restore_without_appended_service(seed: u64, has_later_turns: bool) -> Result<
             match result {
                 Ok(response) if response.is_complete => break,
                 Ok(response) => request.restore_id = response.restore_id,
+                Err(error) if has_later_turns && error.to_string().contains("backups skip") => {
+                    request.set_incomplete_backups(api::IncompleteBackupPolicy::Skip);
+                }
                 Err(error) => ensure!(error.kind() != ErrorKind::InvalidArgument, error),
             }
         }

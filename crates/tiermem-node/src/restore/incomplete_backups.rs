@@ -1,0 +1,75 @@
+//! Decides between a backup that lacks payloads and the earlier backups of its shard.
+//!
+//! The newest backup loses the missing payloads, and an earlier one loses all later changes of the shard.
+//! The restored cluster deletes the other backups, so only the operator can choose.
+
+use std::collections::BTreeSet;
+
+use tiermem_backup::restore::{Founders, RestorePlan, create_plan};
+use tiermem_proto::api::{IncompleteBackupPolicy, RestoreRequest};
+use tiermem_proto::codec::version::Feature;
+use tiermem_proto::{Error, Result, ShardId};
+
+use crate::NodeService;
+
+/// Fails unless `founders` can apply the `incomplete_backups` of `request`.
+pub(super) fn validate_policy(request: &RestoreRequest, founders: &Founders) -> Result<()> {
+    let cause = match IncompleteBackupPolicy::try_from(request.incomplete_backups) {
+        Ok(IncompleteBackupPolicy::Unspecified) => return Ok(()),
+        Err(_) => "has an unknown value",
+        Ok(_) if !request.accept_data_loss => "needs accept_data_loss",
+        Ok(IncompleteBackupPolicy::Skip)
+            if !founders.cluster_version.supports(Feature::INCOMPLETE_BACKUP_REPORTS) =>
+        {
+            "cannot be `skip` until all nodes are upgraded"
+        }
+        Ok(_) => return Ok(()),
+    };
+    Err(Error::invalid_argument(format!("incomplete_backups {cause}")))
+}
+
+impl NodeService {
+    /// Returns whether the nodes may start from `plan`, whose backups of `incomplete_shards` lack payloads.
+    /// Otherwise, the next plan selects other backups.
+    pub(super) async fn accept_backups(
+        &self,
+        plan: &RestorePlan,
+        founders: &Founders,
+        policy: IncompleteBackupPolicy,
+        incomplete_shards: &BTreeSet<ShardId>,
+    ) -> Result<bool> {
+        let known_damage = &self.restore_state.damaged_rows;
+        let trial_damage;
+        let damaged_rows = match policy {
+            _ if incomplete_shards.is_empty() => return Ok(true),
+            IncompleteBackupPolicy::Keep => return Ok(true),
+            // A clone deletes no backup.
+            IncompleteBackupPolicy::Unspecified if plan.options.is_clone => return Ok(true),
+            IncompleteBackupPolicy::Unspecified => {
+                trial_damage = known_damage.copy_objects();
+                &trial_damage
+            }
+            IncompleteBackupPolicy::Skip => known_damage,
+        };
+        for shard in incomplete_shards {
+            damaged_rows.insert_incomplete_backup(*shard, plan.manifests[shard]);
+        }
+        let (packs, restore_id) =
+            (self.open_packs(plan.map.cluster_id), plan.get_origin().restore_id);
+        let next_plan =
+            create_plan(&packs, plan.options, founders, restore_id, damaged_rows).await?;
+        let changed_shards = incomplete_shards
+            .iter()
+            .filter(|shard| next_plan.manifests.get(shard) != plan.manifests.get(shard));
+        let changed_ids = Vec::from_iter(changed_shards.map(|shard| shard.0));
+        if changed_ids.is_empty() || policy == IncompleteBackupPolicy::Skip {
+            return Ok(changed_ids.is_empty());
+        }
+        Err(Error::invalid_argument(format!(
+            "the newest backups of the shards {changed_ids:?} lack payloads, and their earlier backups \
+             may be complete; add `--incomplete-backups keep` to restore the newest ones with unreadable \
+             objects, or `--incomplete-backups skip` to return each of these shards to its last complete \
+             backup, without any later change"
+        )))
+    }
+}
