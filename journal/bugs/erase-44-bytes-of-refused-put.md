@@ -10,4 +10,4 @@ A model tester found it in 95fe88a6. A put of 600 kB to an existing group failed
 
 **Cost.** Such a deletion causes the same erasure work as that of an existing object.
 
-**Limits.** It needs `upgrade finalize`. A range deletion that matches no object still records nothing.
+**Limits.** It needs `upgrade finalize`. ERASE-46 covers the other deletions that find nothing.

@@ -9,7 +9,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | Policy | The control command `ChangePolicyIf` |
 | Search pages | Index pages of format 4, and the shard command `DropSearchPages`. At version 6, this build stores no page. |
 | Backups | `creation_time_us` in the cluster map. `incomplete_shards` in the progress of a restore, and the peer call `ListUsedBoundaries`, are not stored, and need no `finalize`. |
-| Erasure | The deletion of an absent object of an existing group is recorded as a deletion of that group. |
+| Erasure | A deletion of objects, a group or a namespace is recorded also if it finds nothing. |
 | Late commits | The fields 5 to 7 of a tagged commit, and `call_id` in the guard of other writes; the refusals of cancelled calls in `Requests`; the table `DeletionFilter`. A deletion that leaves no group takes a version. |
 | Attachments | The peer call `SearchSegments`. It needs no `finalize`: while a member does not serve it, no payload is recorded as lost. |
 | Without `finalize` | The peer call `ReportClientPort`, `is_peer_port_blocked` in a heartbeat, and `unapplied_members` in the reply to `PrepareDeclaration`. Version 6 refuses the call, and ignores the fields. |

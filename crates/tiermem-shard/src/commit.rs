@@ -62,6 +62,15 @@ impl Writer<'_> {
         {
             return Ok(Execution::Malformed(create_outdated_error(version, self.shard.counter)));
         }
+        // The holders may have the payloads of a refused put, although a deletion finds nothing.
+        let is_deletion = |operation: &Operation| match operation {
+            Operation::DeleteGroup => existing.is_none(),
+            Operation::DeleteRange { .. } | Operation::Delete { .. } => true,
+            _ => false,
+        };
+        let records_deletion =
+            self.extension.cluster_version.supports(Feature::ABSENT_OBJECT_ERASURE)
+                && operations.iter().any(is_deletion);
         if let Some(record) =
             existing.take_if(|_| operations.first() == Some(&Operation::DeleteGroup))
         {
@@ -73,6 +82,9 @@ impl Writer<'_> {
         let is_write =
             |operation| matches!(operation, &Operation::Put { .. } | &Operation::Append { .. });
         if is_new_group && !operations.is_empty() && !operations.iter().any(is_write) {
+            if records_deletion {
+                self.record_group_deletion(&group)?;
+            }
             self.add_to_deletion_filter_at_new_version(&deletions);
             return Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false });
         }
@@ -107,7 +119,7 @@ impl Writer<'_> {
             deletion_budget,
             receipt: Receipt { version, ..Receipt::default() },
             stale_segments: BTreeSet::new(),
-            has_deleted_objects: false,
+            has_deleted_objects: records_deletion,
             copies_targets: metadata_bytes.is_some(),
             has_tags: commit.has_tags,
             allows_mixed_dimensions: true,
@@ -253,9 +265,6 @@ impl GroupEditor<'_, '_> {
                 return result;
             }
             Operation::Delete { name } => {
-                // The holders may have the payloads of a refused put, although the object is absent.
-                self.has_deleted_objects |=
-                    self.writer.extension.cluster_version.supports(Feature::ABSENT_OBJECT_ERASURE);
                 if let (key, Some(object)) = self.get_object(&name)? {
                     self.has_deleted_objects = true;
                     self.release_object(&key, object)?;

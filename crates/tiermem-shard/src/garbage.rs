@@ -5,6 +5,7 @@
 //! count rows and never tombstones, so all replicas remove the same rows.
 
 use bytes::Bytes;
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{Error, GroupKey, codec, limits};
 use tiermem_storage::{Result, StorageError};
@@ -146,6 +147,9 @@ impl Writer<'_> {
         self.execute_once(request, guard, &prefix, |writer| {
             if let Some(row) = get_row(&writer.rows, &keys::encode_namespace(&prefix))? {
                 writer.remove_namespace(&prefix, &row)?;
+            } else if writer.extension.cluster_version.supports(Feature::ABSENT_OBJECT_ERASURE) {
+                // The holders may have the payloads of a refused put.
+                writer.record_deletion(&keys::encode_namespace(&prefix))?;
             }
             writer.add_to_deletion_filter_at_new_version(&[DeletionScope::for_namespace(&prefix)]);
             Ok(Execution::Applied { receipt: Receipt::default(), is_new_group: false })

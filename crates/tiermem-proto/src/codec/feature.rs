@@ -174,7 +174,7 @@ impl Feature {
     /// Control: the first change of the time scale records `creation_time_us` in the map.
     pub const CREATION_TIME: Self = Self(ClusterVersion::V7);
 
-    /// Shard: the deletion of an absent object is recorded for erasure, because of refused puts.
+    /// Shard: a deletion that finds nothing is recorded for erasure, because of refused puts.
     pub const ABSENT_OBJECT_ERASURE: Self = Self(ClusterVersion::V7);
 
     /// Shard: a commit can cancel earlier calls, and deletions are recorded for conditions on absence.

@@ -213,3 +213,48 @@ fn deletion_of_an_absent_object_erases_its_refused_put() -> Result<()> {
         Ok(())
     })
 }
+
+/// ERASE-46. The group exists during the pass, so only a recorded deletion selects its dead payloads.
+#[test]
+fn deletion_that_finds_nothing_erases_a_refused_put() -> Result<()> {
+    const VALUE: &str = "the value of a refused put";
+    for case_name in ["range", "object", "group", "group and put", "namespace"] {
+        crate::fixture::run_payloads_first_script(async |scenario| {
+            let service = scenario.get_service(scenario.find_leader()?)?;
+            let write = crate::placement::build_put("group", "kept", 20_000);
+            if case_name == "range" {
+                service.commit(DEFAULT_TENANT, &write).await?;
+            }
+            let put = api::Put { name: "refused".into(), data: VALUE.into(), ..Default::default() };
+            let refused =
+                api::CommitRequest { puts: vec![put], if_version: Some(1 << 40), ..write.clone() };
+            ensure!(service.commit(DEFAULT_TENANT, &refused).await.is_err(), "the put was applied");
+            let kinds = find_bytes(scenario, VALUE.as_bytes()).await?;
+            ensure!(kinds == ["segments"], "{case_name}: kinds={kinds:?}");
+            let mut deletion = api::CommitRequest { puts: Vec::new(), ..write.clone() };
+            match case_name {
+                "range" => deletion
+                    .delete_ranges
+                    .push(api::NameRange { prefix: "ref".into(), ..Default::default() }),
+                "object" => deletion.deletes.push("refused".into()),
+                "group" => deletion.delete_group = true,
+                _ => deletion = api::CommitRequest { delete_group: true, ..write.clone() },
+            }
+            if case_name == "namespace" {
+                let namespace = write.namespace.clone();
+                let request = api::DeleteNamespaceRequest { namespace, ..Default::default() };
+                service.delete_namespace(DEFAULT_TENANT, &request).await?;
+            } else {
+                service.commit(DEFAULT_TENANT, &deletion).await?;
+            }
+            if !["range", "group and put"].contains(&case_name) {
+                service.commit(DEFAULT_TENANT, &write).await?;
+            }
+            wait_for_erasure(scenario).await?;
+            let kinds = find_bytes(scenario, VALUE.as_bytes()).await?;
+            ensure!(kinds.is_empty(), "{case_name}: the value remains in {kinds:?}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
