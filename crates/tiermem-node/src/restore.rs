@@ -358,6 +358,10 @@ impl NodeService {
     async fn check_source_stopped(&self, plan: &RestorePlan, is_archive_full: bool) -> Result<()> {
         let addresses = BTreeSet::from_iter(&plan.source_addresses);
         let network = &self.environment.network;
+        // The timeout of a probe must not include the lookup, because it counts as a stopped node.
+        let lookups =
+            Vec::from_iter(addresses.iter().map(|address| network.wait_for_lookup(address)));
+        let lookup_failure = join_all(lookups).await.into_iter().find_map(Result::err);
         let nodes = join_all(Vec::from_iter(
             addresses
                 .into_iter()
@@ -370,9 +374,12 @@ impl NodeService {
         });
         // The address may also have been reused, so only a recent claim makes it count as the source.
         // In a full archive, a running source cannot replace its claim.
-        if let Some(error) = handshake_failure
-            && (is_archive_full
+        let may_source_run = async || -> Result<bool> {
+            Ok(is_archive_full
                 || plan.has_recent_source_claim(&self.open_packs(plan.map.cluster_id)).await?)
+        };
+        if let Some(error) = handshake_failure
+            && may_source_run().await?
         {
             return Err(Error::invalid_argument(format!(
                 "a node of the source cluster may run with other credentials: {error}; stop all its nodes \
@@ -392,6 +399,15 @@ impl NodeService {
                     info.name, info.endpoint
                 )));
             }
+        }
+        if let Some(error) = lookup_failure
+            && may_source_run().await?
+        {
+            return Err(Error::invalid_argument(format!(
+                "cannot check that the source cluster has stopped: {error}; repair the name servers or, \
+                 unless the archive is or was full, repeat the command {} minutes after the end of the source",
+                MAX_CLAIM_AGE.as_secs() / 60
+            )));
         }
         Ok(())
     }

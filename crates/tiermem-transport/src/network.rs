@@ -53,6 +53,10 @@ pub trait Network: Send + Sync {
     /// caller sets the timeout by dropping the future.
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse, CallError>;
 
+    /// Resolves the host of `address`, so that a following call does not wait for a slow name server.
+    /// Fails if no name server has answered. A name that does not exist is no failure.
+    async fn wait_for_lookup(&self, address: &str) -> Result<()>;
+
     /// Whether a TCP connection to `endpoint` is refused, or does not open within `timeout`. A name that
     /// cannot be resolved says nothing about the port, so the result is then false.
     async fn is_port_unreachable(&self, endpoint: &str, timeout: Duration) -> bool;
@@ -120,6 +124,18 @@ impl Network for Transport<PeerProtocol> {
         let lane = request.select_connection_lane();
         let response = Transport::call(self, address, lane, request).await?;
         Ok(response?)
+    }
+
+    async fn wait_for_lookup(&self, address: &str) -> Result<()> {
+        // The standard library keeps only the text of `EAI_AGAIN`. These are those of glibc and musl.
+        const TEMPORARY_FAILURES: [&str; 2] = ["Temporary failure", "Try again"];
+        match self.get_resolver().resolve_address(address).await.map_err(|error| error.to_string())
+        {
+            Err(cause) if TEMPORARY_FAILURES.iter().any(|text| cause.contains(text)) => {
+                Err(Error::unavailable(format!("cannot resolve {address}: {cause}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn is_port_unreachable(&self, endpoint: &str, timeout: Duration) -> bool {

@@ -33,6 +33,12 @@ pub struct NetworkFaults {
     pub blocked_client_ports: BTreeSet<usize>,
     /// No connection to these machines opens, while their own messages arrive and their calls are answered.
     pub blocked_peer_ports: BTreeSet<usize>,
+    /// The first lookup of each address by each machine takes this long.
+    pub lookup_delay: Duration,
+    /// No name server answers.
+    pub fails_lookups: bool,
+    /// The machines and the addresses that they have resolved under `lookup_delay`.
+    resolved_addresses: BTreeSet<(usize, String)>,
     /// The next call with this name is lost, which resets the field.
     pub lost_call_name: Option<&'static str>,
     /// The share of messages that are lost.
@@ -155,6 +161,7 @@ impl Network for SimulatedNetwork {
     }
 
     async fn call(&self, address: &str, request: PeerRequest) -> Result<PeerResponse, CallError> {
+        self.wait_for_lookup(address).await?;
         let refused = || Error::unavailable(format!("the connection to {address} failed"));
         let (cluster, to) = self.connect(address).ok_or_else(refused)?;
         let is_exempt = cluster.network.lock().allows_clock_calls
@@ -174,6 +181,32 @@ impl Network for SimulatedNetwork {
             cluster.call_node(Some(self.index), to, handler).await.ok_or_else(refused)?;
         cluster.transfer_frame((to, self.index, lane), || measure_encoding(&response)).await;
         Ok(response?)
+    }
+
+    /// The lookup faults of a cluster affect only the addresses of other clusters.
+    async fn wait_for_lookup(&self, address: &str) -> Result<()> {
+        let Some(cluster) = self.cluster.upgrade() else { return Ok(()) };
+        let (delay, is_failing) = {
+            let faults = cluster.network.lock();
+            (faults.lookup_delay, faults.fails_lookups)
+        };
+        if delay.is_zero() && !is_failing
+            || cluster
+                .clone()
+                .resolve_address(address)
+                .is_some_and(|(owner, _)| Arc::ptr_eq(&owner, &cluster))
+        {
+            return Ok(());
+        }
+        if is_failing {
+            return Err(Error::unavailable(format!("cannot resolve {address}")));
+        }
+        let key = (self.index, address.to_owned());
+        if !cluster.network.lock().resolved_addresses.contains(&key) {
+            tokio::time::sleep(delay).await;
+            cluster.network.lock().resolved_addresses.insert(key);
+        }
+        Ok(())
     }
 
     async fn is_port_unreachable(&self, endpoint: &str, _timeout: Duration) -> bool {

@@ -99,3 +99,22 @@ fn accept_data_loss_restores_from_a_full_archive_without_reusing_versions() -> R
         Ok(())
     })
 }
+
+/// BACKUP-62
+#[test]
+fn slow_or_failed_lookups_do_not_hide_a_running_source() -> Result<()> {
+    crate::fixture::run_script_once(create_options(900, 3600), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        let (target, request) = (create_isolated_nodes(scenario), api::RestoreRequest::default);
+        target.network.lock().lookup_delay = Duration::from_secs(10);
+        expect_refusal(&target, request(), "of the source cluster runs").await?;
+        target.network.lock().fails_lookups = true;
+        expect_refusal(&target, request(), "cannot check that the source").await?;
+        scenario.cluster.power_off_all();
+        sleep_seconds(601).await;
+        target.restore(request()).await?;
+        target.power_off_all();
+        scenario.wait_until_healthy().await
+    })
+}
