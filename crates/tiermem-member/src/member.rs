@@ -123,6 +123,14 @@ impl Member {
         self.clock.is_confirmed().then(|| self.get_unix_time_us())
     }
 
+    /// As [`Self::get_confirmed_time_us`], if the clocks of a recent round still agree. Only such a time
+    /// may be stored as the start of a deadline.
+    pub async fn fetch_undisputed_time_us(&self) -> Option<u64> {
+        self.get_confirmed_time_us()?;
+        let bounds = self.clock.fetch_recent_bounds().await.ok()?;
+        bounds.is_precise().then_some(bounds.earliest_us)
+    }
+
     /// The time to store for an event, such as a backup, for which neither bound is safe. It is the median
     /// of a recent round. Without one it is the latest time, so that no retention ends early.
     pub async fn fetch_event_time_us(&self) -> u64 {

@@ -41,6 +41,8 @@ const MAX_POLLED_COUNT: usize = 4096;
 /// Bounds the size of the entry that records a pass. A longer selection is repeated after an interruption.
 const MAX_RECORDED_PACK_COUNT: usize = 2048;
 const BACKUP_ACTIVITY: &str = "waits until the backups with deleted data have expired";
+/// The time between two attempts to store the start of a wait.
+const TIME_POLL_INTERVAL: Duration = Duration::from_secs(10);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_secs(4);
 
 /// What the erasure of packs keeps between its runs.
@@ -109,7 +111,10 @@ impl PackEraser {
         if archive_count == deletion_count {
             return Ok(TaskReport::DONE);
         }
-        let confirmed_time_us = self.engine.member.get_confirmed_time_us();
+        let confirmed_time_us = match archive_wait_start_us {
+            Some(_) => self.engine.member.get_confirmed_time_us(),
+            None => self.engine.member.fetch_undisputed_time_us().await,
+        };
         let observed_wait =
             self.engine.store.erasure.measure_archive_wait(self.engine.shard.id, archive_count);
         let wait = match (archive_wait_start_us, confirmed_time_us) {
@@ -119,7 +124,7 @@ impl PackEraser {
                 let step = ErasureStep::StartArchiveWait { time_us };
                 return self.propose_erasure_step(step).await.map(|()| TaskReport::DONE);
             }
-            // A provisional time is not stored, because it may be far from the confirmed one.
+            // A provisional or disputed time is not stored, because it may be far from the correct one.
             (start_us, None) => {
                 let now_us = self.engine.member.clock.estimate_bounds()?.earliest_us;
                 let wait_us = start_us.map_or(0, |start_us| now_us.saturating_sub(start_us));
@@ -129,7 +134,8 @@ impl PackEraser {
         let interval = migrator.member.policy.get_config().erasure.compute_pass_interval();
         let delay = interval.saturating_sub(wait);
         if !delay.is_zero() && forced_count <= archive_count {
-            return Ok(TaskReport::DONE.run_after(delay));
+            let max_delay = archive_wait_start_us.map_or(TIME_POLL_INTERVAL, |_| delay);
+            return Ok(TaskReport::DONE.run_after(delay.min(max_delay)));
         }
         // The sweep of foreign packs does not end while any shard lacks a leader.
         let sweep_timeout = (interval + interval / 2).checked_sub(wait);
@@ -166,7 +172,7 @@ impl PackEraser {
     /// deletions counts from that time.
     async fn track_next_deletion(&self, pass: &ArchivePass, time_us: &mut u64) -> Result<()> {
         loop {
-            let now_us = self.engine.member.get_confirmed_time_us();
+            let now_us = self.engine.member.fetch_undisputed_time_us().await;
             let record = self
                 .engine
                 .member
@@ -181,7 +187,8 @@ impl PackEraser {
 
     /// Determines and records the bounds of a pass for all deletions so far.
     async fn begin_pass(&self, state: &mut PackErasureState) -> Result<ArchivePass> {
-        let start_time_us = self.engine.member.get_confirmed_time_us().unwrap_or(UNKNOWN_TIME_US);
+        let start_time_us =
+            self.engine.member.fetch_undisputed_time_us().await.unwrap_or(UNKNOWN_TIME_US);
         self.report_activity("has the payloads with trimmed records rewritten".to_owned());
         let rows = vec![self.engine.shard.take_snapshot().rows];
         // The passes of the nodes report and retry a failure, and each rewrite records a new deletion.

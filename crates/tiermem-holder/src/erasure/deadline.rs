@@ -43,7 +43,19 @@ fn is_shard_late(store: &PayloadStore, shard: &Shard, max_age: Duration) -> bool
         return false;
     }
     let record = get_erasure(&shard.take_snapshot().rows).unwrap_or_default();
-    record.archive_wait_start_us.is_some_and(|time_us| measure_age(store, time_us) > max_age)
+    record.archive_wait_start_us.is_some_and(|time_us| is_certainly_older(store, time_us, max_age))
+}
+
+/// Whether the age of `time_us` exceeds `max_age` by each clock that may be correct.
+fn is_certainly_older(store: &PayloadStore, time_us: u64, max_age: Duration) -> bool {
+    let age = match store.member.clock.estimate_bounds() {
+        Ok(bounds) => {
+            let nearest_us = time_us.max(bounds.earliest_us).min(bounds.latest_us);
+            Duration::from_micros(nearest_us.abs_diff(time_us))
+        }
+        Err(_) => measure_age(store, time_us),
+    };
+    age > max_age
 }
 
 /// One message for each part of `store` that has missed `erasure.deadline`.

@@ -73,7 +73,7 @@ struct Progress {
     requested_pass: u64,
     started_pass: u64,
     finished_pass: u64,
-    /// The start of the last complete pass, if the cluster time was provisional then. Such a time is
+    /// The start of the last complete pass, if the cluster time was provisional or disputed then. Such a time is
     /// not stored, because the pass would count as overdue after the confirmation.
     provisional_pass_time: Option<Instant>,
     /// A time at the end of a long pass, at which that pass had erased all deletions.
@@ -215,7 +215,8 @@ pub(crate) async fn run(store: Arc<PayloadStore>) {
             let _ = timeout((interval - age).min(MAX_SLEEP), state.request.notified()).await;
             continue;
         };
-        let (start_time, start_time_us) = (Instant::now(), store.member.get_confirmed_time_us());
+        let (start_time, start_time_us) =
+            (Instant::now(), store.member.fetch_undisputed_time_us().await);
         let result = run_pass(&store, is_forced).await;
         store.replicas.log_floors.lock().clear();
         state.hold_limits.remove_old_limits();

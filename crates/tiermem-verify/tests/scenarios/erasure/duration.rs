@@ -238,3 +238,26 @@ fn no_erasure_is_overdue_after_a_late_pass_without_later_deletions() -> Result<(
         check_deadline(scenario)
     })
 }
+
+/// TIME-31
+#[test]
+fn deletion_under_a_leader_with_wrong_clocks_is_not_overdue() -> Result<()> {
+    for shift_seconds in [2 * 86_400, -2 * 86_400] {
+        run_script_once(ClusterOptions::new(0), async |scenario| {
+            let (leader, followers) = (scenario.find_leader()?, scenario.list_followers()?);
+            let (service, mut request) =
+                (scenario.get_service(leader)?, build_put("group", "a", 100));
+            service.commit(DEFAULT_TENANT, &request).await?;
+            scenario.cluster.create_backup().await?;
+            followers[..2].iter().for_each(|index| scenario.cluster.power_off(*index));
+            crate::clocks::machine_pauses::shift_both_clocks(scenario, leader, shift_seconds);
+            (request.puts, request.delete_group) = (Vec::new(), true);
+            service.commit(DEFAULT_TENANT, &request).await?;
+            sleep_seconds(5).await;
+            scenario.cluster.heal();
+            sleep_seconds(30).await;
+            check_deadline(scenario)
+        })?;
+    }
+    Ok(())
+}
