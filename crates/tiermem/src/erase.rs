@@ -75,14 +75,15 @@ impl EraseArguments {
                  export and import into a new cluster removes it",
                 boundaries.join(", ")
             );
-        } else {
-            ensure!(
-                response.retaining_shard_ids.is_empty(),
-                "the data is erased, but the lower boundaries of the shards {:?} keep the start of \
-                 a group name that no remaining group has; `tiermem erase ADDRESS` checks one \
-                 address, and only an export and import into a new cluster removes such a name",
+        } else if !response.retaining_shard_ids.is_empty() {
+            // No operator can remove the cause, and it may be a typed boundary that no group ever had.
+            print_diagnostic(format_args!(
+                "warning: the lower boundaries of the shards {:?} keep the start of a group name \
+                 that no remaining group has; `tiermem erase ADDRESS` checks one address, and only \
+                 an export and import into a new cluster removes such a name",
                 response.retaining_shard_ids
-            );
+            ));
+            return print_line("removed, except for names in shard boundaries");
         }
         print_line("erased")
     }

@@ -383,7 +383,7 @@ async fn erase_reports_a_prefix_that_only_a_boundary_keeps() {
 
 /// ERASE-12
 #[tokio::test]
-async fn erase_without_an_address_fails_once_only_a_boundary_has_a_name() {
+async fn erase_without_an_address_is_not_confirmed_once_only_a_boundary_has_a_name() {
     let cluster = start_cluster(Duration::from_secs(86_400)).await;
     let command_line = cluster.create_command_line();
     let groups = ["carol-1", "carol-3", "dave"].map(|name| cluster.client.group("users", name));
@@ -395,6 +395,6 @@ async fn erase_without_an_address_fails_once_only_a_boundary_has_a_name() {
     assert_eq!(command_line.get_text(&["erase", "--max-wait=120s"]).await, "erased\n");
     groups[1].delete().await.unwrap();
     let output = command_line.run(&["erase", "--max-wait=120s"], b"").await;
-    assert_eq!(output.stdout, b"");
-    expect_failure(output, &["keep the start of a group name"]);
+    assert_eq!(output.stdout, b"removed, except for names in shard boundaries\n");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("keep the start of a group name"));
 }
