@@ -18,3 +18,5 @@ registered its services.
 A warning has the same problem: it would appear for every backup of 86a5a7f on the bundled archive, whether complete or not.
 
 `restore_refuses_an_archive_without_one_of_its_unregistered_services` builds the archive of the first case, and is expected to fail.
+
+The restore now needs `--archive-service-count`, and that test passes. `restore_refuses_too_low_a_count_of_unregistered_services` is the expected failure of what remains.

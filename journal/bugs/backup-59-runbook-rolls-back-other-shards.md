@@ -6,6 +6,6 @@ A model tester found it in 95fe88a6. With ten nodes, the loss of the five member
 
 **Fix.** It now starts with `declare-lost --accept-data-loss` and the replacements.
 
-**Test.** Only the script, because no code has changed. It follows the new step if the runbook has it, and then requires of the restored cluster as many new values as the survivors could read.
+**Tests.** The scenario `runbook_for_a_lost_shard_keeps_the_writes_of_the_shards_with_survivors` reads the runbook, and fails without that step. The script also follows the new step if the runbook has it, and then requires of the restored cluster as many new values as the survivors could read.
 
 **Not done.** `backup` still counts the skipped shards without naming all, and `restore` prints only the time of its newest backup.

@@ -65,7 +65,9 @@ def check_restore(is_control):
         restored = deployment.start_empty_nodes()
         result = restored.run_command("restore", "--accept-data-loss")
         if "--incomplete-backups keep" in result.stderr:
-            result = restored.run_command("restore", "--accept-data-loss", "--incomplete-backups=keep")
+            result = restored.run_command(
+                "restore", "--accept-data-loss", "--incomplete-backups=keep"
+            )
         print(f"restore exited with {result.returncode}: {result.stdout} {result.stderr}")
         if result.returncode != 0:
             raise SetupError("the restore has failed")

@@ -113,7 +113,9 @@ def check_runbook(is_control):
         restored = deployment.start_empty_nodes(NODE_COUNT)
         result = restored.run_command("restore")
         if "--accept-data-loss" in result.stderr:
-            result = restored.run_command("restore", "--accept-data-loss", "--incomplete-backups=keep")
+            result = restored.run_command(
+                "restore", "--accept-data-loss", "--incomplete-backups=keep"
+            )
         print(f"restore exited with {result.returncode}: {result.stderr.strip()[-200:]}")
         if result.returncode != 0:
             raise SetupError("the restore has failed")

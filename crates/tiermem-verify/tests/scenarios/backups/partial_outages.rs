@@ -188,6 +188,20 @@ fn restore_refuses_an_archive_without_one_of_its_services() -> Result<()> {
 /// The archive of a build of cluster version 4 has no objects below `services/`.
 #[test]
 fn restore_refuses_an_archive_without_one_of_its_unregistered_services() -> Result<()> {
+    restore_without_unregistered_service(&[
+        (0, "pass their number as --archive-service-count"),
+        (2, "--archive-service-count is 2"),
+    ])
+}
+
+#[test]
+#[should_panic(expected = "result=Ok(())")] // BACKUP-36
+fn restore_refuses_too_low_a_count_of_unregistered_services() {
+    restore_without_unregistered_service(&[(1, "archive services")]).unwrap();
+}
+
+/// Each of `refusals` has an `archive_service_count`, and the expected text of its error.
+fn restore_without_unregistered_service(refusals: &[(u32, &str)]) -> Result<()> {
     let options =
         ClusterOptions { initial_version: ClusterVersion(4), ..create_options(900, 3600) };
     run_script_once(options, async |scenario| {
@@ -207,9 +221,10 @@ fn restore_refuses_an_archive_without_one_of_its_unregistered_services() -> Resu
                 target.archive.objects().delete(&object.location).await?;
             }
         }
-        expect_refusal(&target, CLONE, "pass their number as --archive-service-count").await?;
-        let request = api::RestoreRequest { archive_service_count: 2, ..CLONE };
-        expect_refusal(&target, request, "--archive-service-count is 2").await?;
+        for &(archive_service_count, expected) in refusals {
+            let request = api::RestoreRequest { archive_service_count, ..CLONE };
+            expect_refusal(&target, request, expected).await?;
+        }
         target.power_off_all();
         Ok(())
     })
@@ -270,6 +285,96 @@ fn restore_without_appended_service(seed: u64, has_later_turns: bool) -> Result<
         for (group, actual) in read_groups(scenario, &target).await?.iter().enumerate() {
             ensure!([&expected[group], &later[group]].contains(&actual), "group {group} differs");
         }
+        target.power_off_all();
+        Ok(())
+    })
+}
+
+/// Sends `call` to each running node of `cluster`, and returns the first success.
+async fn call_any_node<T>(
+    cluster: &Cluster,
+    call: impl AsyncFn(Arc<NodeService>) -> tiermem_proto::Result<T>,
+) -> Result<T> {
+    for _ in 0..60 {
+        for service in cluster.list_machines().iter().filter_map(|machine| machine.get_service()) {
+            if let Ok(result) = call(service).await {
+                return Ok(result);
+            }
+        }
+        sleep_seconds(1).await;
+    }
+    anyhow::bail!("no node has served the call")
+}
+
+/// BACKUP-59. It declares the loss only if the runbook does so before its backup.
+#[test]
+fn runbook_for_a_lost_shard_keeps_the_writes_of_the_shards_with_survivors() -> Result<()> {
+    let runbooks = include_str!("../../../../../docs/operations/runbooks.md");
+    let (_, section) =
+        runbooks.split_once("## All five members of a shard").context("no runbook")?;
+    let (first_steps, _) = section.split_once("`tiermem backup`").context("no backup step")?;
+    let options = ClusterOptions { node_count: 10, shard_count: 20, ..create_options(900, 3600) };
+    tiermem_verify::simulation::run_scenario(options, async |source| {
+        sleep_seconds(10).await;
+        source.create_backup().await?;
+        let namespaces = Vec::from_iter((0..100).map(|index| format!("user-{index}")));
+        for namespace in &namespaces {
+            // An empty value has no payload that the lost nodes could take with them.
+            let request = api::CommitRequest {
+                namespace: namespace.clone(),
+                group: "group".into(),
+                puts: vec![api::Put { name: "state".into(), ..Default::default() }],
+                ..Default::default()
+            };
+            call_any_node(&source, async |service| service.commit(DEFAULT_TENANT, &request).await)
+                .await?;
+        }
+        sleep_seconds(5).await;
+        let map = get_leader_service(&source, 0)?.get_map()?;
+        let count_shared = |left: &[NodeId], id: ShardId| {
+            map.shards[&id].replicas.iter().filter(|node| left.contains(node)).count()
+        };
+        let lost_nodes = map.data_shards().map(|(_, shard)| shard.replicas.clone());
+        let lost_nodes = lost_nodes
+            .min_by_key(|nodes| count_shared(nodes, ShardId::CONTROL))
+            .context("no shard")?;
+        let mut names = Vec::new();
+        source.accept_payload_loss();
+        source.skip_deletion_audits();
+        let machines =
+            Vec::from_iter(lost_nodes.iter().filter_map(|node| source.find_machine(*node)));
+        for machine in machines {
+            names.push(machine.name());
+            source.destroy(machine.index);
+        }
+        sleep_seconds(10).await;
+
+        if first_steps.contains("declare-lost NAME... --accept-data-loss") {
+            let request =
+                api::DeclareLostRequest { names, accept_data_loss: true, ..Default::default() };
+            call_any_node(&source, async |service| service.declare_lost(&request).await).await?;
+            (0..5).for_each(|_| drop(source.add_machine()));
+            sleep_seconds(60).await;
+        }
+        ensure!(source.create_backup().await.is_err(), "the backup was confirmed");
+        source.power_off_all();
+        let target = source.create_empty_nodes(5, source.archive.fork(0));
+        target.restore(api::RestoreRequest::default()).await?;
+
+        let mut resumed_count = 0;
+        for namespace in namespaces {
+            let shard =
+                map.find_shard(GroupKey::new(DEFAULT_TENANT, &namespace, "group").as_bytes());
+            let lost_count = count_shared(&lost_nodes, shard);
+            resumed_count += usize::from((3..5).contains(&lost_count));
+            let request = api::StatRequest { namespace, group: "group".into() };
+            let stat = call_any_node(&target, async |service| {
+                service.stat(DEFAULT_TENANT, &request).await
+            })
+            .await?;
+            ensure!(stat.version > 0 || lost_count == 5, "shard {shard} was rolled back");
+        }
+        ensure!(resumed_count > 0, "no other shard has lost its quorum");
         target.power_off_all();
         Ok(())
     })
