@@ -1,9 +1,11 @@
 """The deletion of absent data is a commit, so that the shard refuses a delayed first write."""
 
 import asyncio
+from datetime import timedelta
 from unittest import mock
 
 import pytest
+from cluster import wait_until
 
 from tiermem import _group
 from tiermem.claude_agent_sdk import TiermemSessionStore
@@ -33,3 +35,15 @@ def test_deletion_of_absent_data_is_a_conditional_commit(client, namespace, kind
     else:
         assert (options["delete_group"], options["if_version"]) == (True, 0)
     assert list(client.list_groups(namespace)) == []
+
+
+def test_deletion_of_an_absent_item_is_no_touch_and_restarts_no_ttl(client, namespace):
+    store, group = TiermemStore(client, namespace=namespace), client.group(namespace, "user.")
+    group.commit({"i/key": b""}, idle_time=3600)
+    group.set_ttl(7200)
+    # The TTL starts with a later log entry.
+    wait_until(lambda: group.explain().expiry_delay < timedelta(seconds=7197))
+    store.delete(("user",), "absent")
+    explanation = group.explain()
+    assert explanation.expiry_delay < timedelta(seconds=7198)
+    assert explanation.stat.idle_time > timedelta(seconds=3500)

@@ -223,3 +223,12 @@ test("queued puts do not each wait for a timeout", async () => {
   await store.put(["notes"], "later", {});
   expect(await searchKeys({})).toEqual(["later"]);
 });
+
+test("the deletion of an absent item is no touch", async () => {
+  await store.put(["notes"], "key", {});
+  const [name] = await collectValues(client.listGroups(namespace));
+  const group = client.group(namespace, name);
+  await group.commit({ deleteGroup: true, puts: { other: "" }, idleTimeMs: 3_600_000 });
+  await store.delete(["notes"], "absent");
+  expect((await group.stat()).idleTimeMs).toBeGreaterThan(3_500_000);
+});

@@ -44,6 +44,8 @@ impl Writer<'_> {
         }
         // Replicas may have applied a commit of format 3 with a build that counts no metadata.
         let metadata_bytes = commit.digest.map(|_| 0);
+        let keeps_times =
+            crate::is_deletion_of_absent_objects(&commit, self.extension.cluster_version);
         let Commit { group, conditions, operations, time, due_time, .. } = commit;
         let mut existing = rows::get_group_row(&self.rows, &group)?;
         if let Some(record) = &existing
@@ -150,6 +152,10 @@ impl Writer<'_> {
         }
         if has_deleted_objects {
             self.record_group_deletion(&group)?;
+        }
+        if keeps_times {
+            self.put_group(&group, &record, indexed);
+            return Ok(Execution::Applied { receipt, is_new_group });
         }
         record.raise_ttl_start(commit.ttl_start_time);
         self.record_ttl_start(record.ttl_start_time);

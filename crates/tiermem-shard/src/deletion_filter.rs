@@ -7,7 +7,9 @@
 //! A false positive only delays a commit: the refusal is not recorded, and names the version with which a
 //! live client sends it again.
 
-use tiermem_proto::codec::version::Feature;
+use std::collections::HashSet;
+
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Error, ErrorKind, GroupKey};
 use tiermem_storage::Result;
 use tiermem_storage::index::IndexRead;
@@ -16,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::keys::{self, Key, Table};
 use crate::rows::{self, get_row};
 use crate::writer::Writer;
-use crate::{Condition, Operation};
+use crate::{Commit, Condition, Operation};
 
 /// A commit that deletes more objects and ranges is recorded as a deletion in its whole group.
 const MAX_RECORDED_NAME_COUNT: usize = 32;
@@ -112,6 +114,27 @@ fn get_absent_name(condition: &Condition) -> Option<&str> {
         Condition::ObjectVersion(name, 0) | Condition::TraceLength(name, 0) => Some(name),
         _ => None,
     }
+}
+
+/// Whether a commit only deletes objects that it requires to be absent. It changes no data, so it is no
+/// touch and restarts no TTL. It only makes delayed commits of those objects fail.
+pub fn is_deletion_of_absent_objects(commit: &Commit, version: ClusterVersion) -> bool {
+    let is_deletion = |operation| matches!(operation, &Operation::Delete { .. });
+    if !version.supports(Feature::LATE_COMMIT_FENCES)
+        || commit.operations.is_empty()
+        || !commit.operations.iter().all(is_deletion)
+    {
+        return false;
+    }
+    let absent_names: HashSet<_> = (commit.conditions.iter())
+        .filter_map(|condition| match condition {
+            Condition::ObjectVersion(name, 0) => Some(name),
+            _ => None,
+        })
+        .collect();
+    commit.operations.iter().all(
+        |operation| matches!(operation, Operation::Delete { name } if absent_names.contains(name)),
+    )
 }
 
 /// Whether a group or an object has a row although one of `conditions` requires its absence.

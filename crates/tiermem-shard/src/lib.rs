@@ -63,7 +63,8 @@ pub use command::*;
 pub use compression::Savings;
 pub use copies::{LOCAL_COPY_COUNT, merge_locations};
 pub use deletion_filter::{
-    create_outdated_error, may_depend_on_later_deletion, may_violate_absence,
+    create_outdated_error, is_deletion_of_absent_objects, may_depend_on_later_deletion,
+    may_violate_absence,
 };
 pub use dram_entries::DramEntries;
 pub use entry::{check_entry_version, decode_entry, encode_entry};

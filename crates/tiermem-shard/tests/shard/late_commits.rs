@@ -162,3 +162,23 @@ fn existing_object_is_a_recorded_conflict_despite_a_later_deletion() {
     };
     assert!(matches!(shard.write(&commit), WriteOutcome::Refused(e) if e.detail.recorded));
 }
+
+#[test]
+fn deletion_of_an_absent_object_keeps_the_times_and_refuses_a_late_put() {
+    let (mut shard, group) = (create_shard(), create_key("n", "g"));
+    let observed_version = Some(shard.commit(&group, vec![build_put("other")]).version);
+    let conditions = vec![Condition::ObjectVersion("a".into(), 0)];
+    let before = shard.get_group(&group).unwrap();
+    let deletion = Commit {
+        conditions: conditions.clone(),
+        time: before.placement.last_access_time + Duration::from_secs(60),
+        ttl_start_time: before.ttl_start_time + Duration::from_secs(60),
+        ..shard.build_commit(&group, vec![Operation::Delete { name: "a".into() }])
+    };
+    assert!(matches!(shard.write(&deletion), WriteOutcome::Applied { .. }));
+    let after = shard.get_group(&group).unwrap();
+    assert_eq!((after.placement, after.ttl_start_time), (before.placement, before.ttl_start_time));
+    let late =
+        Commit { conditions, observed_version, ..shard.build_commit(&group, vec![build_put("a")]) };
+    assert!(matches!(shard.write(&late), WriteOutcome::Refused(e) if e.detail.shard_version > 0));
+}

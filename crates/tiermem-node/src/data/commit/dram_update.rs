@@ -9,7 +9,7 @@ use super::CommitTarget;
 /// The effect of a commit on the DRAM tier of the leader.
 pub(super) struct DramUpdate {
     pub deletes_group: bool,
-    pub is_import: bool,
+    pub is_touch: bool,
     /// The payloads to write through.
     pub cached: Vec<Payload>,
     pub now: AgingTime,
@@ -29,7 +29,7 @@ impl DramUpdate {
             node.member.tasks.spawn_background(async move { drop(copies) });
         }
         if receipt.version != 0
-            && !self.is_import
+            && self.is_touch
             && let Ok(leadership) = node.migrator.get_leadership(shard)
         {
             let copies = self.cached.drain(..).map(|p| (p.id, p.data)).collect();

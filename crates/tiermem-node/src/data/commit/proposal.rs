@@ -54,6 +54,8 @@ impl<'a> PreparedCommit<'a> {
         let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
         let (values, cached) = values.into_parts();
         let (mut commit, now) = create_commit(target, identity, version, header, values, fences)?;
+        let is_touch =
+            !is_import && !tiermem_shard::is_deletion_of_absent_objects(&commit, version);
         let needs_long_scan = has_ranges
             && member.check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
         let is_inline =
@@ -65,7 +67,7 @@ impl<'a> PreparedCommit<'a> {
             attachment: if is_inline { Bytes::new() } else { take_attachment(&mut commit) },
             command: Command::Commit(commit),
             needs_long_scan,
-            dram_update: DramUpdate { deletes_group, is_import, cached, now },
+            dram_update: DramUpdate { deletes_group, is_touch, cached, now },
         })
     }
 
