@@ -67,8 +67,30 @@ def test_retry_after_an_unknown_outcome_duplicates_no_entry(
         with pytest.raises(ConflictError):
             run_blocking(delayed_commit)
     assert asyncio.run(store.load(KEY)) == entries
+    for _ in range(2):
+        asyncio.run(store.append(KEY, entries[-1:]))
+    assert asyncio.run(store.load(KEY)) == [*entries, entries[-1], entries[-1]]
+
+
+@pytest.mark.parametrize(
+    "entries",
+    [
+        [{"type": "queue-operation"}, create_entry("first"), {"type": "last-prompt"}],
+        pytest.param(
+            [{"type": "last-prompt"}],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="ADAPTER-136: it equals a new batch"
+            ),
+        ),
+    ],
+)
+def test_retry_by_another_store_duplicates_no_entry(
+    client: Client, namespace: str, entries: Any
+) -> None:
+    store = TiermemSessionStore(client, namespace=namespace)
     asyncio.run(store.append(KEY, entries))
-    assert asyncio.run(store.load(KEY)) == [*entries, entries[-1]]
+    asyncio.run(TiermemSessionStore(client, namespace=namespace).append(KEY, entries))
+    assert asyncio.run(store.load(KEY)) == entries
 
 
 def create_chain(names: str) -> list[Any]:

@@ -37,6 +37,7 @@ from ._adapter import (
     check_format_version,
     read_ranges,
     select_prefix,
+    split_list,
     strip_format_version,
 )
 from ._arguments import check_string, create_type_error
@@ -53,6 +54,8 @@ _FORMAT_VERSION = 1
 _MAIN_TRANSCRIPT = "t/"
 _SUMMARY = "summary"
 _MAX_RECORD_BYTES = 16 << 20
+_READS_PER_CALL = 500
+"""The timeout of the client covers all reads of one call."""
 
 
 class TiermemSessionStore(SessionStore):
@@ -84,6 +87,8 @@ class TiermemSessionStore(SessionStore):
     async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
         """Return a transcript. An entry with a repeated `uuid` replaces the earlier one.
 
+        A batch with a `uuid` that equals an earlier batch is a retry, and adds no entry.
+
         An entry follows its parent. If that was never stored, the preceding entry is its parent.
         """
         group, name = self._get_group(key), _format_transcript_name(key)
@@ -92,10 +97,16 @@ class TiermemSessionStore(SessionStore):
         if name not in snapshot.traces:
             return None
         entries: dict[str | int, SessionStoreEntry] = {}
+        identified_lines: set[bytes] = set()
         for line in b"".join(snapshot.traces[name].records).splitlines():
             check_format_version(snapshot.objects[name], line[0], _FORMAT_VERSION)
+            is_retry = line in identified_lines
             for entry in json.loads(line[1:]):
-                entries[get_string_field(entry, "uuid") or len(entries)] = entry
+                if uuid := get_string_field(entry, "uuid"):
+                    entries[uuid] = entry
+                    identified_lines.add(line)
+                elif not is_retry:
+                    entries[len(entries)] = entry
         transcript = sort_after_parents(list(entries.values()))
         link_across_gaps(transcript)
         return transcript
@@ -176,10 +187,13 @@ class TiermemSessionStore(SessionStore):
         names = await run_async(self._namespace.list_groups(prefix))
         addresses = [(self._namespace.name, name) for name in names]
         selections = [ObjectRead(_SUMMARY, metadata_only=metadata_only)]
-        reads = _client.read_many(self._client, addresses, selections, touch=False)
+        snapshots = []
+        for batch in split_list(addresses, _READS_PER_CALL):
+            reads = _client.read_many(self._client, batch, selections, touch=False)
+            snapshots += await run_async(reads)
         return [
             (name.removeprefix(prefix), snapshot.objects[_SUMMARY])
-            for name, snapshot in zip(names, await run_async(reads), strict=True)
+            for name, snapshot in zip(names, snapshots, strict=True)
             if _SUMMARY in snapshot.objects
         ]
 

@@ -4,19 +4,37 @@ use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 
 use crate::api::trace_read::Start;
 use crate::api::{ObjectRead, RangeResult, ReadRequest, ReadResponse, TraceRead};
-use crate::{Bytes, Client, NameRange, Object, RangeRead, Result, Tier, Trace};
+use crate::{Bytes, Client, Error, ErrorKind, NameRange, Object, RangeRead, Result, Tier, Trace};
 
 impl Client {
     /// Reads one version of each of many groups, and returns the responses in the same order. Small
-    /// reads share one stream to each node. The first error fails the whole call.
+    /// reads share one stream to each node. The first error fails the whole call. The timeout covers all reads.
     pub async fn read_many(&self, requests: Vec<ReadRequest>) -> Result<Vec<ReadResponse>> {
         requests.iter().try_for_each(crate::limits::validate_read)?;
         let mut responses = vec![ReadResponse::default(); requests.len()];
-        let read =
-            |(index, request)| async move { Result::<_>::Ok((index, self.read(request).await?)) };
+        let (timeout, read_count) = (self.options.timeout, requests.len());
+        let deadline = Instant::now() + timeout;
+        let read = |(index, request)| async move {
+            let remaining_time = deadline.saturating_duration_since(Instant::now());
+            if remaining_time.is_zero() {
+                return Err(Error::unavailable(format!(
+                    "only {index} of {read_count} reads have started within the timeout of \
+                     {timeout:?}; read fewer groups in one call"
+                )));
+            }
+            let result = self.with_timeout(remaining_time).read(request).await;
+            result.map(|response| (index, response)).map_err(|mut error| {
+                if error.kind() == ErrorKind::Unavailable {
+                    error.message +=
+                        &format!(" (all {read_count} reads share a timeout of {timeout:?})");
+                }
+                error
+            })
+        };
         let mut reads =
             stream::iter(requests).enumerate().map(read).buffer_unordered(crate::window::MAX_LIMIT);
         while let Some((index, response)) = reads.try_next().await? {

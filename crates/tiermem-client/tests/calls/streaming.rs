@@ -4,7 +4,7 @@ use std::io::Cursor;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tiermem_client::{Bytes, Error, ErrorKind, Put};
+use tiermem_client::{Bytes, Error, ErrorKind, Put, api};
 
 use crate::mock::{Fault, MockCluster};
 
@@ -109,4 +109,17 @@ async fn download_resumes_only_at_the_same_version() {
     let error = download.by_ref().try_collect::<Vec<_>>().await.map(drop).unwrap_err();
     assert!(error.message.contains("has changed"), "message: {error}");
     download.write_to(Vec::new()).await.expect_err("the download is incomplete");
+}
+
+/// Each read ends within the timeout, but the reads need at least ten rounds of 300 ms.
+#[tokio::test]
+async fn timeout_covers_all_reads_of_read_many() {
+    let read_count = 2560;
+    let faults = (0..read_count).map(|_| Fault::Throttle(Duration::from_millis(300)));
+    let client = MockCluster::start(faults).await.connect().with_timeout(Duration::from_secs(2));
+    let objects = vec![api::ObjectRead { name: "a".into(), ..Default::default() }];
+    let (namespace, group) = ("n".into(), "g".into());
+    let request = api::ReadRequest { namespace, group, objects, ..Default::default() };
+    let result = client.read_many(vec![request; read_count]).await;
+    assert_eq!(result.map(|responses| responses.len()).unwrap_err().kind(), ErrorKind::Unavailable);
 }
