@@ -13,4 +13,18 @@ change, and a false positive is harmless. No adapter has changed. It needs clust
 **Cost.** Three rows are written for each deleted name, and up to 65,536 small rows stay in a shard. Once a shard has had many deletions, the first conditional commit to a group takes one more round trip to
 the leader, without replication.
 
-**Not covered.** Commits with a file or a stream, which cannot always be sent again, commits over HTTP, and the attempts after four refusals (CLIENT-29).
+## Files and streams
+
+A streamed commit with a condition on absence now reads up to 64 MiB of its source before its first attempt. If that is all, it is repeatable, and has an observed version. The test is
+`stream_within_the_replay_limit_has_an_observed_version`. The client retained those bytes before too, but their upload now starts later.
+
+## What remains
+
+The shard cannot tell the attempt of a dead client from that of a live one, so its only defence is a refusal, which only a live client answers.
+
+- A stream of over 64 MiB cannot be sent again. With an observed version, unrelated deletions during its upload would fail it through false positives of the filter, nearly always in a busy shard.
+  A fix needs a confirmation between the end of the stream and the commit, and the RPC has no message from the node before its result. No adapter streams. The expected failure is
+  `test_large_stream_that_requires_absence_has_an_observed_version`.
+- If a deletion comes between each observation and its attempt, the shard must either starve the client (CLIENT-29) or apply an attempt that preceded a deletion. A tolerance in versions
+  in place of the omission would not help, because the deletion can be the only later write.
+- An HTTP caller sends no observed version, and does not expect a refusal of a true condition.

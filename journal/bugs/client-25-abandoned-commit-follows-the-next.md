@@ -15,4 +15,16 @@ A namespace may span shards, so an abandoned write to it costs that request once
 
 **Rejected.** A refusal under the request ID itself needs no new format, but it would fail the documented retry whenever another task of the client has committed in between.
 
-**Not covered.** Writes over HTTP, and the calls of a Python client before a fork.
+## After a fork
+
+**Cause.** A child created a new Rust client, because a thread of the parent may hold any lock of the old one.
+
+**Fix.** A hook before each `os.fork` copies the abandoned calls of all clients, and the new client starts with that copy. The test is `test_write_after_a_fork_cancels_an_abandoned_one`.
+
+**Cost.** A fork takes time in proportion to the number of clients and abandoned calls. Parent and child may both cancel a call.
+
+## No fix over HTTP
+
+A request names neither its client nor the earlier requests of that client. An abandoned request that arrives late is therefore byte for byte the slow request of another client, which must be applied.
+A closed connection does not help, because the network delays that too, and the order of request IDs would refuse independent clients. A header that names abandoned requests would protect only the callers
+that send it, and those can already resolve the outcome with their request ID. The expected failure is `test_delayed_append_does_not_follow_the_next_one`.

@@ -29,7 +29,12 @@ type CallFuture = BoxFuture<'static, Result<Output>>;
 
 /// A call whose result is taken once. It runs during `wait`, or in the background after `start`.
 #[pyclass(frozen, module = "tiermem._native")]
-pub struct Call(Mutex<Option<ProcessLocal<CallFuture>>>);
+pub struct Call {
+    future: Mutex<Option<ProcessLocal<CallFuture>>>,
+    /// The namespace of a write, and its group unless it covers the whole namespace.
+    #[pyo3(get)]
+    write_address: Option<(String, Option<String>)>,
+}
 
 impl Call {
     pub fn new<T>(future: impl Future<Output = Result<T>> + Send + 'static) -> Self
@@ -40,11 +45,15 @@ impl Call {
             let value = future.await?;
             Ok(Box::new(move |py: Python<'_>| value.into_py_any(py)) as Output)
         };
-        Self(Mutex::new(Some(ProcessLocal::new(future.boxed()))))
+        Self { future: Mutex::new(Some(ProcessLocal::new(future.boxed()))), write_address: None }
+    }
+
+    pub fn with_write_address(self, namespace: String, group: Option<String>) -> Self {
+        Self { write_address: Some((namespace, group)), ..self }
     }
 
     fn take_future(&self) -> PyResult<CallFuture> {
-        let future = self.0.lock().take().and_then(ProcessLocal::into_inner);
+        let future = self.future.lock().take().and_then(ProcessLocal::into_inner);
         future.ok_or_else(|| PyRuntimeError::new_err("the call has ended or precedes a fork"))
     }
 }
@@ -97,7 +106,7 @@ impl Call {
             let _handles = (task, owner);
             receiver.await.unwrap_or_else(|_| Err(Error::internal("the client task panicked")))
         };
-        *self.0.lock() = Some(ProcessLocal::new(future.boxed()));
+        *self.future.lock() = Some(ProcessLocal::new(future.boxed()));
         Ok(())
     }
 
@@ -107,7 +116,7 @@ impl Call {
     }
 
     fn cancel(&self) {
-        let future = self.0.lock().take();
+        let future = self.future.lock().take();
         drop(future);
     }
 }

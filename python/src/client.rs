@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use pyo3::exceptions::PyValueError;
@@ -15,8 +15,8 @@ use tiermem_client::api::{
 };
 use tiermem_client::locks::Mutex;
 use tiermem_client::{
-    ClientCredentials, ClientOptions, CommitBuilder, Kind, NameRange, Put, RangeRead, Token,
-    format_request_id, parse_request_id,
+    AbandonedWrites, ClientCredentials, ClientOptions, CommitBuilder, Kind, NameRange, Put,
+    RangeRead, Token, format_request_id, parse_request_id,
 };
 
 use crate::call::Call;
@@ -157,13 +157,43 @@ fn import_read(
     }
 }
 
+/// What the handles of one client share. It is locked only under the GIL, and thus never at a fork.
+#[derive(Default)]
+struct SharedClient {
+    client: Option<ProcessLocal<tiermem_client::Client>>,
+    /// The abandoned writes at the latest fork, which the next writes of the child must cancel.
+    inherited_writes: AbandonedWrites,
+}
+
+/// All clients of the process, and some that have been dropped. It is locked only under the GIL.
+static CLIENTS: Mutex<Vec<Weak<Mutex<SharedClient>>>> = Mutex::new(Vec::new());
+
+/// Copies the abandoned writes of each client, whose lock a thread of the runtime may hold at the fork.
+#[pyfunction]
+pub fn prepare_fork() {
+    for shared in CLIENTS.lock().iter().filter_map(Weak::upgrade) {
+        let mut shared = shared.lock();
+        if let Some(client) = shared.client.as_ref().and_then(ProcessLocal::get) {
+            shared.inherited_writes = client.copy_abandoned_writes();
+        }
+    }
+}
+
+fn register_client(shared: &Arc<Mutex<SharedClient>>) {
+    let mut clients = CLIENTS.lock();
+    if clients.len() == clients.capacity() {
+        clients.retain(|client| client.strong_count() > 0);
+    }
+    clients.push(Arc::downgrade(shared));
+}
+
 /// A Rust client that is created again after `close` or a fork.
 #[pyclass(frozen, module = "tiermem._native")]
 pub struct Client {
     endpoints: String,
     timeout: Duration,
     credentials: ClientCredentials,
-    shared: Arc<Mutex<Option<ProcessLocal<tiermem_client::Client>>>>,
+    shared: Arc<Mutex<SharedClient>>,
 }
 
 impl Client {
@@ -177,11 +207,12 @@ impl Client {
 
     fn get_client(&self, py: Python<'_>) -> PyResult<tiermem_client::Client> {
         let mut shared = self.shared.lock();
-        if let Some(client) = shared.as_ref().and_then(ProcessLocal::get) {
+        if let Some(client) = shared.client.as_ref().and_then(ProcessLocal::get) {
             return Ok(client.with_timeout(self.timeout));
         }
-        let result = self.create_client();
-        *shared = result.clone().ok().map(ProcessLocal::new);
+        let writes = shared.inherited_writes.clone();
+        let result = self.create_client().map(|client| client.with_abandoned_writes(writes));
+        shared.client = result.clone().ok().map(ProcessLocal::new);
         drop(shared);
         result.map_err(|error| convert_error(py, error))
     }
@@ -202,6 +233,7 @@ impl Client {
             .map_err(|error| convert_error(py, error.into()))?;
         let client = Self { endpoints, timeout, credentials, shared: Arc::default() };
         client.get_client(py)?;
+        register_client(&client.shared);
         Ok(client)
     }
 
@@ -214,8 +246,9 @@ impl Client {
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let client = self.create_client().map_err(|error| convert_error(py, error))?;
         let mut shared = self.shared.lock();
-        let previous = shared.take().and_then(ProcessLocal::into_inner);
-        *shared = previous.map(|previous| ProcessLocal::new(client.with_write_history(&previous)));
+        let previous = shared.client.take().and_then(ProcessLocal::into_inner);
+        shared.client =
+            previous.map(|previous| ProcessLocal::new(client.with_write_history(&previous)));
         Ok(())
     }
 
@@ -256,12 +289,13 @@ impl Client {
         address: Address,
         arguments: CommitArguments<'_>,
     ) -> PyResult<Call> {
-        let commit = self.get_client(py)?.group(address.0, address.1).commit();
+        let commit = self.get_client(py)?.group(&address.0, &address.1).commit();
         let commit = arguments.fill_builder(py, commit)?;
-        Ok(Call::new(async move {
+        let call = Call::new(async move {
             let result = commit.await?;
             Ok((result.version, result.first_offsets, result.skipped))
-        }))
+        });
+        Ok(call.with_write_address(address.0, Some(address.1)))
     }
 
     fn validate_commit(
@@ -371,9 +405,11 @@ impl Client {
     ) -> PyResult<Call> {
         let (client, (namespace, group, object)) = (self.get_client(py)?, address);
         let target = target.map(import_target);
+        let write_address = (namespace.clone(), group.clone());
         let request =
             SetOverridesRequest { namespace, group, object, target, ttl_us, ..Default::default() };
-        Ok(Call::new(async move { client.set_overrides(request).await.map(drop) }))
+        let call = Call::new(async move { client.set_overrides(request).await.map(drop) });
+        Ok(call.with_write_address(write_address.0, write_address.1))
     }
 
     fn get_overrides(&self, py: Python<'_>, address: OverrideAddress) -> PyResult<Call> {
@@ -449,9 +485,13 @@ impl Client {
         let client = self.get_client(py)?;
         let request_id = request_id.map(parse_request_id).transpose();
         let request_id = request_id.map_err(|error| convert_error(py, error))?;
-        let request =
-            tiermem_client::api::DeleteNamespaceRequest { namespace, request_id, call_id: 0 };
-        Ok(Call::new(async move { client.delete_namespace(request).await.map(drop) }))
+        let request = tiermem_client::api::DeleteNamespaceRequest {
+            namespace: namespace.clone(),
+            request_id,
+            call_id: 0,
+        };
+        let call = Call::new(async move { client.delete_namespace(request).await.map(drop) });
+        Ok(call.with_write_address(namespace, None))
     }
 }
 

@@ -16,7 +16,7 @@ mod native {
     #[pymodule_export]
     use crate::call::{Call, CompletionQueue};
     #[pymodule_export]
-    use crate::client::Client;
+    use crate::client::{Client, prepare_fork};
     #[pymodule_export]
     use crate::transfer::{Download, Upload};
 

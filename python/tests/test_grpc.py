@@ -2,6 +2,7 @@
 
 import asyncio
 import importlib
+import io
 import itertools
 import os
 import queue
@@ -11,6 +12,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -246,10 +248,10 @@ def test_cancelled_write_is_refused_by_every_node(generated, cluster, group, wri
     assert (group.get("a"), group.explain().expiry_delay) == (b"", None)
 
 
-@pytest.mark.parametrize("closes_client", [False, True])
-def test_next_write_cancels_an_abandoned_one(generated, closes_client):
-    """The program does not await the cancelled task, or closes the client in between."""
-    api, commits = generated.memory_pb2, queue.Queue()
+@pytest.fixture
+def mock_node(generated):
+    """A node that records its commits. It does not answer a pipelined put of "first"."""
+    api, node = generated.memory_pb2, SimpleNamespace(commits=queue.Queue())
 
     class Memory(generated.memory_pb2_grpc.MemoryServicer):
         def GetRouting(self, request, context):
@@ -258,13 +260,18 @@ def test_next_write_cancels_an_abandoned_one(generated, closes_client):
                 cluster_time_us=time.time_ns() // 1000,
                 cluster_version=7,
                 max_cluster_version=7,
-                nodes=[api.Routing.Node(node_id=1, endpoint=endpoint)],
+                nodes=[api.Routing.Node(node_id=1, endpoint=node.endpoint)],
                 shards=[api.Routing.Shard(shard_id=1, replica_ids=[1], leader_id=1)],
             )
 
         def Commit(self, request, context):
-            commits.put(request)
+            node.commits.put(request)
             return api.CommitResponse(version=1)
+
+        def CommitStream(self, parts, context):
+            response = self.Commit(next(parts).header, context)
+            deque(parts, maxlen=0)
+            return response
 
     class Pipeline(generated.pipeline_pb2_grpc.PipelineServicer):
         def Run(self, requests, context):
@@ -275,31 +282,88 @@ def test_next_write_cancels_an_abandoned_one(generated, closes_client):
                         call_id=request.call_id, commit=response
                     )
 
+    server = grpc.server(ThreadPoolExecutor(8))
+    generated.memory_pb2_grpc.add_MemoryServicer_to_server(Memory(), server)
+    generated.pipeline_pb2_grpc.add_PipelineServicer_to_server(Pipeline(), server)
+    node.endpoint = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    server.start()
+    yield node
+    server.stop(None).wait()
+
+
+def check_cancellation(generated, mock_node, first):
+    expected = generated.memory_pb2.WriteCall(request_id=first.request_id, call_id=first.call_id)
+    assert [list(commit.cancelled_calls) for commit in mock_node.commits.queue] == [[expected], []]
+
+
+@pytest.mark.parametrize("value", [b"", io.BytesIO()])
+@pytest.mark.parametrize(
+    ("closes_client", "task_depth"), [(False, 0), (True, 0), (False, 1), (False, 8)]
+)
+def test_next_write_cancels_an_abandoned_one(
+    generated, mock_node, closes_client, task_depth, value
+):
+    """The program does not await the cancelled task, or closes the client in between."""
+
+    async def run_in_inner_task(coroutine):
+        """As `wait_for` before Python 3.12, it cancels that task in the next iteration."""
+        task = asyncio.ensure_future(coroutine)
+        try:
+            await asyncio.wait([task])
+        finally:
+            task.cancel()
+
     async def send_commits():
-        client = AsyncClient(endpoint, timeout=60)
+        client = AsyncClient(mock_node.endpoint, timeout=60)
         group = client.group("n", "g")
-        task = asyncio.ensure_future(group.commit({"first": b""}))
-        first = await asyncio.to_thread(commits.get, timeout=60)
+        coroutine = group.commit({"first": b""})
+        for _ in range(task_depth):
+            coroutine = run_in_inner_task(coroutine)
+        task = asyncio.ensure_future(coroutine)
+        first = await asyncio.to_thread(mock_node.commits.get, timeout=60)
         # A busy loop delays the cancelled task, but not the native call of the next commit.
         asyncio.get_running_loop().call_soon(time.sleep, 0.2)
         task.cancel()
         if closes_client:
             await asyncio.wait([task])
             await client.close()
-        await group.commit({"second": b""})
+        await group.commit({"second": value})
         return first
 
-    server = grpc.server(ThreadPoolExecutor(4))
-    generated.memory_pb2_grpc.add_MemoryServicer_to_server(Memory(), server)
-    generated.pipeline_pb2_grpc.add_PipelineServicer_to_server(Pipeline(), server)
-    endpoint = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
-    server.start()
-    try:
-        first = asyncio.run(send_commits())
-    finally:
-        server.stop(None).wait()
-    expected = api.WriteCall(request_id=first.request_id, call_id=first.call_id)
-    assert [list(commit.cancelled_calls) for commit in commits.queue] == [[expected], []]
+    check_cancellation(generated, mock_node, asyncio.run(send_commits()))
+
+
+FORK_PROGRAM = """
+import asyncio, os, sys, tiermem
+
+group = tiermem.AsyncClient(sys.argv[1], timeout=60).group("n", "g")
+
+async def abandon_commit():
+    task = asyncio.ensure_future(group.commit({"first": b""}))
+    await asyncio.to_thread(sys.stdin.read)
+    task.cancel()
+
+asyncio.run(abandon_commit())
+for _ in range(2):
+    if os.fork():
+        os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+asyncio.run(group.commit({"second": b""}))
+"""
+
+
+def test_write_after_a_fork_cancels_an_abandoned_one(generated, mock_node):
+    command = [sys.executable, "-c", FORK_PROGRAM, mock_node.endpoint]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, cwd=Path(__file__).parent) as process:
+        first = mock_node.commits.get(timeout=120)
+    assert process.returncode == 0
+    check_cancellation(generated, mock_node, first)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-135: it is not repeatable")
+def test_large_stream_that_requires_absence_has_an_observed_version(mock_node):
+    group = AsyncClient(mock_node.endpoint, timeout=60).group("n", "g")
+    asyncio.run(group.commit({"large": io.BytesIO(bytes(65 << 20))}, if_version=0))
+    assert mock_node.commits.get().HasField("observed_version")
 
 
 def test_digest_of_http_is_refused(cluster: Cluster, generated: SimpleNamespace) -> None:

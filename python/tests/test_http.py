@@ -387,3 +387,20 @@ def test_examples_of_the_manual_run(cluster, client, namespace):
     snapshot = client.group(namespace, "trip").read(["state"], traces={"log": None})
     assert snapshot.objects["state"].data == b"Porto"
     assert list(snapshot.traces["log"].records) == [b"hello", b"once"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CLIENT-25: requests name no client")
+def test_delayed_append_does_not_follow_the_next_one(urls, group):
+    first, second = (
+        json.dumps({"appends": [{"name": "log", "records": [encode_base64(record)]}]}).encode()
+        for record in (b"first", b"second")
+    )
+
+    def delay_body():
+        """The caller has given up on the first request, whose last byte the network delays."""
+        yield first[:-1]
+        send_request("POST", f"{urls[0]}/commit", json.loads(second))
+        yield first[-1:]
+
+    send_request("POST", f"{urls[0]}/commit", delay_body(), {"Content-Type": "application/json"})
+    assert group.read(traces={"log": None}).traces["log"].records[-1] == b"second"

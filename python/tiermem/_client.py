@@ -40,6 +40,8 @@ _Listing: TypeAlias = Callable[[str], "_native.Call[_native.NamePage]"]
 
 _DEFAULT_ENDPOINTS = "127.0.0.1:7400"
 
+os.register_at_fork(before=_native.prepare_fork)
+
 
 class ClientBase:
     """The connection state of `Client` and `AsyncClient`."""

@@ -14,6 +14,7 @@ from . import _arguments as arguments
 from . import _native, _overrides, _search
 from ._errors import InvalidArgumentError, NotFoundError
 from ._operation import (
+    BackgroundCall,
     MethodCall,
     Operation,
     make_async,
@@ -161,7 +162,7 @@ def commit(
     call = self._client.commit(self._address, request)
     try:
         if uploads:
-            call.start()
+            yield BackgroundCall(call)
             yield from _feed_uploads(uploads)
         return CommitResult(*(yield from run_call(call)))
     finally:

@@ -95,8 +95,14 @@ class CompletionQueue:
         """Return a descriptor that is readable while tokens are queued."""
     def take_tokens(self) -> list[int]: ...
 
+def prepare_fork() -> None:
+    """Let the clients of a forked child cancel the abandoned writes of this process."""
+
 @final
 class Call(Generic[_Result]):
+    @property
+    def write_address(self) -> tuple[str, str | None] | None:
+        """The namespace of a write, and its group unless it covers the whole namespace."""
     def wait(self) -> _Result:
         """Block without the GIL. An exception from a signal handler cancels the call."""
     def start(self, queue: CompletionQueue | None = None, token: int = 0) -> None:

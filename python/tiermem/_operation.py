@@ -13,6 +13,7 @@ import inspect
 import itertools
 import time
 import weakref
+from collections import Counter
 from collections.abc import Callable, Coroutine, Generator, Sequence
 from typing import Any, NamedTuple, ParamSpec, TypeAlias, TypeVar
 
@@ -21,6 +22,9 @@ from ._errors import TiermemError
 
 _Result = TypeVar("_Result")
 _Parameters = ParamSpec("_Parameters")
+
+_MAX_CANCELLATION_DEPTH = 8
+"""The number of nested tasks through which a cancellation reaches a write before the next one."""
 
 
 class MethodCall(NamedTuple):
@@ -36,7 +40,13 @@ class Delay(NamedTuple):
     seconds: float
 
 
-_Step: TypeAlias = "_native.Call[Any] | MethodCall | Delay"
+class BackgroundCall(NamedTuple):
+    """The start of a native call whose result a later step takes."""
+
+    call: _native.Call[Any]
+
+
+_Step: TypeAlias = "_native.Call[Any] | MethodCall | Delay | BackgroundCall"
 Operation: TypeAlias = Generator[_Step, Any, _Result]
 
 
@@ -58,7 +68,7 @@ def run_concurrently(operations: Sequence[Operation[_Result]]) -> Operation[list
             except StopIteration as stop:
                 results[index] = stop.value
                 continue
-            if not isinstance(step, (MethodCall, Delay)):
+            if not isinstance(step, (MethodCall, Delay, BackgroundCall)):
                 step.start()
         step_results = {}
         for index, step in steps.items():
@@ -85,6 +95,9 @@ def run_blocking(operation: Operation[_Result]) -> _Result:
             if isinstance(step, Delay):
                 time.sleep(step.seconds)
                 result = None
+            elif isinstance(step, BackgroundCall):
+                step.call.start()
+                result = None
             elif not isinstance(step, MethodCall):
                 try:
                     result = step.wait()
@@ -100,6 +113,7 @@ def run_blocking(operation: Operation[_Result]) -> _Result:
 
 async def run_async(operation: Operation[_Result]) -> _Result:
     result: Any = None
+    writes = _WriteRegistration()
     try:
         while True:
             try:
@@ -110,7 +124,12 @@ async def run_async(operation: Operation[_Result]) -> _Result:
             if isinstance(step, Delay):
                 await asyncio.sleep(step.seconds)
                 result = None
+            elif isinstance(step, BackgroundCall):
+                await writes.register_call(step.call)
+                step.call.start()
+                result = None
             elif not isinstance(step, MethodCall):
+                await writes.register_call(step)
                 try:
                     result = await _await_call(step)
                 except TiermemError as error:
@@ -122,6 +141,7 @@ async def run_async(operation: Operation[_Result]) -> _Result:
                 if inspect.isawaitable(result):
                     result = await result
     finally:
+        writes.unregister_address()
         operation.close()
 
 
@@ -169,6 +189,8 @@ class _Dispatcher:
         self.queue = _native.CompletionQueue()
         self.waiters: dict[int, asyncio.Future[None]] = {}
         self.tokens = itertools.count()
+        # By namespace and group, the number of operations whose latest write has that address.
+        self.write_counts: dict[str, Counter[str | None]] = {}
 
     def wake_waiters(self) -> None:
         for token in self.queue.take_tokens():
@@ -181,12 +203,53 @@ _dispatchers: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher]
 _dispatchers = weakref.WeakKeyDictionary()
 
 
-async def _await_call(call: _native.Call[_Result]) -> _Result:
+def _get_dispatcher() -> _Dispatcher:
     loop = asyncio.get_running_loop()
     dispatcher = _dispatchers.get(loop)
     if dispatcher is None:
         dispatcher = _dispatchers[loop] = _Dispatcher()
         loop.add_reader(dispatcher.queue.fileno(), dispatcher.wake_waiters)
+    return dispatcher
+
+
+class _WriteRegistration:
+    """Lets the pending cancellations of an event loop arrive before the writes of one operation.
+
+    `Task.cancel` reaches an inner task, such as that of a `TaskGroup`, or of `wait_for` before
+    Python 3.12, only in the next iteration of the loop. Until then, its write is not abandoned.
+    """
+
+    def __init__(self) -> None:
+        self._address: tuple[str, str | None] | None = None
+        self._write_counts: dict[str, Counter[str | None]] = {}
+
+    async def register_call(self, call: _native.Call[Any]) -> None:
+        address = call.write_address
+        if address is None or address == self._address:
+            return
+        self.unregister_address()
+        self._write_counts, (namespace, group) = _get_dispatcher().write_counts, address
+        for _ in range(_MAX_CANCELLATION_DEPTH):
+            counts = self._write_counts.get(namespace)
+            if not counts or not (group is None or counts[group] or counts[None]):
+                break
+            await asyncio.sleep(0)
+        self._write_counts.setdefault(namespace, Counter())[group] += 1
+        self._address = address
+
+    def unregister_address(self) -> None:
+        if self._address:
+            (namespace, group), self._address = self._address, None
+            counts = self._write_counts[namespace]
+            counts[group] -= 1
+            if not counts[group]:
+                del counts[group]
+            if not counts:
+                del self._write_counts[namespace]
+
+
+async def _await_call(call: _native.Call[_Result]) -> _Result:
+    dispatcher = _get_dispatcher()
     token = next(dispatcher.tokens)
     waiter = dispatcher.waiters[token] = _Waiter(call)
     try:

@@ -39,12 +39,17 @@ const CONCURRENT_GROUP_COUNT: usize = 64;
 /// An abandoned call is kept for twice the deduplication window, and at least for this long.
 const MIN_RETENTION: Duration = Duration::from_secs(3600);
 
+#[derive(Clone)]
 struct AbandonedCall {
     call: WriteCall,
     expiry_time: Instant,
     /// For a write to a namespace, which may span shards: the groups whose shards have cancelled it.
     fenced_groups: HashSet<GroupKey>,
 }
+
+/// A copy of the abandoned calls of a client. It has no lock, so a forked child can use it.
+#[derive(Clone, Default)]
+pub struct AbandonedWrites(BTreeMap<GroupKey, Vec<AbandonedCall>>);
 
 /// What the handles of one client know about its earlier calls.
 #[derive(Default)]
@@ -147,7 +152,7 @@ pub(crate) struct TrackedWrite<'a> {
     latest_attempt: Mutex<Option<AttemptRecord>>,
 }
 
-fn requires_absence(request: &CommitRequest) -> bool {
+pub(crate) fn requires_absence(request: &CommitRequest) -> bool {
     match request.if_version {
         Some(version) => version == 0,
         None => request.conditions.iter().any(|condition| {
@@ -252,6 +257,17 @@ impl Drop for TrackedWrite<'_> {
 }
 
 impl Client {
+    /// Returns the writes that the next writes of this client would cancel first.
+    pub fn copy_abandoned_writes(&self) -> AbandonedWrites {
+        AbandonedWrites(self.write_history.lock().abandoned_calls.clone())
+    }
+
+    /// For a new client that continues the work of another: its writes first cancel `writes`.
+    pub fn with_abandoned_writes(self, writes: AbandonedWrites) -> Self {
+        let history = WriteHistory { abandoned_calls: writes.0, ..WriteHistory::default() };
+        Self { write_history: Arc::new(Mutex::new(history)), ..self }
+    }
+
     /// Runs a [`TrackedWrite`] that repeats `send` with copies of `request`. `is_repeatable` states that
     /// the call can send all its data again.
     pub(crate) async fn run_commit<F>(

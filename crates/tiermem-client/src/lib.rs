@@ -62,6 +62,7 @@ pub use cluster_time::ClusterTime;
 pub use commit::{CommitBuilder, CommitResult, Put};
 pub use download::{DataStream, Download};
 pub use group::Group;
+pub use late_commits::AbandonedWrites;
 pub use listing::NameStream;
 pub use placement::encode_ttl;
 pub use read::{ReadBuilder, Snapshot};

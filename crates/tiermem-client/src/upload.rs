@@ -12,6 +12,7 @@ use crate::RequestId;
 use crate::api::commit_part::{AppendRecords, End, Part, PutData};
 use crate::api::{CommitPart, CommitRequest, CommitResponse};
 use crate::call::Attempt;
+use crate::late_commits::requires_absence;
 use crate::request_id::generate_request_id;
 use crate::requirement::Requirement;
 use crate::retry::Failure;
@@ -92,7 +93,15 @@ impl Client {
         header: CommitRequest,
         parts: impl Stream<Item = Result<Part>> + Send + 'static,
     ) -> Result<CommitResponse> {
-        self.commit_stream_with_replay_limit(header, parts, |bytes| bytes <= REPLAY_LIMIT_BYTES)
+        let (mut parts, mut buffered, mut is_repeatable) =
+            (parts.fuse().boxed(), Vec::new(), false);
+        // Only a repeatable call can have an `observed_version`, which the header already needs.
+        if requires_absence(&header) && !self.options.forwarding {
+            limits::validate_commit(&header)?;
+            (buffered, is_repeatable) = buffer_parts(&mut parts).await;
+        }
+        let parts = stream::iter(buffered).chain(parts);
+        self.send_commit_stream(header, parts, |bytes| bytes <= REPLAY_LIMIT_BYTES, is_repeatable)
             .await
     }
 
@@ -134,6 +143,20 @@ impl Client {
         })
         .await
     }
+}
+
+/// Reads `parts` up to `End`, an error or the replay limit. The flag states that the limit is not exceeded.
+async fn buffer_parts(parts: &mut BoxStream<'static, Result<Part>>) -> (Vec<Result<Part>>, bool) {
+    let (mut buffered, mut total_bytes) = (Vec::new(), 0);
+    while let Some(part) = parts.next().await {
+        total_bytes += part.as_ref().map_or(0, Part::encoded_len);
+        let is_last = matches!(part, Ok(Part::End(_)) | Err(_));
+        buffered.push(part);
+        if is_last || total_bytes > REPLAY_LIMIT_BYTES {
+            break;
+        }
+    }
+    (buffered, total_bytes <= REPLAY_LIMIT_BYTES)
 }
 
 /// Replaces the ID of `attempt` if that is safe, and a tenth of the deduplication window has passed.

@@ -145,6 +145,19 @@ async fn condition_on_absence_is_sent_again_with_the_version_of_the_refusal() {
 }
 
 #[tokio::test]
+async fn stream_within_the_replay_limit_has_an_observed_version() {
+    for (size, expected) in [(3 << 20, &[Some(0), Some(40)][..]), (65 << 20, &[None])] {
+        let (cluster, client) =
+            start_cluster(expected[1..].iter().map(|_| refuse_as_outdated())).await;
+        let put = tiermem_client::Put::from_reader(std::io::Cursor::new(vec![0; size]));
+        client.group("n", "g").commit().put_with("a", put).if_version(0).await.unwrap();
+        let commits = std::mem::take(&mut cluster.state.lock().commits);
+        let versions: Vec<_> = commits.iter().map(|request| request.observed_version).collect();
+        assert_eq!(versions, expected);
+    }
+}
+
+#[tokio::test]
 async fn forwarder_does_not_renew_an_observed_version() {
     let (cluster, _) = start_cluster([refuse_as_outdated()]).await;
     let options = ClientOptions { forwarding: true, ..ClientOptions::default() };
