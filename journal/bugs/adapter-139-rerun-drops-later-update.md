@@ -11,3 +11,16 @@
 **Cost.** The user must put the valid value on both sides.
 
 **The two other cases of the journal.** By the code, the deletion of an expired item already uses the lower bound of TIME-23 (`expiry.has_expired`). A lossy repair at cluster version 5 leaves no trace, so a rerun still only warns of it.
+
+## Without a valid entry
+
+**Cause.** For an item without a ledger entry, or after a restore, the later `updated_at` still won.
+
+**Fix.** A copy has the digest of its source's location in its metadata, which a put drops. Only such an item, or one that the ledger knows, is replaced. Any other pair of different values is a failure.
+
+**Test.** `test_clocks_do_not_order_changes_without_a_valid_entry`.
+
+**Cost.** Copies of earlier releases lack the mark, so without their entry a change in the source fails too. After a restore, so does each item that the application has changed.
+
+**No fix for a repair at cluster version 5.** The ledger, the source and the versions are then exactly those after a deletion in tiermem, which a rerun must leave alone without failing (LM6). The source keeps
+the data, and the rerun warns. The expected failure is `test_copy_that_a_repair_of_version_5_has_dropped_is_a_failure`.

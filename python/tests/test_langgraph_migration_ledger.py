@@ -467,7 +467,7 @@ def test_item_that_has_changed_on_both_sides_fails(backend, store, capsys, is_so
     for _ in range(2):
         expected = {"key": 2 if is_source_later else 3, "other": 4}
         assert (main(backend.arguments), list_values(store)) == (1, expected)
-        assert "['key'] have changed both" in capsys.readouterr().err
+        assert "['key'] may have changed both" in capsys.readouterr().err
     first.put(("user",), "key", {"n": 3})
     for _ in range(2):
         assert (main(backend.arguments), list_values(store)) == (0, {"key": 3, "other": 4})

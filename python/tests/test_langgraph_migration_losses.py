@@ -5,7 +5,13 @@ from unittest import mock
 import pytest
 from chat_graphs import create_chat, read_questions, run_turn
 from test_langgraph_migration import backend
-from test_langgraph_migration_ledger import LEDGER_NAME, put_old_item, simulate_exceeded_quota
+from test_langgraph_migration_ledger import (
+    LEDGER_NAME,
+    delete_ledgers,
+    put_future_item,
+    put_old_item,
+    simulate_exceeded_quota,
+)
 from test_langgraph_migration_reruns import list_values, only_sqlite, saver, store
 from test_langgraph_recovery import read_objects, restore_objects
 
@@ -121,3 +127,43 @@ def test_lost_item_is_a_failure_over_the_quota(backend, store, capsys):
     with raise_versions(LOSS_STEP, "user."), simulate_exceeded_quota():
         assert main(backend.arguments) == 1
     assert "may have dropped the items ['lost']" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("put_item", [put_old_item, put_future_item])
+@pytest.mark.parametrize("fault", ["no entry", "restore", "restore, unchanged source"])
+def test_clocks_do_not_order_changes_without_a_valid_entry(
+    backend, store, client, namespace, capsys, put_item, fault
+):
+    put_item(backend.store, 1)
+    assert main(backend.arguments) == 0
+    store.put(("user",), "key", {"n": 2})
+    if fault != "restore, unchanged source":
+        put_item(backend.store, 3)
+    if fault == "no entry":
+        delete_ledgers(client, namespace)
+    with raise_versions(0 if fault == "no entry" else RESTORE_STEP, ""):
+        assert (main(backend.arguments), list_values(store)) == (1, {"key": 2})
+        assert "['key'] may have changed both" in capsys.readouterr().err
+        put_item(backend.store, 2)
+        assert (main(backend.arguments), list_values(store)) == (0, {"key": 2})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-139: no trace of the loss")
+def test_copy_that_a_repair_of_version_5_has_dropped_is_a_failure(backend, client, namespace):
+    """Such a repair skips no versions, so the group only returns to an earlier state."""
+    backend.store.put(("user",), "kept", {"n": 1})
+    main(backend.arguments)
+    objects = read_objects(group := client.group(f"{namespace}-store", "user."))
+    backend.store.put(("user",), "lost", {"n": 1})
+    main(backend.arguments)
+    restore_objects(group, objects)
+    assert main(backend.arguments) == 1 or group.get("i/lost") is not None
+
+
+def test_oversized_item_stops_no_other_item(backend, store, capsys):
+    keys = ["a", "b" * 1100, "c"]
+    for key in keys:
+        backend.store.put(("user",), key, {"n": 1})
+    for _ in range(2):
+        assert (main(backend.arguments), list_values(store)) == (1, {"a": 1, "c": 1})
+        assert keys[1] in capsys.readouterr().err

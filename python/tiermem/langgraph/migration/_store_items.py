@@ -12,7 +12,8 @@ from typing import Any, NamedTuple, cast
 
 from ... import _group
 from ..._adapter import Namespace, TimeBounds, preserve_age, split_list
-from ..._errors import ConflictError, TiermemError
+from ..._arguments import convert_put
+from ..._errors import ConflictError, InvalidArgumentError, LimitExceededError, TiermemError
 from ..._group import GroupBase
 from ..._operation import Operation, run_blocking
 from ..._types import Object, Put
@@ -28,6 +29,9 @@ from ._ledger import (
     format_entry_name,
 )
 from ._source import Source, decode_embedding, decode_time
+
+_SOURCE_KEY = "source"
+"""The metadata of a copy has `Ledger.location`. A TTL refresh keeps it, and a put drops it."""
 
 
 class _Version(NamedTuple):
@@ -49,10 +53,6 @@ class _Version(NamedTuple):
             return self.expires > stored.expires
         return self.updated >= stored.updated
 
-    def is_unordered_with(self, stored: _Version) -> bool:
-        """Return whether the whole seconds of SQLite hide that this version may be later."""
-        return self.updated == math.floor(stored.updated) != stored.updated
-
 
 class _SkippedItems(NamedTuple):
     """The keys of the items that were not copied.
@@ -62,7 +62,8 @@ class _SkippedItems(NamedTuple):
         lost: Absent in tiermem after a restore of the cluster.
         expired: Absent in tiermem after the expiry time of their copy, so deleted or swept.
         older: Older than their unchanged copy, which may come from the same source.
-        conflicting: Changed to different values on both sides.
+        conflicting: Different on the two sides, and either may be the later change.
+        oversized: Beyond a limit of tiermem. Each element is a key with its error.
     """
 
     deleted: list[str]
@@ -70,6 +71,7 @@ class _SkippedItems(NamedTuple):
     expired: list[str]
     older: list[str]
     conflicting: list[str]
+    oversized: list[str]
 
 
 def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
@@ -79,8 +81,12 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
         return False
     group = ledger.client.group(ledger.namespace, items.format_group_name(prefix.split(".")))
     target = preserve_age(group, last_access_time=decode_time(row["time"]))
-    skipped, is_linked = _SkippedItems([], [], [], [], []), prefix in ledger.deferred
-    pages = _read_pages(source, prefix)
+    skipped, is_linked = _SkippedItems([], [], [], [], [], []), prefix in ledger.deferred
+    pages = (
+        batch
+        for page in _read_pages(source, prefix, ledger.location)
+        for batch in _split_page(target, page, skipped)
+    )
     counts = [_import_page(target, ledger, page, skipped, is_linked) for page in pages]
     if skipped.older and not is_linked:
         ledger.deferred[prefix] = functools.partial(import_items, source, ledger, prefix)
@@ -92,15 +98,16 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
         f"names them too, {RECOPY_INSTRUCTIONS}",
         f"the items {skipped.older} are older than their copies, which may come from another "
         "source; put the valid values again on either side",
-        f"the items {skipped.conflicting} have changed both in the source and in tiermem; put the "
-        "valid value on both sides",
+        f"the items {skipped.conflicting} may have changed both in the source and in tiermem; put "
+        "the valid value on both sides",
+        f"these items exceed a limit, so change or delete them in the source: {skipped.oversized}",
     ]
     if any(skipped):
         raise ConflictError("; ".join(itertools.compress(messages, skipped)))
     return any(counts)
 
 
-def _read_pages(source: Source, prefix: str) -> Iterator[dict[str, Put]]:
+def _read_pages(source: Source, prefix: str, location: str) -> Iterator[dict[str, Put]]:
     has_vectors = bool(source.list_columns("store_vectors"))
     query = "SELECT * FROM store WHERE prefix = ? AND key {} ? ORDER BY key LIMIT ?"
     rows = source.fetch_rows(query.format(">="), prefix, "", items.PAGE_LENGTH)
@@ -115,19 +122,39 @@ def _read_pages(source: Source, prefix: str) -> Iterator[dict[str, Put]]:
                 vector = items.encode_vector(decode_embedding(row["embedding"]))
                 vectors.setdefault(row["key"], []).append(vector)
         yield {
-            items.format_item_name(row["key"]): _encode_row(row, vectors.get(row["key"], []))
+            items.format_item_name(row["key"]): _encode_row(
+                row, vectors.get(row["key"], []), location
+            )
             for row in rows
         }
         rows = source.fetch_rows(query.format(">"), prefix, rows[-1]["key"], items.PAGE_LENGTH)
 
 
-def _encode_row(row: dict[str, Any], vectors: list[bytes]) -> Put:
+def _split_page(
+    group: GroupBase, puts: dict[str, Put], skipped: _SkippedItems
+) -> list[dict[str, Put]]:
+    """Divide `puts` into commits, without the items that exceed a limit by themselves."""
+    group._client.validate_commit(group._address, [], [items.NAME_PREFIX])
+    sizes: dict[str, int] = {}
+    for name, put in puts.items():
+        try:
+            group._client.validate_commit(group._address, [convert_put(name, put, [])], [])
+        except (InvalidArgumentError, LimitExceededError) as error:
+            skipped.oversized.append(f"{name.removeprefix(items.NAME_PREFIX)}: {error}")
+        else:
+            embeddings = cast(list[Any], put.embedding or [])
+            sizes[name] = len(cast(bytes, put.data)) + sum(array.nbytes for array in embeddings)
+    return [{n: puts[n] for n in names} for names in items.split_batches(sizes, sizes.__getitem__)]
+
+
+def _encode_row(row: dict[str, Any], vectors: list[bytes], location: str) -> Put:
     value = row["value"] if isinstance(row["value"], dict) else json.loads(row["value"])
     created, updated = decode_time(row["created_at"]), decode_time(row["updated_at"])
     expires = decode_time(row["expires_at"]) if row.get("expires_at") else None
     # PostgreSQL rounds a TTL to whole minutes, and a refresh by 0 would expire the item at once.
     times = items.encode_times(created, updated, row.get("ttl_minutes") or None, expires)
-    return items.encode_copied_item(items.encode_value(value), vectors, times)
+    metadata = times | {_SOURCE_KEY: location}
+    return items.encode_copied_item(items.encode_value(value), vectors, metadata)
 
 
 def _sample_time_bounds(ledger: Ledger) -> TimeBounds:
@@ -193,26 +220,33 @@ def _import_page(
                 # Since the resolution of a conflict, at most a TTL was refreshed.
                 is_outdated = version.expires > stored.expires
                 entry = entry._replace(pending=stored.content)
-            elif (
-                version.content != stored.content
-                and copied.isdisjoint([version.content, stored.content])
-                and (
-                    version.is_unordered_with(stored)
-                    or (
-                        old_entry
-                        and not ledger.may_have_lost_copy(
-                            entry_names[name], group.name, found[name].version
-                        )
-                    )
-                )
-            ):
+            elif version.content != stored.content and stored.content not in copied:
                 # The clocks of the two sides may differ, so they do not tell which change is later.
-                if not _have_equal_values(puts[name], found[name]):
+                is_source_unchanged = bool(old_entry and old_entry.content == version.content)
+                is_own_copy = found[name].metadata.get(_SOURCE_KEY) == ledger.location
+                if is_own_copy and (is_outdated or is_source_unchanged):
+                    is_outdated = True
+                elif (
+                    old_entry
+                    and old_entry.content == version.content != old_entry.pending
+                    and not ledger.may_have_lost_copy(
+                        entry_names[name], group.name, found[name].version
+                    )
+                ):
+                    if is_outdated:
+                        sys.stderr.write(
+                            f"warning: store namespace {group.name[:-1]!r}: the item {key!r} has "
+                            "changed only in tiermem, so it stays although updated_at is later in "
+                            "the source\n"
+                        )
+                    is_outdated = False
+                elif _have_equal_values(puts[name], found[name]):
+                    # The stored item counts as a copy, and stays unless it would expire earlier.
+                    is_outdated = version.expires > stored.expires
+                    entry = entry._replace(pending=stored.content)
+                else:
                     skipped.conflicting.append(key)
                     continue
-                # The stored item counts as a copy, and stays unless it would expire earlier.
-                is_outdated = version.expires > stored.expires
-                entry = entry._replace(pending=stored.content)
             elif is_older and stored.content in copied and old_entry:
                 # Either the source was restored, or another source has the same key.
                 is_outdated = is_linked and ledger.is_same_source(old_entry)
@@ -220,21 +254,6 @@ def _import_page(
                     if not is_linked or ledger.may_be_same_source(old_entry):
                         skipped.older.append(key)
                     continue
-            elif (
-                is_outdated
-                and old_entry
-                and old_entry.content == version.content != stored.content
-                and old_entry.pending not in (version.content, stored.content)
-                and not ledger.may_have_lost_copy(
-                    entry_names[name], group.name, found[name].version
-                )
-            ):
-                # Only tiermem has changed since `old_entry`, so the two clocks do not matter.
-                is_outdated = False
-                sys.stderr.write(
-                    f"warning: store namespace {group.name[:-1]!r}: the item {key!r} has changed "
-                    "only in tiermem, so it stays although updated_at is later in the source\n"
-                )
             if is_outdated:
                 changes[name] = None if expiry.has_expired(version.expires, now) else puts[name]
         elif expiry.has_expired(version.expires, now):
