@@ -10,4 +10,11 @@
 
 **Cost.** One more read for each replacement.
 
-**Not covered.** An empty history, if a class in between has its own `replace_items`.
+## A class in between with its own `replace_items`
+
+An object that has appended an encrypted item now refuses plaintext too, which covers a history that was cleared or popped through it.
+
+No fix exists for an empty history and an object that has appended nothing. The constructor of `EncryptedSession` does not touch its session, and its `__getattr__` has returned before the method runs. The
+`TiermemSession` thus gets the same call, with the same stored state, as without encryption, and that call must succeed. The items stay readable through the inner session.
+
+`test_replacement_through_a_class_stores_no_plaintext_in_an_empty_session` has both cases, the second as an expected failure.

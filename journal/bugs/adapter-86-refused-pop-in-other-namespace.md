@@ -13,3 +13,6 @@ refused.
 
 **Open again** since [the rule on compaction](../design/session-atomic-compaction.md), now with `CompactionRefusedError`, and only beside a class that is not refused earlier, such as one with
 another store. [The refusal prevents a loss](../design/session-undetectable-compaction.md). The expected failure is `test_compaction_of_an_unrelated_class_refuses_no_call`.
+
+A second review found no way out either. A class whose reads reach a `TiermemSession` is refused earlier, so the remaining ones have made no call that relates them to a session. An unrelated clear and
+a relayed one are the same call, and serving both would trade this refusal for a loss.

@@ -197,3 +197,21 @@ def test_compaction_passes_no_decoded_value_to_the_codec(chat):
     chat.run_turn(session, "b")
     items = asyncio.run(chat.open_session(codec=codec).get_items())
     assert [item["encrypted_content"] for item in items] == ["fact-a fact-b"]
+
+
+def test_automatic_compaction_keeps_the_turn_that_a_codec_has_redacted(client, namespace):
+    def redact_item(item):
+        return json.loads(json.dumps(item).replace("fact-s", "redacted"))
+
+    chat = Chat(client, namespace, "none")
+    codec = SimpleNamespace(encode=redact_item, decode=lambda value: value)
+    session = chat.open_session(can_compact=True, codec=codec)
+    for fact in "abc":
+        chat.is_compaction_due = fact == "c"
+        chat.run_turn(session, f"{fact} fact-s")
+    assert chat.read_history() == ["ab", "c"]
+    assert [item.get("role") for item in asyncio.run(session.get_items())] == [
+        None,
+        "user",
+        "assistant",
+    ]

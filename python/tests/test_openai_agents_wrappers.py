@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from datetime import timedelta
 from types import SimpleNamespace
 from typing import Any
@@ -178,6 +178,35 @@ def test_replacement_stores_no_plaintext_for_an_encrypted_session(
     assert asyncio.run(session.get_snapshot()) == snapshot
     asyncio.run(encrypted.replace_items(snapshot.items[:1], if_version=snapshot.version))
     assert asyncio.run(encrypted.get_items()) == [ITEM] * min(item_count, 1)
+
+
+@pytest.mark.parametrize(
+    "is_cleared",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="ADAPTER-132: it equals a plain call"
+            ),
+        ),
+    ],
+)
+def test_replacement_through_a_class_stores_no_plaintext_in_an_empty_session(
+    session: Any, is_cleared: bool
+) -> None:
+    class ReplacingSession(DelegatingSession):
+        async def replace_items(self, items: Any) -> None:
+            await session.replace_items(items)
+
+    inner: Any = ReplacingSession(lambda: session, lambda coroutine: coroutine)
+    encrypted = EncryptedSession("chat", inner, encryption_key="key")
+    if is_cleared:
+        asyncio.run(encrypted.add_items([ITEM]))
+        asyncio.run(encrypted.clear_session())
+    with suppress(InvalidArgumentError):
+        asyncio.run(encrypted.replace_items([SUMMARY]))
+    assert SUMMARY not in asyncio.run(session.get_items())
 
 
 @pytest.mark.parametrize("encryption", ["none", "inner", "outer"])

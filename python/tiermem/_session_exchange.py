@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 from agents.run_internal import items as sdk_items
@@ -22,6 +22,16 @@ class ModelExchange(NamedTuple):
             any(map(self._compute_digests(item).__contains__, remaining_digests))
             for item in sdk_items.normalize_input_items_for_api(list(items))
         )
+
+    def find_last_turn_end(self, items: Sequence[Any]) -> int:
+        """Return the end index of the last turn that the response has, or else `len(items)`."""
+        end_index = len(items)
+        for index, item in reversed(list(enumerate(items))):
+            if isinstance(item, dict) and item.get("role") == "user":
+                if self.contains_items(items[index:end_index]):
+                    return end_index
+                end_index = index
+        return len(items)
 
     def _compute_digests(self, item: Any) -> set[str | None]:
         """The runner may have sent a reasoning item with or without its ID."""

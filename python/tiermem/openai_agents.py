@@ -125,6 +125,8 @@ class TiermemSession(SessionABC):
     async def add_items(self, items: list[TResponseInputItem]) -> None:
         """Append `items` atomically."""
         callers.check_append(self._group)
+        items = _check_items(items)
+        self._has_encrypting_wrapper |= any(map(_is_envelope, items))
         if values := _encode_items(self._item_codec, items):
             append = session_items.append_values(self._group, values)
             previous_id, tail_id = await self._run_mutation(append)
@@ -263,6 +265,17 @@ class TiermemSession(SessionABC):
         if compaction and compaction.is_forced and not compaction.is_automatic and tail.is_complete:
             self._select_summarized_items(compaction, tail)  # A refusal saves the model call.
 
+        end_index = len(items)
+        if (
+            self._item_codec
+            and compaction
+            and compaction.is_automatic
+            and not compaction.decryptors
+        ):
+            # The model has seen the turn of this run before the codec changed it, so it stays.
+            end_index = compaction.model_exchange.find_last_turn_end(items)
+        has_kept_items = end_index < len(items)
+
         def is_expired(value: Any) -> bool:
             return prune_prefix is not None and prune_prefix(
                 _decode_items(self._item_codec, [value])[0]
@@ -276,9 +289,10 @@ class TiermemSession(SessionABC):
                 operation = session_items.replace_prefix(self._group, prefix, values)
             else:
                 first_index = int(tail.objects[start].name) if start < len(tail.objects) else 0
-                replaced = slice(start, None)
+                replaced = slice(start, end_index)
+                suffix = values + session_items.encode_items(tail.items[end_index:])
                 operation = session_items.replace_suffix(
-                    self._group, tail, start, values, is_expired if prune_prefix else None
+                    self._group, tail, start, suffix, is_expired if prune_prefix else None
                 )
             is_covered = compaction and self._matches_latest_exchange(compaction, tail, replaced)
             version = await self._run_mutation(operation)
@@ -289,8 +303,10 @@ class TiermemSession(SessionABC):
                 )
             return bool(version)
 
+        # The SDK summarizes an incomplete snapshot from its items, and not from the response.
+        is_complete = tail.is_complete and not has_kept_items
         return _CompactionSnapshot(
-            items, tail.is_complete, replace_suffix, tail_id=tail.compute_id()
+            items[:end_index], is_complete, replace_suffix, tail_id=tail.compute_id()
         )
 
     def _matches_latest_exchange(
