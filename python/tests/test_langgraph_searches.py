@@ -1,12 +1,14 @@
 """Searches of the store beside batches and expiries, and the types in their filters."""
 
 import itertools
+import time
 from types import SimpleNamespace
 
 import pytest
 from cluster_time import replace_cluster_time
 from langgraph.store.base import PutOp
 
+from tiermem import InvalidArgumentError
 from tiermem.langgraph import TiermemStore, _search
 
 
@@ -64,3 +66,27 @@ def test_booleans_equal_no_number(client, namespace, wrap_value):
         ({"$ne": wrap_value(True)}, "number"),
     ]:
         assert [item.key for item in store.search((), filter={"value": pattern})] == [expected]
+
+
+@pytest.mark.parametrize("exclusion", ["expiry", "filter"])
+def test_excluded_item_of_another_model_fails_no_search(client, namespace, monkeypatch, exclusion):
+    def open_store(padding):
+        def embed_texts(texts):
+            return [[1, int(text), *padding] for text in texts]
+
+        index = {"dims": 2 + len(padding), "embed": embed_texts, "fields": ["text"]}
+        return TiermemStore(client, namespace=namespace, index=index)
+
+    store, fields = open_store([]), {"model": 2} if exclusion == "filter" else None
+    open_store([0]).put(("user",), "old", {"text": "0", "model": 1, "body": "a" * 20_000}, ttl=1)
+    for label, text in [("user", "0"), ("user", "2"), ("other", "1")]:
+        store.put((label,), text, {"text": text, "model": 2})
+    store.put(("other",), "plain", {"model": 2})
+    for matching_fields in None, {"model": 1}:
+        with pytest.raises(InvalidArgumentError, match="dimensions"):
+            store.search((), query="0", filter=matching_fields)
+    if exclusion == "expiry":
+        replace_cluster_time(monkeypatch, lambda: time.time() + 600)
+    results = store.search((), query="0", filter=fields)
+    assert [item.key for item in results] == ["0", "1", "2", "plain"]
+    assert [item.score for item in results] == pytest.approx([1, 0.5**0.5, 0.2**0.5, None])

@@ -184,13 +184,19 @@ def upgrade_item(stored: Object) -> Put:
 
 def score_old_item(stored: Object, query: bytes) -> float | None:
     """Return the best cosine similarity of an item of the formats 1 to 3, as the cluster would."""
-    vectors = _decode_data(stored.data)[1]
-    if other := next((vector for vector in vectors if len(vector) != len(query)), None):
-        raise InvalidArgumentError(
-            f"the query has {len(decode_vector(query))} dimensions, but the embeddings of "
-            f"{stored.name!r} have {len(decode_vector(other))}"
-        )
-    scores = [float(decode_vector(vector) @ decode_vector(query)) for vector in vectors]
+    return score_embeddings(stored.name, map(decode_vector, _decode_data(stored.data)[1]), query)
+
+
+def score_embeddings(name: str, embeddings: Iterable[Any], query: bytes) -> float | None:
+    """Return the best cosine similarity among the unit vectors `embeddings` of the item `name`."""
+    query_vector, scores = decode_vector(query), []
+    for embedding in embeddings:
+        if len(embedding) != len(query_vector):
+            raise InvalidArgumentError(
+                f"the query has {len(query_vector)} dimensions, but the embeddings of "
+                f"{name!r} have {len(embedding)}"
+            )
+        scores.append(float(np.asarray(embedding, _VECTOR_TYPE) @ query_vector))
     return max(filter(math.isfinite, scores), default=None)
 
 

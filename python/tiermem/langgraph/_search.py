@@ -10,7 +10,7 @@ from typing import Any
 from .. import _group, _native, _search
 from .._adapter import MAX_COUNT, Backoff, Namespace, TimeBounds
 from .._arguments import convert_json
-from .._errors import LimitExceededError
+from .._errors import InvalidArgumentError, LimitExceededError
 from .._group import create_object
 from .._operation import Operation, run_call
 from .._types import Object
@@ -18,12 +18,18 @@ from . import _expiry as expiry
 from . import _item_upgrade as item_upgrade
 from . import _items as items
 from ._filters import compile_filter
+from ._hit_values import HitValues
+from ._item_scan import scan_group
 from ._items import StoredItem
 from .migration._ledger import GROUP_NAME as LEDGER_GROUP_NAME
 
 # A larger filter could exceed the limits of the cluster, so only the client evaluates it.
 _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT = 24, 900
 _MAX_HIT_COUNT = 100_000
+
+
+class _OffsetLimitError(Exception):
+    """The next page of a search without a query would start beyond `_MAX_HIT_COUNT`."""
 
 
 class ItemSearch:
@@ -36,12 +42,15 @@ class ItemSearch:
     def __init__(self, namespace: Namespace, prefix: str, fields: Mapping[str, Any] | None) -> None:
         self._namespace, self._prefix = namespace, prefix
         self._matches_filter = compile_filter(fields or {})
+        self._has_filter = bool(fields)
         self._conditions: dict[str, Any] = {}
         if fields and items.is_exact_json(fields, _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT):
             self._conditions["$or"] = [{items.VALUE_KEY: fields}, {items.VALUE_KEY: None}]
         self._upgraded_groups = {LEDGER_GROUP_NAME}
         self._oversized_items: dict[str, list[Object]] = {}
         self._page_length, self._max_page_length = MAX_COUNT, _MAX_HIT_COUNT
+        # Once it is set, the cluster returns the hits without their values.
+        self._hit_values: HitValues | None = None
 
     def find_items(
         self, query: bytes | None, result_count: int, now: TimeBounds | None
@@ -49,6 +58,34 @@ class ItemSearch:
         """Return the first `result_count` matches that are not known to have expired at `now`."""
         if not result_count:
             return []
+        has_current_time = False
+        while True:
+            try:
+                return (yield from self._search_cluster(query, result_count, now))
+            except _OffsetLimitError:
+                break
+            except InvalidArgumentError as error:
+                # The item with other dimensions may have expired, or may fail the client's filter.
+                if "dimensions" not in str(error) or (has_current_time and not self._has_filter):
+                    raise
+            if has_current_time:
+                break
+            now, has_current_time = (yield from self._namespace.sample_time_bounds()), True
+        return (yield from self._scan_groups(query, result_count, now))
+
+    def _scan_groups(
+        self, query: bytes | None, result_count: int, now: TimeBounds | None
+    ) -> Operation[list[StoredItem]]:
+        matches: list[StoredItem] = []
+        for name in (yield from self._namespace.list_groups(self._prefix)):
+            if name != LEDGER_GROUP_NAME and (query or len(matches) < result_count):
+                group = self._namespace.get_group(name)
+                matches += yield from scan_group(group, lambda m: self._is_match(m, now), query)
+        return heapq.nsmallest(result_count, matches, key=_get_rank)
+
+    def _search_cluster(
+        self, query: bytes | None, result_count: int, now: TimeBounds | None
+    ) -> Operation[list[StoredItem]]:
         request = _search.create_request(
             (self._namespace.name, None, self._prefix),
             vector=items.decode_vector(query) if query else None,
@@ -60,12 +97,12 @@ class ItemSearch:
             request["filter_json"] = convert_json("filter", conditions)
         hit_count = result_count
         while True:
-            hits = yield from self._fetch_hits(request, hit_count)
+            hits, has_more_hits = yield from self._fetch_hits(request, hit_count)
             if (yield from self._reread_oversized_items()):
                 continue
             # The cluster selects every item whose value is not among its attributes.
             matches = [item for item in hits if self._is_match(item, now)]
-            if len(matches) >= result_count or len(hits) < hit_count:
+            if len(matches) >= result_count or not has_more_hits:
                 others = self._rank_oversized_items(query, now)
                 return list(heapq.merge(matches, others, key=_get_rank))[:result_count]
             hit_count *= 4
@@ -100,13 +137,34 @@ class ItemSearch:
 
     def _fetch_hits(
         self, request: _native.SearchArguments, hit_count: int
-    ) -> Operation[list[StoredItem]]:
+    ) -> Operation[tuple[list[StoredItem], bool]]:
+        """Return at least the matches among `hit_count` hits, and whether more hits may follow."""
         backoff = Backoff(self._namespace.get_group(self._prefix))
-        while (hits := (yield from self._fetch_pages(request, hit_count))) is None:
-            # A single page cannot conflict, but the cluster reserves memory by its length.
-            self._page_length = self._max_page_length
+        while True:
+            request["metadata_only"] = self._hit_values is not None
+            try:
+                hits = yield from self._fetch_pages(request, hit_count)
+            except LimitExceededError:
+                if self._hit_values or request["offset"] > _MAX_HIT_COUNT:
+                    raise
+                self._omit_values()
+                continue
+            if hits is None:
+                # A single page cannot conflict, but the cluster reserves memory by its length.
+                if self._page_length == self._max_page_length and not self._hit_values:
+                    self._omit_values()
+                self._page_length = self._max_page_length
+            elif not self._hit_values:
+                decoded = [StoredItem.decode(hit[0], create_object(hit[2]), hit[3]) for hit in hits]
+                return decoded, len(hits) >= hit_count
+            elif (matches := (yield from self._hit_values.read_matches(hits))) is not None:
+                return matches, len(hits) >= hit_count
             yield from backoff.wait()
-        return [StoredItem.decode(hit[0], create_object(hit[2]), hit[3]) for hit in hits]
+
+    def _omit_values(self) -> None:
+        """Without their values, more hits fit in one page."""
+        self._hit_values = HitValues(self._namespace, self._matches_filter)
+        self._page_length, self._max_page_length = MAX_COUNT, _MAX_HIT_COUNT
 
     def _fetch_pages(
         self, request: _native.SearchArguments, hit_count: int
@@ -116,6 +174,8 @@ class ItemSearch:
         versions: dict[str, int] = {}
         while len(hits) < hit_count:
             request["offset"] = offset = max(len(hits) - 1, 0)
+            if offset > _MAX_HIT_COUNT and not len(request["vector"]):
+                raise _OffsetLimitError
             page = yield from self._fetch_page(request, hit_count - offset)
             if hits and hits[-1:] != page[:1]:
                 return None

@@ -31,11 +31,11 @@ from langgraph.store.base.embed import ensure_embeddings, get_text_at_path
 from .. import _group
 from .._adapter import (
     MAX_ATTEMPT_COUNT,
+    Backoff,
     CommitSequence,
     Namespace,
     TimeBounds,
     preserve_age,
-    read_ranges,
     select_prefix,
     split_list,
 )
@@ -252,7 +252,7 @@ class TiermemStore(BaseStore):
             return {put.name: put.encode(old.get(put.name), updated, now) for put in puts}
 
         group, names = self._namespace.get_group(group_name), [put.name for put in puts]
-        return writes.update_items(group, names, encode_puts)
+        return writes.update_items(group, names, encode_puts, precedes_refreshes=True)
 
     def _prepare_puts(
         self, ops: list[PutOp], embedder: _Embedder | None
@@ -357,7 +357,25 @@ class TiermemStore(BaseStore):
         selection = select_prefix(items.NAME_PREFIX, metadata_only=True)
 
         def read_all_items() -> Operation[list[Object]]:
-            return (yield from read_ranges(group, [selection], touch=False))[1][0]
+            """One live item proves the result. Only its absence needs pages of one version."""
+            backoff = Backoff(group)
+            while True:
+                objects: list[Object] = []
+                versions: set[int] = set()
+                cursor: str | None = ""
+                while cursor is not None:
+                    next_page = replace(selection, cursor=cursor)
+                    snapshot = yield from _group.read(group, ranges=[next_page], touch=False)
+                    (page,) = snapshot.ranges
+                    objects += page.objects
+                    versions.add(snapshot.version)
+                    now = yield from self._namespace.fetch_time_bounds(group_name)
+                    if any(expiry.get_expiry_time(stored) > now.latest for stored in page.objects):
+                        return page.objects
+                    cursor = page.next_cursor
+                if len(versions) == 1:
+                    return objects
+                yield from backoff.wait()
 
         snapshot = yield from _group.read(group, ranges=[replace(selection, limit=1)], touch=False)
         if not expiry.can_any_expire(objects := snapshot.ranges[0].objects):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import time
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, TypeAlias
@@ -24,6 +25,7 @@ from .._types import Object, ObjectRead, Put, RangeRead
 from . import _expiry as expiry
 from . import _items as items
 from . import _tags as tags
+from . import _write_priority as priority
 from ._item_upgrade import OLD_INDEX_RANGE, OLD_INDEX_SELECTION
 from .migration._ledger import remove_expired_entries
 
@@ -38,21 +40,33 @@ def update_items(
     group: GroupBase,
     names: Sequence[str],
     plan_changes: Callable[[Mapping[str, Object]], Operation[Changes]],
+    *,
+    precedes_refreshes: bool = False,
 ) -> Operation[Changes]:
-    """Commit and return what `plan_changes` derives from the descriptions of the items `names`."""
+    """Commit and return what `plan_changes` derives from the descriptions of the items `names`.
+
+    With `precedes_refreshes`, readers postpone their TTL refreshes once one has caused a conflict.
+    """
     selections = [ObjectRead(name, metadata_only=True) for name in names]
-    selections += [tags.MARKER_SELECTION]
+    selections += [tags.MARKER_SELECTION, priority.SELECTION]
     ranges = [
         OLD_INDEX_SELECTION,
         RangeRead(items.NAME_PREFIX, limit=2, metadata_only=True),
         RangeRead(tags.EXPIRY_PREFIX, limit=1, metadata_only=True),
     ]
-    backoff = Backoff(group)
+    backoff, attempt_seconds, has_priority = Backoff(group), 0.0, False
+    old: dict[str, Object] = {}
     while True:
+        start_time = time.monotonic()
         snapshot = yield from _group.read(group, selections, ranges=ranges, touch=False)
         old_index, first_items, first_tags = (page.objects for page in snapshot.ranges)
-        old = snapshot.objects
-        marker = old.pop(tags.MARKER, None)
+        previous, old = old, snapshot.objects
+        marker, priority_marker = old.pop(tags.MARKER, None), old.pop(priority.NAME, None)
+        if precedes_refreshes and priority.has_refresh(previous, old):
+            conditions = {marker.name: marker.version} if marker else {}
+            yield from priority.request_priority(group, attempt_seconds, conditions)
+            old, has_priority = {}, True
+            continue
         # The deletion of an absent item is also committed, which makes a delayed first put fail.
         changes = yield from plan_changes(old)
         if not changes:
@@ -69,12 +83,14 @@ def update_items(
             yield from _group.commit(
                 group,
                 added | tags.encode_tags(new_tags),
-                deletes=[name for name in changes if name not in added],
+                deletes=[name for name in changes if name not in added]
+                + ([priority.NAME] if has_priority and priority_marker else []),
                 # The old index would keep the vectors of deleted items.
                 delete_ranges=[OLD_INDEX_RANGE] if old_index else [],
                 if_object_versions=versions,
             )
         except ConflictError:
+            attempt_seconds = time.monotonic() - start_time
             yield from backoff.wait()
             continue
         # The items are stored, and all calls are correct without the following steps.
@@ -106,6 +122,7 @@ def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) 
     again. Each write with a later time ends the retries, so busy writers cannot prolong them.
     """
     group, start_time, are_live = namespace.get_group(group_name), math.inf, True
+    has_waited = False
     while objects:
         copies: dict[str, tuple[Put, int]] = {}
         for part in split_list(objects, tags.CONCURRENT_CALL_COUNT):
@@ -125,9 +142,21 @@ def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) 
             puts = expiry.restart_ttls({s.name: copies[s.name][0] for s in batch}, now)
             versions = {stored.name: stored.version for stored in batch}
             try:
-                yield from _group.commit(group, puts, if_object_versions=versions)
+                if has_waited:
+                    deletes = [priority.NAME]
+                    yield from _group.commit(
+                        group, puts, None, deletes, if_object_versions=versions
+                    )
+                else:
+                    versions[priority.NAME] = 0
+                    yield from _group.commit(group, puts, if_object_versions=versions)
             except ConflictError:
-                if len(batch) > 1:
+                # No item may expire because of the wait.
+                max_seconds = (min(map(expiry.get_expiry_time, objects)) - now.latest) / 2
+                if not has_waited and (yield from priority.wait_for_writer(group, max_seconds)):
+                    has_waited = True
+                    batches.append(batch)
+                elif len(batch) > 1:
                     batches += split_list(batch, (len(batch) + 1) // 2)
                 else:
                     changed_names.append(batch[0].name)
