@@ -24,5 +24,7 @@ The machine was busy, and the cost of the copy is within that noise.
 
 - **Tests:** `test_change_reverted_within_one_serialization_is_not_in_the_next_checkpoint`. Six of its 12 cases were seen to fail without the fix.
 - **Remainder:** The one checkpoint whose put overlaps a change can contain it, because LangGraph hands over the live object. `InMemorySaver` has
-  the same race: `test_checkpoint_whose_put_overlaps_a_change_has_it_as_in_the_in_memory_saver`.
+  the same race. No saver can fix it: `put` runs in the background, so the change can precede its first instruction, and the only synchronous call, `get_next_version`, gets no value. A comparison at the
+  next put cannot tell a reverted change from a new one. `durability="sync"` avoids the overlap. The expected failure is `test_checkpoint_lacks_a_change_that_the_next_node_reverts`, which replaces a test that
+  asserted the wrong result.
 - **Cost:** A subclass of `EncryptedSerializer` with its own `dumps_typed` now belongs to the last row, so it stores an item that cannot be pickled again in each put.

@@ -9,3 +9,12 @@ does the same for items whose TTL started during a dispute.
 
 **Tests.** `tie_stores_future_item_expiry.py`, `test_refresh_lowers_an_expiry_time_in_the_future` and
 `test_sweep_lowers_an_expiry_time_from_disputed_clocks`.
+
+## Why the remainder has no fix
+
+Let two nodes read E, and two read L. A put at the true time E and one at the true time L store the same data. Once the clocks agree on a time shortly after L, the first item has expired, and the second is
+live. No read can tell them apart, and hiding the second would be the loss of TIME-18. Storing both bounds decides only some reads before L, and not even those if three nodes have answered, of which
+the middle one may be right.
+
+Refusals would close it, but cost more than a late expiry. A refused read would last until L, long after the repair of the clocks. A refusal of puts and refreshes during the dispute would stop each default read
+of an item with a TTL, while the manual promises that reads and commits continue then. The expected failure is `test_item_that_was_put_under_disputed_clocks_expires_in_time`.

@@ -3,10 +3,11 @@
 import asyncio
 import copy
 import random
+import threading
 from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date
-from typing import Any
+from typing import Any, TypedDict
 from unittest import mock
 
 import pytest
@@ -17,6 +18,7 @@ from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
+from langgraph.graph import START, StateGraph
 
 import tiermem
 from tiermem import Client
@@ -235,17 +237,39 @@ def test_change_reverted_within_one_serialization_is_not_in_the_next_checkpoint(
     assert get_values(saver, config) == {"items": [item]}
 
 
-def test_checkpoint_whose_put_overlaps_a_change_has_it_as_in_the_in_memory_saver(
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-117: put gets a live object")
+def test_checkpoint_lacks_a_change_that_the_next_node_reverts(
     client: Client, namespace: str
 ) -> None:
-    serde = RacingSerializer()
-    serde.item = {"status": "idle"}
-    for saver in (
-        InMemorySaver(serde=serde),
-        TiermemSaver(client, namespace=namespace, serde=serde),
-    ):
-        config = put_values(saver, create_config(), {"item": serde.item})
-        assert get_values(saver, config) == {"item": {"status": "busy"}}
+    is_changed, is_stored = threading.Event(), threading.Event()
+
+    class DelayedSaver(TiermemSaver):
+        """The thread of the put that follows the first node starts during the second one."""
+
+        def put(self, config: Any, checkpoint: Any, metadata: Any, new_versions: Any) -> Any:
+            if metadata["step"] == 1:
+                is_changed.wait()
+            try:
+                return super().put(config, checkpoint, metadata, new_versions)
+            finally:
+                if metadata["step"] == 1:
+                    is_stored.set()
+
+    class State(TypedDict):
+        item: dict[str, str]
+
+    def change_and_revert(state: State) -> None:
+        state["item"]["status"] = "busy"
+        is_changed.set()
+        is_stored.wait()
+        state["item"]["status"] = "idle"
+
+    nodes: Any = [("first", lambda _: {"item": {"status": "idle"}}), ("second", change_and_revert)]
+    builder = StateGraph(State).add_sequence(nodes).add_edge(START, "first")
+    graph = builder.compile(DelayedSaver(client, namespace=namespace))
+    graph.invoke({"item": {}}, create_config())
+    states = graph.get_state_history(create_config())
+    assert {"item": {"status": "busy"}} not in [state.values for state in states]
 
 
 def test_repeated_reads_return_equal_and_independent_messages(saver: TiermemSaver) -> None:

@@ -34,7 +34,11 @@ def shift_clocks(node, monotonic_s, wall_s):
     with open(node.environment["SUSPEND_OFFSET_FILE"], "r+b") as file:
         offsets = mmap.mmap(file.fileno(), 16)
         monotonic_ns, wall_ns = struct.unpack("qq", offsets)
-        offsets[:] = struct.pack("qq", monotonic_ns - monotonic_s * 10**9, wall_ns - wall_s * 10**9)
+        monotonic_ns, wall_ns = (
+            monotonic_ns - int(monotonic_s * 10**9),
+            wall_ns - int(wall_s * 10**9),
+        )
+        offsets[:] = struct.pack("qq", monotonic_ns, wall_ns)
 
 
 def skip_uptime(cluster, duration_s):
