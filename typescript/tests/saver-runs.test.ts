@@ -647,6 +647,90 @@ describe.each(["async", "exit"])(
   },
 );
 
+describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
+  const LastLog = Annotation.Root({ log: Annotation() });
+  const runTurn = (graph, input) => graph.invoke({ log: [input] }, { ...config, durability });
+
+  /** Suspends the call of `callbacks` for `input` once. The result resumes it. */
+  function pauseCallback(input: string) {
+    return new Promise<() => void>((onPause) =>
+      callbacks.set(input, () => {
+        callbacks.delete(input);
+        return new Promise(onPause);
+      }),
+    );
+  }
+
+  test.each([undefined, true])(
+    "a subgraph that outlives a node of another one (checkpointer: %s) hides no turn",
+    async (checkpointer) => {
+      const inner = createGraph(STATES.plain, addReply, true);
+      const pause = pauseCallback("b");
+      let innerRun: Promise<unknown>;
+      const callInner = ({ log }) => {
+        const run = inner.invoke({ log });
+        if (log[0] !== "b") return run;
+        innerRun = run.catch(() => {});
+        return pause.then(() => ({}));
+      };
+      const outer = new StateGraph(LastLog)
+        .addNode("caller", callInner, TIMEOUT)
+        .addEdge(START, "caller")
+        .compile({ checkpointer });
+      const graph = createGraph(LastLog, outer);
+      const waitForCalls = trackCalls();
+      for (const input of "ab") await runTurn(graph, input);
+      await waitForCalls();
+      const confirmed = (await runTurn(graph, "c")).log.join("");
+      (await pause)();
+      await innerRun;
+      await waitForCalls();
+      expect((await runTurn(graph, "d")).log.join("")).toBe(`${confirmed}dD`);
+    },
+  );
+
+  test.each([
+    ["has ended", "before"],
+    ["is in an overlapped delta run", "before"],
+    ["is in an overlapped delta run", "inside"],
+  ])(
+    "a node that %s changes no later turn after a pause %s its subgraph",
+    async (kind, position) => {
+      const isDelta = kind !== "has ended";
+      const pause = pauseCallback(position === "before" ? "caller of b" : "b");
+      const subgraph = createGraph(STATES.plain, addReply, true);
+      let subgraphRun: Promise<unknown>;
+      let confirmed: string;
+      async function callSubgraph(input: string) {
+        await callbacks.get(`caller of ${input}`)?.();
+        return await subgraph.invoke({ log: [input] });
+      }
+      async function runNode({ log }) {
+        const run = callSubgraph(log.at(-1));
+        if (log.at(-1) !== "b") confirmed = (await run).log.join("");
+        else {
+          subgraphRun = run.catch(() => {});
+          await (isDelta ? run : pause.then(() => Promise.reject(new Error("timeout"))));
+        }
+        return { log: ["reply"] };
+      }
+      const graph = createGraph(isDelta ? STATES.delta : LastLog, runNode, saver, TIMEOUT);
+      const waitForCalls = trackCalls();
+      await runTurn(graph, "a");
+      const failure = expect(runTurn(graph, "b")).rejects.toThrow();
+      await (isDelta ? pause : failure);
+      await waitForCalls();
+      await runTurn(graph, "c");
+      const expected = `${confirmed}dD`;
+      (await pause)();
+      await Promise.all([subgraphRun, failure]);
+      await waitForCalls();
+      await runTurn(graph, "d");
+      expect(confirmed).toBe(expected);
+    },
+  );
+});
+
 test.fails("JS-29: a Buffer in a list returns as from MemorySaver", async () => {
   const logs = [];
   for (const checkpointer of [saver, new MemorySaver()]) {

@@ -233,6 +233,13 @@ test("an update stores a changed value whose version is old", async () => {
   expect(await readValues(createOtherSaver())).toEqual({ a: "new" });
 });
 
+test("an update inherits no channel that it has emptied without a new version", async () => {
+  const parent = await putValues(saver, config, { a: "old" });
+  const update = { ...emptyCheckpoint(), channel_versions: { a: 1 } };
+  await saver.put(parent, update, { ...metadata, source: "update" }, {});
+  expect(await readValues(createOtherSaver())).toEqual({});
+});
+
 test("a cached chunk does not retain the value that it is a part of", () => {
   const items = new LogItems();
   items.addItem("log", 0, new Item(Buffer.alloc(1 << 20).subarray(0, 512)));

@@ -13,6 +13,8 @@ interface Root {
   run: Run;
   /** Its `writer`, `signal` and `control`. It has none of its own if a node has started it. */
   keys: WeakSet<object> | undefined;
+  /** By namespace, itself and the subgraphs that it may enclose. */
+  runsByNamespace: Map<string, Run[]>;
 }
 
 /** A node that passes its own config to `getState` or `updateState` starts no run. */
@@ -55,7 +57,11 @@ export class RunRegistry {
     const { metadata, writer, signal, control, executionInfo } = config;
     const run = new Run(group, namespace, { fenceVersion: 0 }, [signal]);
     const keys = executionInfo ? undefined : [writer, signal, control].filter((key) => !!key);
-    const root = { run, keys: keys && new WeakSet(keys) };
+    const root = {
+      run,
+      keys: keys && new WeakSet(keys),
+      runsByNamespace: new Map([[namespace, [run]]]),
+    };
     for (const key of keys ?? []) this.#rootKeys.add(key);
     const roots = this.#rootsByThread.get(group.name) ?? new Set<Root>();
     this.#rootsByThread.set(group.name, roots.add(root));
@@ -87,12 +93,16 @@ export class RunRegistry {
     }
     for (const { run } of roots) run.checkpointIds.add(parentIds.get(run.namespace) ?? "");
     const signals = [config.signal, getRootSignal(config)];
+    const [parentNamespace = ""] = [...parentIds.keys()].sort((a, b) => b.length - a.length);
     const run = new Run(group, namespace, thread, signals, {
+      possibleParents: roots.flatMap((root) => root.runsByNamespace.get(parentNamespace) ?? []),
       possibleRoots: roots.map((root) => root.run),
       taskId: config.configurable?.__pregel_task_id,
-      rootStep: parentIds.size === 1 ? Number(config.metadata.langgraph_step) : undefined,
+      parentStep: Number(config.metadata.langgraph_step),
       checkpointIds: [...parentIds.values()],
     });
+    for (const { runsByNamespace } of roots)
+      runsByNamespace.set(namespace, [...(runsByNamespace.get(namespace) ?? []), run]);
     this.#registerRun(config, run);
     return run;
   }

@@ -7,6 +7,9 @@
  *   for the commits of such a run, so they would replace the turn that has started after the error.
  * - The scope has delta channels. They are rebuilt from the pending writes of all ancestors, so two
  *   runs must not both continue one checkpoint.
+ *
+ * A subgraph can share its scope with later runs of its root. Once that root is overlapped and one of
+ * these cases holds, the subgraph neither claims such a scope nor stores a branch in it.
  */
 
 import { randomUUID } from "node:crypto";
@@ -26,7 +29,13 @@ import type { ScopeRead } from "./reader.js";
 /** A run shares this with its subgraphs. The version is 0 until the run has claimed its scope. */
 type ThreadState = { fenceVersion: number };
 /** What has invoked a subgraph. `checkpointIds` has one ID for each enclosing graph. */
-type Caller = { possibleRoots: Run[]; taskId?: string; rootStep?: number; checkpointIds: string[] };
+type Caller = {
+  possibleRoots: Run[];
+  possibleParents: Run[];
+  taskId?: string;
+  parentStep?: number;
+  checkpointIds: string[];
+};
 
 const DELTA_METADATA_KEYS = ["delta_writes_versioned", "counters_since_delta_snapshot"];
 /** The step of the empty checkpoint that holds the first delta writes with durability `exit`. */
@@ -51,6 +60,8 @@ export class Run {
   /** The version of the head that it has read or stored last. */
   headVersion: number | undefined;
   hasFailed = false;
+  /** It is a subgraph that may not claim its scope. */
+  isRefused = false;
   readonly #prefix: string;
   /** The listeners of a signal can refer to the config, whose collection unregisters the run. */
   readonly #signals: WeakRef<AbortSignal>[];
@@ -70,7 +81,7 @@ export class Run {
     namespace: string,
     thread: ThreadState,
     signals: (AbortSignal | undefined)[],
-    caller: Caller = { possibleRoots: [], checkpointIds: [] },
+    caller: Caller = { possibleRoots: [], possibleParents: [], checkpointIds: [] },
   ) {
     this.group = group;
     this.namespace = namespace;
@@ -182,6 +193,7 @@ export class Run {
     );
     if (changedNames.length === 0) return true;
     if (changedNames.includes(layout.FENCE) || objects[markerName]) return false;
+    if (!(await this.#readRootOwners())) return false;
     this.#isOverlapped = true;
     this.#ownerVersion = objects[layout.OWNERS + this.#prefix]?.version ?? 0;
     this.#deltaOwnerVersion = objects[layout.DELTA_OWNERS + this.#prefix]?.version ?? 0;
@@ -209,11 +221,39 @@ export class Run {
 
   /** The timeout of a node aborts no signal of a subgraph that is invoked without its config. */
   #hasOutlivedTask(): boolean {
-    const { possibleRoots, taskId = "", rootStep = Infinity, checkpointIds } = this.#caller;
-    const hasEnded = (root: Run) =>
-      root.#finishedStep >= rootStep ||
-      [taskId, ...checkpointIds].some((id) => root.#endedIds.has(id));
-    return possibleRoots.length > 0 && possibleRoots.every(hasEnded);
+    const { possibleRoots, possibleParents, taskId = "", parentStep = Infinity } = this.#caller;
+    const hasEndedId = (run: Run) =>
+      [taskId, ...this.#caller.checkpointIds].some((id) => run.#endedIds.has(id));
+    const hasEndedTask = (parent: Run) =>
+      parent.#finishedStep >= parentStep || hasEndedId(parent) || parent.#hasOutlivedTask();
+    return (
+      (possibleRoots.length > 0 && possibleRoots.every(hasEndedId)) ||
+      (possibleParents.length > 0 && possibleParents.every(hasEndedTask))
+    );
+  }
+
+  /**
+   * Returns the current versions of the owners of its possible roots, or `undefined` if each root is
+   * overlapped, and could store no result of this subgraph.
+   */
+  async #readRootOwners(): Promise<Record<string, number> | undefined> {
+    const { possibleRoots } = this.#caller;
+    if (possibleRoots.length === 0) return {};
+    const prefixes = [...new Set(possibleRoots.map((root) => root.#prefix))];
+    const { objects } = await this.group.read(
+      prefixes.flatMap((prefix) => [layout.OWNERS + prefix, layout.DELTA_MARKERS + prefix]),
+    );
+    const getOwnerVersion = (prefix: string) => objects[layout.OWNERS + prefix]?.version ?? 0;
+    const isSuperseded = (root: Run) =>
+      (root.#isOverlapped || root.#ownerVersion !== getOwnerVersion(root.#prefix)) &&
+      (root.hasFailed ||
+        root.#hasDeltaChannels ||
+        layout.DELTA_MARKERS + root.#prefix in objects ||
+        this.#hasOutlivedTask());
+    if (possibleRoots.every(isSuperseded)) return undefined;
+    return Object.fromEntries(
+      prefixes.map((prefix) => [layout.OWNERS + prefix, getOwnerVersion(prefix)]),
+    );
   }
 
   /** The first claim of a thread creates its fence, so that a deletion stops a first run too. */
@@ -223,7 +263,14 @@ export class Run {
     ifObjectVersions: Record<string, number>,
     ifTraceLengths: Record<string, number>,
   ): Promise<number> {
+    // A namespace with a task ID is shared only with a run that resumes that task.
+    const isShared = !this.namespace.includes(":") || read.ownerVersion > 0;
+    const rootOwners = isShared ? await this.#readRootOwners() : {};
     this.#findAbortedSignal()?.throwIfAborted();
+    if (!rootOwners) {
+      this.isRefused = true;
+      throw this.createConflictError();
+    }
     const puts = new Map<string, Put>(
       Object.keys(ownerVersions).map((name) => [name, { data: "" }]),
     );
@@ -232,6 +279,7 @@ export class Run {
     const { version } = await this.group.commit({
       puts,
       ifObjectVersions: {
+        ...rootOwners,
         ...ifObjectVersions,
         ...ownerVersions,
         [layout.FENCE]: read.fenceVersion,

@@ -99,6 +99,7 @@ export class TiermemSaver extends BaseCheckpointSaver {
     const run = this.#runs.startRun(config, group, namespace);
     const id = getId(config);
     const { read, tuple } = await retryConflicts(group, async (isRetry) => {
+      if (run?.isRefused) return {};
       const reader = new ThreadReader(group);
       const cached = this.#cache.getScope(group.name, namespace);
       let read = await reader.readScope(namespace, id, cached);
@@ -113,9 +114,9 @@ export class TiermemSaver extends BaseCheckpointSaver {
       if (run?.acceptsFence(read.fenceVersion)) await run.claimScope(read, tuple?.metadata);
       return { read, tuple };
     });
-    if (run && !run.acceptsFence(read.fenceVersion)) throw run.createConflictError();
+    if (run && !(read && run.acceptsFence(read.fenceVersion))) throw run.createConflictError();
     if (tuple) run?.checkpointIds.add(tuple.checkpoint.id);
-    this.#cache.storeScope(group.name, read.scope);
+    if (read) this.#cache.storeScope(group.name, read.scope);
     return tuple;
   }
 

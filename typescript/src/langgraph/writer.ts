@@ -70,9 +70,10 @@ export class ScopeWriter {
     const values = new Map(Object.entries(channelValues ?? {}));
     const versions = new Map(Object.entries(checkpoint.channel_versions ?? {}));
     const isNew = (channel: string) => Object.hasOwn(newVersions, channel);
-    // Old versions of `updateState` apply the writes of finished tasks without new versions.
+    // Old versions of `updateState` apply the writes of finished tasks without new versions, and
+    // empty their triggers in the same way.
     const isUpdate = metadata?.source === "update" && parentId !== undefined;
-    const isChanged = (channel: string) => isNew(channel) || (isUpdate && values.has(channel));
+    const isChanged = (channel: string) => isUpdate || isNew(channel);
     const splitChannels = (channels: string[]) =>
       Promise.all(
         channels.map(
