@@ -188,7 +188,8 @@ impl Engine {
         Ok(page)
     }
 
-    /// Visits the groups whose key starts with `prefix`. Each page is from its own snapshot.
+    /// Visits the groups whose key starts with `prefix`, with the current target of their namespace.
+    /// Each page is from its own snapshot.
     pub async fn visit_groups(
         &self,
         prefix: &[u8],
@@ -198,8 +199,11 @@ impl Engine {
         loop {
             let rows = self.shard.take_snapshot().rows;
             let page = query::list_groups_with_prefix(&rows, prefix, cursor.as_ref(), PAGE_LENGTH);
+            let mut page = self.member.check_index(page)?;
+            for (group, record) in &mut page {
+                self.member.check_index(query::inherit_namespace_target(&rows, group, record))?;
+            }
             drop(rows);
-            let page = self.member.check_index(page)?;
             cursor = page.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
             page.into_iter().for_each(|(group, record)| visit(group, record));
             if cursor.is_none() {

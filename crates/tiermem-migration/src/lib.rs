@@ -74,6 +74,7 @@ mod repair;
 mod resources;
 mod salvage;
 mod shared_packs;
+mod target_refresh;
 mod time_repair;
 mod touches;
 mod trimmed_payloads;

@@ -12,6 +12,7 @@ use tiermem_shard::{Command, DurableTier, GroupRecord, Target};
 
 use crate::description::create_absent_group_error;
 use crate::dram_targets::{LoadedVersions, TargetManager};
+use crate::touches::SuspendedTouches;
 
 const MAX_FAILURE_COUNT: u32 = 5;
 /// The pause while a repair or another move has the group. It grows with each failure.
@@ -68,8 +69,9 @@ impl TargetManager {
             );
             return Err(Error::new(ErrorKind::Conflict, message));
         }
+        self.engine.refresh_targets(group).await?;
         // No touch from before the request may be persisted after it and end the hold.
-        self.engine.touches.discard_touches(group);
+        let suspended_touches = SuspendedTouches::new(&self.engine, group);
         drop(self.engine.touches.flush_lock.lock().await);
         let request_time = self.engine.member.get_aging_time();
         let durable_tier =
@@ -127,6 +129,7 @@ impl TargetManager {
                 _ => tokio::time::sleep(POLL_INTERVAL * (1 << failure_count)).await,
             }
         }
+        suspended_touches.discard();
         if tier == Tier::Dram {
             return self.hold_in_dram(group).await;
         }

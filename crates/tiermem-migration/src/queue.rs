@@ -52,8 +52,8 @@ impl<T: Default> GroupQueue<T> {
         self.update(group, |_| {});
     }
 
-    pub fn remove(&self, group: &GroupKey) {
-        self.entries.lock().remove(group);
+    pub fn remove(&self, group: &GroupKey) -> Option<T> {
+        self.entries.lock().remove(group)
     }
 
     pub fn contains(&self, group: &GroupKey) -> bool {

@@ -13,7 +13,7 @@ use tiermem_shard::parts::PayloadTouch;
 use tiermem_shard::{Command, DurableTier, GroupRecord, Slot};
 
 use crate::engine::Engine;
-use crate::payload_touches::PayloadTouches;
+use crate::payload_touches::{PayloadTouches, PendingReads};
 use crate::queue::GroupQueue;
 use crate::rebuild::WarmCopyManager;
 use crate::reconciler::TaskTrigger;
@@ -52,18 +52,53 @@ impl Touches {
         self.recent.lock().iter().find_map(|times| times.get(group)).copied().unwrap_or_default()
     }
 
-    /// Forgets the touches of `group` that have not been persisted.
-    pub fn discard_touches(&self, group: &GroupKey) {
-        self.pending.remove(group);
-        self.payloads.lock().take_reads(group, usize::MAX);
-    }
-
     fn record_recent_time(&self, group: &GroupKey, time: AgingTime) {
         let mut recent = self.recent.lock();
         recent[0].insert(group.clone(), time);
         if recent[0].len() >= MAX_RECENT_COUNT {
             recent[1] = std::mem::take(&mut recent[0]);
         }
+    }
+}
+
+/// The touches of one group that a move has taken out of the queue. Dropping it queues them again,
+/// because a move that fails or is cancelled has no effect.
+pub(crate) struct SuspendedTouches<'a> {
+    engine: &'a Engine,
+    group: &'a GroupKey,
+    time: Option<AgingTime>,
+    reads: PendingReads,
+}
+
+impl<'a> SuspendedTouches<'a> {
+    pub fn new(engine: &'a Engine, group: &'a GroupKey) -> Self {
+        let time = engine.touches.pending.remove(group);
+        let reads = engine.touches.payloads.lock().take_reads(group, usize::MAX);
+        Self { engine, group, time, reads: reads.unwrap_or_default() }
+    }
+
+    /// Forgets the touches, which a successful move has superseded.
+    pub fn discard(mut self) {
+        self.time = None;
+    }
+}
+
+impl Drop for SuspendedTouches<'_> {
+    fn drop(&mut self) {
+        let Self { engine, group, time: Some(time), reads } = self else { return };
+        let record = engine.get_group(&engine.shard.take_snapshot().rows, group);
+        // A concurrent move may have succeeded, and its hold must stay.
+        if record.is_ok_and(|record| record.is_some_and(|r| r.placement.hold_time > Some(*time))) {
+            return;
+        }
+        let mut payloads = engine.touches.payloads.lock();
+        if !reads.slots.is_empty() {
+            payloads.add_reads(group, Some(&Vec::from_iter(reads.slots.iter().copied())));
+        }
+        if reads.is_prefetched {
+            payloads.add_reads(group, None);
+        }
+        engine.touches.pending.record_time(group.clone(), *time);
     }
 }
 

@@ -6,9 +6,19 @@
 use tiermem_proto::{AgingTime, GroupKey, TtlTime};
 use tiermem_storage::Result;
 
+use crate::Command;
 use crate::deletion_filter::DeletionScope;
 use crate::keys;
 use crate::writer::Writer;
+
+impl Command {
+    /// Applies the overrides of its namespace to `group` ahead of the garbage queue. A changed target
+    /// makes the group due at `time`.
+    pub fn for_group_refresh(group: &GroupKey, time: AgingTime) -> Self {
+        // `Expire` refreshes each group first. No group has version 0, so it deletes nothing.
+        Self::Expire { groups: vec![(group.clone(), 0)], time: TtlTime(time.0) }
+    }
+}
 
 impl Writer<'_> {
     pub fn expire_groups(&mut self, groups: &[(GroupKey, u64)], time: TtlTime) -> Result<()> {

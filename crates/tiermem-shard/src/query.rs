@@ -37,6 +37,22 @@ pub fn get_group(index: &dyn IndexRead, group: &GroupKey) -> Result<Option<Group
     Ok((!rows::is_namespace_deleted(index, group, record.created_version)?).then_some(record))
 }
 
+/// Applies the target of its namespace to `record`, which lacks it while its refresh is queued.
+/// Returns whether it did lack it.
+pub fn inherit_namespace_target(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    record: &mut GroupRecord,
+) -> Result<bool> {
+    let namespace = get_row::<NamespaceRow>(index, &keys::encode_namespace(group.as_bytes()))?;
+    let target = namespace.and_then(|row| row.overrides.target);
+    let is_outdated = std::mem::replace(&mut record.overrides.inherited.target, target) != target;
+    if is_outdated {
+        record.update_requirement(&get_shard(index)?.kind_targets, record.placement.due_time);
+    }
+    Ok(is_outdated)
+}
+
 /// Reads one payload. It may belong to a deleted object that has not been collected.
 pub fn get_payload(
     index: &dyn IndexRead,

@@ -13,7 +13,7 @@ use tiermem_storage::Result;
 use crate::keys::{Key, RowRange};
 use crate::rows::{Garbage, GarbageKind, ObjectRow};
 use crate::writer::Writer;
-use crate::{GroupRecord, Operation};
+use crate::{GroupRecord, Operation, TargetScope};
 
 /// The number of objects and payloads that the range deletions of one commit remove themselves.
 const INLINE_DELETION_BUDGET: usize = 1024;
@@ -88,6 +88,14 @@ impl GroupRecord {
     /// Whether the latest commit has recorded a range deletion.
     pub(crate) fn has_new_range_deletion(&self) -> bool {
         self.range_deletions.iter().any(|deletion| deletion.version == self.version)
+    }
+
+    /// Whether the targets of the group may include those of objects that a commit up to `version`
+    /// has deleted.
+    pub fn may_count_deleted_targets(&self, version: u64) -> bool {
+        let has_targets = !self.overrides.target_counts.is_empty()
+            || matches!(self.placement.requirement.fastest, Some((_, TargetScope::Kind)));
+        has_targets && self.range_deletions.iter().any(|deletion| deletion.version <= version)
     }
 
     /// Must be called for each object that is written, so that scans find it.

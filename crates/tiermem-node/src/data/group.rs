@@ -55,7 +55,9 @@ pub(crate) async fn explain(
     let group = resolve_group(tenant, &request.namespace, &request.group)?;
     let shard = node.replicas.find_led_shard(&group)?;
     shard.take_linearizable_snapshot().await?;
-    let explanation = node.migrator.get_leadership(&shard)?.explain_group(&group);
+    let leadership = node.migrator.get_leadership(&shard)?;
+    leadership.refresh_targets(&group).await?;
+    let explanation = leadership.explain_group(&group);
     shard.check_ownership(group.as_bytes()).and(explanation)
 }
 

@@ -95,6 +95,10 @@ pub(crate) async fn set_overrides(
     let leadership = node.migrator.get_leadership(&shard)?;
     let (pin, mut leaders) = (node.migrator.begin_pending_pin(), BTreeSet::new());
     let admit = async {
+        if let OverrideAddress::Object(group, _) = &address {
+            // The targets of deleted objects must not count toward the limit of the group.
+            leadership.refresh_targets(group).await?;
+        }
         node.check_pin_in_all_shards(&shard, pin.id, &address, target.flatten(), &mut leaders)
             .await?;
         leadership.admit_target(pin.id, &address, target.flatten(), propose).await

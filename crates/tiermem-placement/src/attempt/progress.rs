@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::{AgingTime, Epoch, Location, PayloadId};
-use tiermem_shard::parts::{PartUpdate, PayloadSchedule};
+use tiermem_shard::parts::{DUE_IMMEDIATELY, PartUpdate, PayloadSchedule};
 use tiermem_shard::{
     Cutover, DurableTier, GroupRecord, GroupRelocation, LocationChange, ObjectKind, PayloadRecord,
     RelocateError, Slot, merge_locations, query,
@@ -140,10 +140,11 @@ impl Progress {
         context: &Context<'_>,
     ) -> Result<Option<GroupRecord>> {
         let record = query::get_group(index, &self.job.group)?;
-        let Some(record) = record.filter(|record| record.placement.epoch == epoch) else {
+        let Some(mut record) = record.filter(|record| record.placement.epoch == epoch) else {
             self.outcome = Some(JobOutcome::Abandoned(RelocateError::Fenced));
             return Ok(None);
         };
+        query::inherit_namespace_target(index, &self.job.group, &mut record)?;
         let job = &mut self.job;
         let is_touched = self.is_touched || record.placement.last_access_time != job.access_time;
         let is_obsolete = match job.target {
@@ -309,6 +310,10 @@ impl Progress {
         if updates_parts {
             self.part_update = self.build_part_update(&record, context);
         }
+        // An access under the pin selects no payloads, so the group must return by their idle times.
+        self.part_update.requests_restoration |= tier == DurableTier::Archive
+            && record.placement.requirement.is_pinned_to_archive()
+            && record.extension.parts.restoration_request_count == 0;
         let (mut changes, mut needs_evaluation) = (Vec::new(), false);
         for (slot, mut payload) in rows {
             scan.advance_past(slot);
@@ -396,6 +401,9 @@ impl Progress {
     ) {
         let (observed, due_time) = (*payload.extension, rules.plan_due_time(payload, was_cold));
         self.has_returned_part |= observed.is_requested && !payload.is_cold();
+        let has_new_target = observed.due_time == Some(DUE_IMMEDIATELY) && !observed.is_requested;
+        self.part_update.requests_restoration |=
+            has_new_target && was_cold && payload.is_cold() && rules.belongs_on_nvme(payload);
         // A request that arrived after the evaluation is left to the next job.
         let awaits_promotion = observed.is_requested
             && rules.admits_promotions()

@@ -46,6 +46,7 @@ mod slow_nodes;
 mod space_pressure;
 mod splits;
 mod stalled_streams;
+mod target_changes;
 mod tenant_isolation;
 mod tenants;
 mod token_limits;

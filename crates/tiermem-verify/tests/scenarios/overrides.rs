@@ -38,11 +38,11 @@ async fn set_overrides(
     Ok(())
 }
 
-async fn set_target(scenario: &Scenario, path: &[&str], target: Target) -> Result<()> {
+pub async fn set_target(scenario: &Scenario, path: &[&str], target: Target) -> Result<()> {
     set_overrides(scenario, path, Some(target), None).await
 }
 
-fn create_latency(milliseconds: u64) -> Target {
+pub fn create_latency(milliseconds: u64) -> Target {
     Target::from_latency(Duration::from_millis(milliseconds))
 }
 
@@ -54,7 +54,7 @@ pub async fn list_objects(scenario: &Scenario, group: &str) -> Result<Vec<String
     Ok(objects.into_iter().map(|object| object.name).collect())
 }
 
-fn expect_error(result: Result<()>, kind: ErrorKind) -> Result<()> {
+pub fn expect_error(result: Result<()>, kind: ErrorKind) -> Result<()> {
     let actual = result.as_ref().err().and_then(|error| error.downcast_ref().map(Error::kind));
     ensure!(actual == Some(kind), "expected {kind:?}, but got {result:?}");
     Ok(())

@@ -1,0 +1,144 @@
+//! The effect of a changed or deleted target on archived data, and on the calls that follow it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tiermem_proto::api::Target;
+use tiermem_proto::limits::MAX_OBJECT_TARGET_COUNT;
+use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
+use tiermem_verify::workload::Store;
+
+use crate::fixture::{Scenario, run_script_once, sleep_seconds, wait_until};
+use crate::overrides::{create_latency, expect_error, list_objects, set_target};
+use crate::placement::{NAMESPACE, build_put, create_options, explain_group, import_group};
+
+const RECALL_SECONDS: u64 = 3600;
+
+async fn wait_for_cold_bytes(scenario: &Scenario, group: &str, expected: u64) -> Result<()> {
+    let has_cold_bytes = async || {
+        let explanation = explain_group(scenario, group).await;
+        explanation.is_ok_and(|e| e.stat.unwrap_or_default().cold_bytes == expected)
+    };
+    let result = wait_until(&format!("cold_bytes={expected}"), 30, has_cold_bytes).await;
+    result.context(format!("{:?}", explain_group(scenario, group).await))
+}
+
+async fn move_to_archive(scenario: &Scenario, group: &str) -> Result<()> {
+    let (namespace, tier) = (NAMESPACE.into(), Tier::Archive.into());
+    Ok(scenario
+        .client
+        .move_group(api::MoveRequest { namespace, group: group.into(), tier })
+        .await?)
+}
+
+#[test]
+fn recent_object_returns_after_the_removal_of_its_archive_pin() -> Result<()> {
+    run_script_once(create_options(RECALL_SECONDS), async |scenario| {
+        import_group(scenario, "a", 1000, 2 * RECALL_SECONDS).await?;
+        set_target(scenario, &["a", "state"], Target::from_pin(Tier::Archive)).await?;
+        scenario.client.commit(build_put("a", "photo", 20_000)).await?;
+        scenario.client.commit(build_put("a", "note", 10)).await?;
+        set_target(scenario, &["a", "photo"], Target::from_pin(Tier::Archive)).await?;
+        wait_for_cold_bytes(scenario, "a", 21_000).await?;
+        sleep_seconds(5).await;
+        set_target(scenario, &["a", "photo"], Target::default()).await?;
+        wait_for_cold_bytes(scenario, "a", 1000).await
+    })
+}
+
+#[test]
+fn large_group_returns_with_the_commits_under_its_archive_pin() -> Result<()> {
+    const FILE_COUNT: u64 = 17;
+    let mut options = create_options(RECALL_SECONDS);
+    options.config.nvme.capacity = bytesize::ByteSize::mb(200);
+    run_script_once(options, async |scenario| {
+        import_group(scenario, "a", 1000, 2 * RECALL_SECONDS).await?;
+        set_target(scenario, &[], Target::from_pin(Tier::Archive)).await?;
+        wait_for_cold_bytes(scenario, "a", 1000).await?;
+        for index in 0..FILE_COUNT {
+            let mut request = build_put("a", &index.to_string(), 1_000_000);
+            request.puts[0].set_kind(api::Kind::Blob);
+            scenario.client.commit(request).await?;
+        }
+        wait_for_cold_bytes(scenario, "a", 1000 + FILE_COUNT * 1_000_000).await?;
+        set_target(scenario, &[], Target::default()).await?;
+        wait_for_cold_bytes(scenario, "a", 1000).await
+    })
+}
+
+#[test]
+fn calls_use_the_current_pin_of_a_large_namespace() -> Result<()> {
+    const GROUP_COUNT: usize = 3000;
+    let mut options = create_options(RECALL_SECONDS);
+    options.config.split.automatic = false;
+    options.config.policy.upload_delay = Duration::from_secs(RECALL_SECONDS);
+    run_script_once(options, async |scenario| {
+        let names = Vec::from_iter((0..GROUP_COUNT).map(|index| format!("{index:04}")));
+        for page in names.chunks(100) {
+            let commits = page.iter().map(|name| scenario.client.commit(build_put(name, "o", 1)));
+            futures::future::try_join_all(commits).await?;
+        }
+        let (pin, last) = (Target::from_pin(Tier::Nvme), &names[GROUP_COUNT - 1]);
+        set_target(scenario, &[], pin).await?;
+        expect_error(move_to_archive(scenario, last).await, ErrorKind::Conflict)?;
+        sleep_seconds(5).await;
+        set_target(scenario, &[], Target::default()).await?;
+        ensure!(explain_group(scenario, &names[GROUP_COUNT - 2]).await?.target.is_none());
+        move_to_archive(scenario, last).await?;
+        sleep_seconds(5).await;
+        let explanation = explain_group(scenario, last).await?;
+        ensure!(explanation.reason == "explicit_move", "{explanation:?}");
+
+        set_target(scenario, &[], Target::from_pin(Tier::Archive)).await?;
+        let request = api::PrefetchRequest { namespace: NAMESPACE.into(), ..Default::default() };
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let groups = service.prefetch(DEFAULT_TENANT, &request).await?.groups;
+        ensure!(groups.is_empty(), "the prefetch has touched {} pinned groups", groups.len());
+        Ok(())
+    })
+}
+
+/// Gives the last objects of a large range in `group` the `targets`, and deletes that range.
+async fn delete_targeted_range(scenario: &Scenario, group: &str, targets: &[Target]) -> Result<()> {
+    let names = Vec::from_iter((0..9000).map(|index| format!("turn/{index:04}")));
+    let mut request = build_put(group, "state", 1);
+    request.puts.extend(names.iter().flat_map(|name| build_put(group, name, 1).puts));
+    scenario.client.commit(request).await?;
+    for (name, target) in names.iter().rev().zip(targets) {
+        set_target(scenario, &[group, name], *target).await?;
+    }
+    let delete_ranges = vec![api::NameRange { prefix: "turn/".into(), ..Default::default() }];
+    let request = api::CommitRequest { delete_ranges, ..build_put(group, "state", 1) };
+    Ok(scenario.client.commit(request).await.map(drop)?)
+}
+
+#[test]
+fn targets_of_deleted_objects_refuse_no_call() -> Result<()> {
+    let mut options = create_options(RECALL_SECONDS);
+    options.config.split.automatic = false;
+    run_script_once(options, async |scenario| {
+        delete_targeted_range(scenario, "a", &[Target::from_pin(Tier::Nvme)]).await?;
+        move_to_archive(scenario, "a").await?;
+        let targets = Vec::from_iter((0..MAX_OBJECT_TARGET_COUNT).map(|i| create_latency(10 + i)));
+        delete_targeted_range(scenario, "b", &targets).await?;
+        set_target(scenario, &["b", "state"], Target::from_pin(Tier::Nvme)).await
+    })
+}
+
+#[test]
+fn refused_move_keeps_the_touch_of_an_earlier_read() -> Result<()> {
+    let mut options = create_options(RECALL_SECONDS);
+    options.config.dram.capacity = bytesize::ByteSize::kb(20);
+    run_script_once(options, async |scenario| {
+        import_group(scenario, "a", 20_000, 2 * RECALL_SECONDS).await?;
+        wait_for_cold_bytes(scenario, "a", 20_000).await?;
+        // The move is refused, because the group exceeds the DRAM tier.
+        let (namespace, tier) = (NAMESPACE.into(), Tier::Dram.into());
+        let request = api::MoveRequest { namespace, group: "a".into(), tier };
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        ensure!(list_objects(scenario, "a").await? == ["state"]);
+        let result = service.move_group(DEFAULT_TENANT, &request).await;
+        expect_error(result.map(drop).map_err(Into::into), ErrorKind::TierFull)?;
+        wait_for_cold_bytes(scenario, "a", 0).await
+    })
+}
