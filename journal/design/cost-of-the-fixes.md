@@ -41,3 +41,25 @@ The method is the same, but the peers ran after each command of 1e165c78. The vC
 
 The throughput shows no order. In the two undisturbed pairs, a recall takes 0.13 to 0.30 ms longer, and a turn at 2,000 a second 4% to 7% more CPU time.
 `turn` sets no TTL, so it does not measure the heartbeat round of TIME-8.
+
+## 5bcd8680 against 95fe88a6
+
+Both were built without LTO, and ran alternately on an idle 32-vCPU AMD EPYC VM, with the sampling of [`time_breakdown.py`](where-the-time-goes.md). The host withheld at most 1.1 s of CPU time in a run.
+No run was discarded, none had an error or a wrong answer, and all six waves passed their gates.
+
+| Command | Figure | 95fe88a6 | 5bcd8680 |
+|---|---|---|---|
+| `wave --wave-percent 50 --rate 2500` | Demotion rate, MB/s | 159; 151; 156 | 157; 151; 143 |
+| | Quiet recall p50, ms | 1.8; 1.8; 1.9 | 2.3; 2.5; 2.2 |
+| | Quiet recall p99, ms | 8.8; 8.8; 8.3 | 11.7; 11.0; 11.4 |
+| | Quiet commit p50, ms | 3.8; 3.5; 3.9 | 4.9; 5.4; 4.8 |
+| | Busy CPUs of the nodes while quiet | 5.7; 5.9; 5.9 | 6.1; 6.2; 6.0 |
+| | Recall p99 in the wave, ms | 9.9; 11.2; 15.8 | 21.4; 60.4; 15.2 |
+| | Commit p99 in the wave, ms | 25; 47; 57 | 106; 271; 84 |
+| | Month-old p99 in the wave, ms | 12.9; 16.4; 25.1 | 26.3; 42.3; 22.9 |
+| | Ratio of recall p99 in the worst 10 s | 2.7; 3.6; 3.1 | 4.4; 20.2; 2.7 |
+| `turn --groups 3000 --warmup 2 --duration 8` | Turns/s | 13,106; 13,852; 14,849 | 13,349; 15,155; 13,198 |
+| | Server CPU a turn, us | 576; 545; 495 | 554; 495; 578 |
+
+The throughput at saturation shows no order. **At the fixed rate, the fixes cost about 4% more CPU time, and about 30% more latency while quiet,** in every pair; the CPUs are 79% busy there.
+The commit p99 in the wave is worse in every pair too. The runs do not show which fix causes that.
