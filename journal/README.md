@@ -89,6 +89,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [The node that keeps the warm copy](design/warm-copy-location.md)
 - [One reconciler, and the cost of an idle node](design/reconciler.md)
 - [I/O scheduler](design/io-scheduler.md)
+- [Where the time goes](design/where-the-time-goes.md)
 - [Demotion waves](design/wave.md)
 - [What slow commits wait for in a wave](design/wave-stalls.md)
 - [A wave on a disk that stalls in episodes](design/wave-write-cache.md)

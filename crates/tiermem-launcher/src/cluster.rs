@@ -92,7 +92,8 @@ impl LocalCluster {
         let node_count = options.node_count.unwrap_or(layout.node_ports.len().max(MIN_NODE_COUNT));
         let shared_count = NonZeroU32::new(node_count as u32);
         config.scheduler.nodes_per_disk = config.scheduler.nodes_per_disk.or(shared_count);
-        let (nodes, reservations) = (Vec::new(), Vec::new());
+        let reservations = layout.node_ports.iter().filter_map(|port| ports::reserve_block(*port));
+        let (nodes, reservations) = (Vec::new(), reservations.collect());
         let mut cluster = Self {
             nodes,
             archive: None,
@@ -458,4 +459,23 @@ fn check_compatibility(layout: &Layout, options: &ClusterOptions, config: &Confi
         return reject(format!("archive.endpoint is {endpoint:?}, but archive.url is not set"));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reopened_cluster_reserves_its_ports() {
+        let directory = Directory::open(None).unwrap();
+        let mut options = ClusterOptions::new(std::env::current_exe().unwrap());
+        options.data_directory = Some(directory.path().join("cluster"));
+        let mut cluster = LocalCluster::prepare(options.clone()).unwrap();
+        cluster.set_phase(Phase::Initializing).unwrap();
+        let node_ports = cluster.layout.node_ports.clone();
+        drop(cluster);
+        let cluster = LocalCluster::prepare(options).unwrap();
+        assert_eq!(cluster.layout.node_ports, node_ports);
+        assert!(node_ports.iter().all(|port| ports::reserve_block(*port).is_none()));
+    }
 }

@@ -45,12 +45,17 @@ pub(crate) fn require_free_block(first_port: u16) -> Result<u16> {
     }
 }
 
-/// Finds a free block. While the returned UDP socket holds its first port number, no other launcher
-/// selects the block, even if its node is stopped.
+/// While the returned UDP socket holds `first_port`, no other launcher selects that block, even if its
+/// node is stopped. `None` if another launcher has reserved it.
+pub(crate) fn reserve_block(first_port: u16) -> Option<UdpSocket> {
+    UdpSocket::bind((Ipv4Addr::LOCALHOST, first_port)).ok()
+}
+
+/// Finds and reserves a free block.
 pub(crate) fn reserve_random_block() -> Result<(u16, UdpSocket)> {
     let try_block = |_| {
         let port = rand::random_range(RANDOM_BLOCKS) * BLOCK_LENGTH;
-        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        let reservation = reserve_block(port)?;
         let is_free = |offset| bind_port(port + offset).is_some();
         (0..BLOCK_LENGTH).all(is_free).then_some((port, reservation))
     };

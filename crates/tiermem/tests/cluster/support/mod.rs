@@ -60,13 +60,14 @@ impl TestCluster {
 
     /// As [`Self::start_with`], with changes of any option of the launcher.
     pub async fn start_with_options(configure: impl FnOnce(&mut ClusterOptions)) -> Self {
-        let permit = acquire_cluster_permit().await;
         let mut config = Config::default();
         config.archive.emulator.latency_min = Duration::from_millis(2);
         config.archive.emulator.latency_p99 = Duration::from_millis(10);
         let mut options = ClusterOptions { config: Some(config), ..ClusterOptions::new(BINARY) };
         configure(&mut options);
         let cluster = LocalCluster::prepare(options).unwrap();
+        // The ports of a reopened cluster must be reserved during this wait.
+        let permit = acquire_cluster_permit().await;
         let client = cluster.create_client().with_timeout(TIMEOUT);
         let mut cluster = Self { cluster, client, _permit: permit };
         cluster.launch_healthy().await;
