@@ -45,6 +45,9 @@ pub enum Resource {
     RequestMemory,
     /// The bytes of decoded metadata maps. One request can fill it, so other requests do not need it.
     MetadataMemory,
+    /// The large hits that searches across shards keep while they call a shard, which may wait for the
+    /// archive. No other call needs it.
+    SearchMergeMemory,
     /// The slots of calls that this node passes to a leader. They are separate from [`Self::Calls`],
     /// because two nodes that forward to each other would otherwise wait for each other.
     Forwards,
@@ -95,10 +98,11 @@ pub enum Resource {
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
+        Self::SearchMergeMemory,
         Self::Forwards,
         Self::Calls,
         Self::CallMemory,
@@ -128,6 +132,7 @@ impl Resource {
             Self::Backups => "backups",
             Self::RequestMemory => "request_memory",
             Self::MetadataMemory => "metadata_memory",
+            Self::SearchMergeMemory => "search_merge_memory",
             Self::Forwards => "forwards",
             Self::Calls => "calls",
             Self::CallMemory => "call_memory",
@@ -181,6 +186,9 @@ impl Resource {
         match self {
             Self::CallMemory | Self::ArchiveSearchMemory => {
                 Limits { hard_limit: scaled.capacity + MAX_READ_PLAN_BYTES, ..scaled }
+            }
+            Self::SearchMergeMemory => {
+                Limits { hard_limit: scaled.capacity + 2 * MAX_MESSAGE_BYTES as u64, ..scaled }
             }
             // The last message below the hard limit must not use up the reserve.
             Self::RequestMemory | Self::MetadataMemory | Self::ResponseMemory => {
@@ -244,6 +252,10 @@ impl Resource {
             Self::Bulk => Limits { max_delay: Duration::from_secs(3), ..Limits::new(32 * MIB) },
             Self::DeletionScans => Limits { max_delay: Duration::from_secs(3), ..Limits::new(1) },
             Self::SearchMemory => Limits::new(256 * MIB),
+            Self::SearchMergeMemory => Limits {
+                hard_limit: 256 * MIB + 2 * MAX_MESSAGE_BYTES as u64,
+                ..Limits::new(256 * MIB)
+            },
             // A waiter already holds a part of its cost, so the queue is short.
             Self::ArchiveSearchMemory => Limits {
                 capacity: 256 * MIB,

@@ -6,21 +6,19 @@
 
 use tiermem_proto::Result;
 use tiermem_proto::api::{SearchHit, SearchRequest, SearchResponse, ShardSearch};
-use tiermem_proto::limits::check_limit;
 
 use crate::query::Query;
 use crate::ranking::{Ranked, TopList};
 
-const MAX_KEPT_BYTES: u64 = 4 << 20;
-
 /// Merges the rankings of all shards. `send` passes a request to the shard that its `shard` field selects.
 /// Each response names the start of the next shard, so a concurrent split skips and repeats no group.
-/// `keys_only` is passed in [`ShardSearch`]. Without it, the search fails with `LimitExceeded` if it would
-/// keep large hits while a later shard runs, which may wait for the archive or for a leader.
+/// `keys_only` is passed in [`ShardSearch`]. `reserve_bytes` gets the size of the hits that are kept
+/// while the next shard runs.
 pub async fn search_shards<Call: Future<Output = Result<SearchResponse>>>(
     request: &SearchRequest,
     keys_only: bool,
     send: impl Fn(SearchRequest) -> Call,
+    mut reserve_bytes: impl FnMut(u64) -> Result<()>,
 ) -> Result<SearchResponse> {
     let query = Query::compile(request)?;
     let (mut shard, mut items, mut partial_groups) =
@@ -32,9 +30,8 @@ pub async fn search_shards<Call: Future<Output = Result<SearchResponse>>>(
         partial_groups.extend(response.partial_groups);
         items.extend(response.hits);
         query.truncate_rankings(&mut items);
-        if shard.is_some() && !keys_only {
-            let bytes = items.iter().map(|hit| prost::Message::encoded_len(hit) as u64).sum();
-            check_limit("the size of the hits of earlier shards", bytes, MAX_KEPT_BYTES)?;
+        if shard.is_some() {
+            reserve_bytes(items.iter().map(|hit| prost::Message::encoded_len(hit) as u64).sum())?;
         }
     }
     let items = items.into_iter().map(|item| Ranked {
@@ -74,8 +71,8 @@ mod tests {
 
     use super::*;
 
-    /// Searches 12 shards for one hit, and returns its score.
-    fn search_best_score(hit_bytes: usize, keys_only: bool) -> Result<Option<f64>> {
+    #[test]
+    fn only_the_best_hits_are_kept_between_shards() {
         let request = SearchRequest {
             namespace: "n".into(),
             vector: vec![1.0],
@@ -85,22 +82,21 @@ mod tests {
         let send = async |request: SearchRequest| {
             let cursor = request.shard.unwrap().cursor + "a";
             let vector_score = Some(cursor.len() as f64);
-            let hit = SearchHit { vector_score, text: "a".repeat(hit_bytes), ..Default::default() };
+            let hit = SearchHit { vector_score, text: "a".repeat(1000), ..Default::default() };
             let shard = (cursor.len() < 12).then(|| ShardSearch { cursor, ..Default::default() });
             Ok(SearchResponse { hits: vec![hit], shard, ..Default::default() })
         };
-        let search = std::pin::pin!(search_shards(&request, keys_only, send));
+        let reserve_bytes = |bytes| {
+            assert!((1000..2000).contains(&bytes), "bytes={bytes}");
+            Ok(())
+        };
+        let search = std::pin::pin!(search_shards(&request, false, send, reserve_bytes));
         let Poll::Ready(response) = search.poll(&mut Context::from_waker(Waker::noop())) else {
             panic!("no call waits");
         };
-        Ok(response?.hits[0].score)
-    }
-
-    #[test]
-    fn only_the_best_hits_are_kept_between_shards() {
-        assert_eq!(search_best_score(1 << 20, false), Ok(Some(12.0)));
-        let error = search_best_score(5 << 20, false).unwrap_err();
-        assert_eq!(error.kind(), tiermem_proto::ErrorKind::LimitExceeded);
-        assert_eq!(search_best_score(5 << 20, true), Ok(Some(12.0)));
+        assert_eq!(
+            Vec::from_iter(response.unwrap().hits.iter().map(|hit| hit.score)),
+            [Some(12.0)]
+        );
     }
 }

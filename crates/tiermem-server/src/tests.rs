@@ -33,6 +33,7 @@ mod pipeline_checks;
 mod request_age;
 mod row_repair;
 mod slow_clients;
+mod split_searches;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::BoxFuture;
-use tiermem_admission::{FlowId, Resource};
+use tiermem_admission::{Admission, FlowId, Permit, Resource};
 use tiermem_client::Client;
 use tiermem_node::{Caller, NodeService};
 use tiermem_proto::{Error, ErrorKind, Result, api};
@@ -15,6 +15,37 @@ use crate::gateway::Effect;
 
 /// The hits of one read. Their search fields take at most 16 MB.
 const READ_HIT_COUNT: usize = 16;
+/// Hits up to this size are not charged, so that searches which wait for the archive block no small one.
+const MAX_UNCHARGED_BYTES: u64 = 4 << 20;
+
+/// The charge for the hits that one search across shards keeps.
+struct MergeMemory {
+    admission: Admission,
+    flow: FlowId,
+    permit: Option<Permit>,
+}
+
+impl MergeMemory {
+    /// Replaces the charge by `bytes`, and returns false if the resource has reached its capacity.
+    fn try_reserve_below_capacity(&mut self, bytes: u64) -> bool {
+        self.permit = None;
+        if bytes <= MAX_UNCHARGED_BYTES {
+            return true;
+        }
+        self.permit = self.admission.admit_now(Resource::SearchMergeMemory, self.flow, bytes).ok();
+        self.permit.is_some()
+    }
+
+    /// Raises the charge to `bytes`. It can use the room between the capacity and the hard limit.
+    fn reserve_below_hard_limit(&mut self, bytes: u64) -> Result<()> {
+        if bytes > MAX_UNCHARGED_BYTES {
+            let create_permit =
+                || self.admission.force_admit(Resource::SearchMergeMemory, self.flow, 1);
+            self.permit.get_or_insert_with(create_permit).try_grow(bytes)?;
+        }
+        Ok(())
+    }
+}
 
 impl DataService {
     pub async fn search(
@@ -33,12 +64,28 @@ impl DataService {
             return Ok(response);
         };
         let send = |request| self.clone().send_to_shard(options, request);
-        match Box::pin(search_shards(&request, false, send)).await {
+        let flow = FlowId::of_tenant(self.principal.get_tenant());
+        let mut memory =
+            MergeMemory { admission: self.service.get_admission()?.clone(), flow, permit: None };
+        let mut is_memory_full = false;
+        let reserve_bytes = |bytes| {
+            check_response_size(bytes)?;
+            is_memory_full = !memory.try_reserve_below_capacity(bytes);
+            match is_memory_full {
+                true => Err(Error::unavailable("search_merge_memory is full")),
+                false => Ok(()),
+            }
+        };
+        let result = Box::pin(search_shards(&request, false, send, reserve_bytes)).await;
+        match result {
             // The shards send the fields and the data of all their candidates, of which only few may be hits.
-            Err(error) if error.kind() == ErrorKind::LimitExceeded => {
+            Err(error) if is_memory_full || error.kind() == ErrorKind::LimitExceeded => {
+                memory.permit = None;
+                let reserve_bytes = |bytes| memory.reserve_below_hard_limit(bytes);
                 let key_request = api::SearchRequest { metadata_only: true, ..request.clone() };
-                let mut response = Box::pin(search_shards(&key_request, true, send)).await?;
-                Box::pin(self.read_hits(options, &request, &mut response)).await?;
+                let mut response =
+                    Box::pin(search_shards(&key_request, true, send, reserve_bytes)).await?;
+                Box::pin(self.read_hits(options, &request, &mut response, &mut memory)).await?;
                 Ok(response)
             }
             result => result,
@@ -52,11 +99,10 @@ impl DataService {
         options: CallOptions,
         request: &api::SearchRequest,
         response: &mut api::SearchResponse,
+        memory: &mut MergeMemory,
     ) -> Result<()> {
         let mut response_bytes = prost::Message::encoded_len(response) as u64;
-        let flow = FlowId::of_tenant(self.principal.get_tenant());
-        let admission = self.service.get_admission()?;
-        let mut memory = admission.admit(Resource::CallMemory, flow, response_bytes).await?;
+        memory.reserve_below_hard_limit(response_bytes)?;
         let mut hits_by_group = BTreeMap::<_, Vec<_>>::new();
         for hit in &mut response.hits {
             hits_by_group.entry(hit.group.clone()).or_default().push(hit);
@@ -76,7 +122,7 @@ impl DataService {
                     prost::Message::encoded_len(*hit).saturating_sub(key_bytes) as u64;
             }
             check_response_size(response_bytes)?;
-            memory.try_grow(response_bytes)?;
+            memory.reserve_below_hard_limit(response_bytes)?;
         }
         Ok(())
     }
