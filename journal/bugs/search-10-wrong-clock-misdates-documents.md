@@ -11,5 +11,7 @@ Two agreeing nodes suffice while no third answers, so the two voters of a core s
 
 **Cost.** A commit with search fields waits for a round of clock samples if the last one is over 1 s old. It is refused if two of three or four reachable machines have wrong clocks and no time has a plurality.
 
+[SEARCH-22](search-22-disputed-write-times.md) has replaced that refusal, and corrects the stored times.
+
 **Limits.** Two of three machines with the same wrong time look like one wrong machine, as in BACKUP-58. A leader whose clocks both stop in a pause, and that keeps its term, uses its last round until the
 first message of a peer. Stored times are not repaired. The median of the round, which backups use, was not enough: with two confirmed times it selects the higher one.

@@ -60,8 +60,11 @@ impl Group {
     pub async fn get_search_fields(&self, name: &str) -> Result<Option<SearchFields>> {
         let selection = ObjectRead { name: name.into(), search_fields: true, ..Default::default() };
         let snapshot = self.read().object_with(selection).await?;
-        let data = snapshot.data(name).filter(|data| !data.is_empty()).cloned();
-        data.map(prost::Message::decode).transpose().map_err(|error| {
+        let object = snapshot.objects.get(name).filter(|object| !object.data.is_empty());
+        let fields = object.map(|object| {
+            SearchFields::decode_stored(object.data.clone(), object.write_time_correction_us)
+        });
+        fields.transpose().map_err(|error| {
             Error::internal(format!("the search fields of {name:?} do not decode: {error}"))
         })
     }

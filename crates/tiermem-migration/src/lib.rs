@@ -83,6 +83,7 @@ mod unlocated_payloads;
 mod upload;
 mod urgent_repair;
 mod view;
+mod write_times;
 
 pub use description::{create_absent_group_error, describe_group, get_serving_tier};
 pub use leadership::Leadership;

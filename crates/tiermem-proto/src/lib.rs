@@ -5,6 +5,7 @@ pub mod boundary;
 pub mod codec;
 mod commit_floor;
 pub mod digest;
+mod disputed_time;
 pub mod durable_fs;
 mod error;
 pub mod fault;
@@ -30,6 +31,7 @@ pub mod api {
 pub use api::{ErrorKind, Kind, Tier};
 pub use backup_ids::BackupObjectKind;
 pub use commit_floor::{AcceptedLoss, CommitFloor, CommitFloors, LogPosition};
+pub use disputed_time::DisputedTime;
 pub use error::{Error, Result, join_abbreviated};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};

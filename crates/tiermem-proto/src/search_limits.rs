@@ -99,3 +99,15 @@ pub fn encode_search_start(tenant: &str, request: &SearchRequest) -> Vec<u8> {
     };
     limits::encode_listing_start(tenant, &listing)
 }
+
+impl SearchFields {
+    /// Decodes stored fields, and applies their `Object.write_time_correction_us`.
+    pub fn decode_stored(
+        data: bytes::Bytes,
+        write_time_correction_us: i64,
+    ) -> std::result::Result<Self, prost::DecodeError> {
+        let fields: Self = prost::Message::decode(data)?;
+        let write_time_us = fields.write_time_us.saturating_add_signed(write_time_correction_us);
+        Ok(Self { write_time_us, ..fields })
+    }
+}

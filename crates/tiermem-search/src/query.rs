@@ -5,9 +5,11 @@ use std::ops::Range;
 use tiermem_proto::limits::{MAX_MESSAGE_BYTES, check_limit};
 use tiermem_proto::search_limits::{DEFAULT_HIT_COUNT, MAX_TERM_COUNT, validate_search};
 use tiermem_proto::{Error, Result, api};
+use tiermem_shard::write_times::{Correction, find_correction};
 
 use crate::filter::Filter;
 use crate::page::Page;
+use crate::scan::GroupScope;
 use crate::tokens::{NormalizedText, list_version_6_terms};
 use crate::vector::VectorQuery;
 
@@ -77,10 +79,45 @@ impl Query {
         self.hit_indexes.end.max(if is_hybrid { MIN_FUSION_DEPTH } else { 0 })
     }
 
-    /// Whether the write time and the name of `row` are selected.
-    pub(crate) fn has_row_in_range(&self, page: &Page<&[u8]>, row: usize) -> bool {
-        let Self { name_prefix, write_times_us, .. } = self;
-        write_times_us.as_ref().is_none_or(|times| times.contains(&page.get_write_time_us(row)))
+    /// Whether the write time of `row` is selected, or `None` if that depends on the result of a dispute.
+    fn has_time_in_range(
+        &self,
+        group: &GroupScope,
+        page: &Page<&[u8]>,
+        row: usize,
+    ) -> Option<bool> {
+        let Some(times_us) = &self.write_times_us else { return Some(true) };
+        let is_in_range = |correction_us: &i64| {
+            times_us.contains(&page.get_write_time_us(row).saturating_add_signed(*correction_us))
+        };
+        match find_correction(&group.write_time_ranges, page.get_slot(row).version) {
+            None => Some(is_in_range(&0)),
+            Some(Correction::Resolved(correction_us)) => Some(is_in_range(correction_us)),
+            Some(Correction::Unresolved(time)) => {
+                let mut results = time.corrections_us.values().map(is_in_range);
+                results.next().filter(|first| results.all(|result| result == *first))
+            }
+        }
+    }
+
+    pub(crate) fn is_time_undecided(
+        &self,
+        group: &GroupScope,
+        page: &Page<&[u8]>,
+        row: usize,
+    ) -> bool {
+        self.has_time_in_range(group, page, row).is_none()
+    }
+
+    /// Whether the name of `row` is selected, and its write time may be.
+    pub(crate) fn has_row_in_range(
+        &self,
+        group: &GroupScope,
+        page: &Page<&[u8]>,
+        row: usize,
+    ) -> bool {
+        let name_prefix = &self.name_prefix;
+        self.has_time_in_range(group, page, row) != Some(false)
             && (name_prefix.is_empty() || page.get_name(row).starts_with(name_prefix.as_bytes()))
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tiermem_proto::api::TextStatistics;
 use tiermem_proto::{Error, GroupKey, Result};
+use tiermem_shard::write_times::WriteTimeRange;
 use tiermem_shard::{GroupRecord, Slot};
 
 use crate::document::decode_document;
@@ -37,6 +38,8 @@ pub struct GroupScope {
     pub key: GroupKey,
     /// Its row, if that has range deletions, whose documents remain in pages until they are collected.
     pub record_with_deletions: Option<GroupRecord>,
+    /// The corrections of the write times in its pages.
+    pub write_time_ranges: Vec<WriteTimeRange>,
 }
 
 /// A page in one snapshot.
@@ -79,7 +82,7 @@ impl PageInput {
         while cost < SCAN_STEP_COST && self.filter_results.len() < page.get_row_count() {
             let row = self.filter_results.len();
             let (attributes, is_in_range) =
-                (page.get_attributes(row), query.has_row_in_range(&page, row));
+                (page.get_attributes(row), query.has_row_in_range(&self.group, &page, row));
             cost += u64::from(is_in_range) * condition_count * attributes.0.len() as u64;
             self.filter_results.push(is_in_range && filter.matches(Some(attributes)));
         }
@@ -123,8 +126,26 @@ impl<'a> OpenPage<'a> {
 
     fn is_selected(&self, query: &Query, row: usize) -> bool {
         self.is_live(row)
-            && query.has_row_in_range(&self.page, row)
+            && query.has_row_in_range(self.group, &self.page, row)
             && query.filter.as_ref().is_none_or(|filter| self.matches_filter(filter, row))
+    }
+
+    /// Fails with `Unavailable` if the selection of a row depends on which clock of a dispute is correct.
+    fn check_write_times(&self, query: &Query) -> Result<()> {
+        let ranges = &self.group.write_time_ranges;
+        let is_undecided = |row| {
+            query.is_time_undecided(self.group, &self.page, row) && self.is_selected(query, row)
+        };
+        if ranges.iter().any(|range| range.get_disputed_time().is_some())
+            && (0..self.page.get_row_count()).any(is_undecided)
+        {
+            let [_, _, group] = self.group.key.decode_names();
+            return Err(Error::unavailable(format!(
+                "written_after or written_before depends on write times of group {group:?} on which the \
+                 clocks of the nodes disagree; synchronize them, or start the nodes that are down"
+            )));
+        }
+        Ok(())
     }
 
     /// It evaluates `filter` at most once for each row, whatever the number of its embeddings.
@@ -236,6 +257,7 @@ impl Scan {
         let (query, mut estimated_pages) = (self.query.clone(), Vec::new());
         for input in inputs {
             let open = OpenPage::new(input)?;
+            open.check_write_times(&query)?;
             if let Some(terms) = &query.terms {
                 self.add_texts(&open, terms);
             }

@@ -25,7 +25,12 @@ impl Fixture {
             (Slot { version: 1, ordinal }, data)
         }));
         let key = GroupKey::new("t", "n", "g");
-        let group = Arc::new(GroupScope { index: 0, key, record_with_deletions: None });
+        let group = Arc::new(GroupScope {
+            index: 0,
+            key,
+            record_with_deletions: None,
+            write_time_ranges: Vec::new(),
+        });
         let pages = documents.chunks(page_length).map(|chunk| {
             let removed = removed.iter().map(|index| documents[*index].0).collect();
             PageInput::new(group.clone(), PageBuilder::new(chunk).unwrap().build(), removed)

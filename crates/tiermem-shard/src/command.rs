@@ -219,6 +219,13 @@ pub enum Command {
         /// The payloads of the pages.
         slots: Vec<Slot>,
     },
+    /// Resolves disputed write times, and changes no version. It needs cluster version 7.
+    CorrectWriteTimes {
+        /// Each is applied or skipped by itself.
+        corrections: Vec<crate::write_times::WriteTimeCorrection>,
+        /// The [`crate::ShardExtension::disputed_time_version`] up to which all groups are now resolved.
+        completed_version: Option<u64>,
+    },
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.
@@ -415,6 +422,8 @@ pub struct Commit {
     pub cancelled_calls: Vec<RequestKey>,
     /// As `api::CommitRequest::observed_version`.
     pub observed_version: Option<u64>,
+    /// The write time of all its documents, if the clocks disagreed.
+    pub disputed_time: Option<Box<tiermem_proto::DisputedTime>>,
 }
 
 impl Commit {
@@ -435,6 +444,7 @@ impl Commit {
             call_id: 0,
             cancelled_calls: Vec::new(),
             observed_version: None,
+            disputed_time: None,
         }
     }
 }

@@ -97,6 +97,7 @@ impl From<Commit> for PositionalCommit {
             call_id: _,
             cancelled_calls: _,
             observed_version: _,
+            disputed_time: _,
         } = commit;
         let inline_data = list_inline_payloads(&mut operations)
             .map_while(|payload| payload.inline_data.take())
@@ -144,6 +145,7 @@ impl TryFrom<PositionalCommit> for Commit {
             call_id: 0,
             cancelled_calls: Vec::new(),
             observed_version: None,
+            disputed_time: None,
         })
     }
 }

@@ -34,6 +34,11 @@ pub fn check_entry_version(command: &Command, version: ClusterVersion) -> Result
             "the commit has call IDs or an observed version, but its shard is still at cluster version {version}"
         )));
     }
+    if commit.disputed_time.is_some() && !version.supports(Feature::DISPUTED_WRITE_TIMES) {
+        return Err(Error::unavailable(format!(
+            "the commit has a disputed write time, but its shard is still at cluster version {version}"
+        )));
+    }
     let is_unsupported = |operation: &Operation| {
         let mut payloads = operation.get_payloads().iter();
         !version.supports(Feature::COMPRESSION) && payloads.any(|p| p.uncompressed_size.is_some())
@@ -163,7 +168,7 @@ macro_rules! define_record {
 define_record!(struct Commit {
     request, group, map_version, time, due_time, ttl_start_time, operations;
     1 => digest, 2 => conditions, 3 => has_tags, 4 => is_import,
-    5 => call_id, 6 => cancelled_calls, 7 => observed_version
+    5 => call_id, 6 => cancelled_calls, 7 => observed_version, 8 => disputed_time
 });
 define_record!(enum Operation {
     0 => DeleteGroup { ; },
@@ -212,6 +217,7 @@ macro_rules! define_positional_values {
 define_positional_values!(bool, u32, u64, usize, String, BTreeMap<String, String>);
 define_positional_values!(AgingTime, TtlTime, GroupKey, PayloadId, Location, ContentDigest);
 define_positional_values!(RequestKey, Condition, ObjectKind, TrimBound, crate::search::NewDocument);
+define_positional_values!(Box<tiermem_proto::DisputedTime>);
 
 impl EntryValue for Bytes {
     fn encode_into(&self, entry: &mut Vec<u8>) {

@@ -57,6 +57,7 @@ mod unlocated_payloads;
 pub mod uploads;
 mod verify;
 mod version_4_cleanup;
+pub mod write_times;
 mod writer;
 
 pub use command::*;
@@ -236,6 +237,9 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         }
         Command::StoreSearchPages(write) => writer.store_search_pages(write)?,
         Command::DropSearchPages { group, slots } => writer.drop_search_pages(&group, &slots)?,
+        Command::CorrectWriteTimes { corrections, completed_version } => {
+            writer.correct_write_times(corrections, completed_version)?
+        }
         Command::Backup(step) => return writer.apply_backup_step(step),
         Command::Split { .. } => {}
         Command::Resume { term } => writer.skip_lost_versions(term),

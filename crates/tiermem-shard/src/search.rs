@@ -41,6 +41,7 @@ static EMPTY_STATE: SearchState = SearchState {
     change_count: 0,
     removal_count: 0,
     recent_removals: Vec::new(),
+    write_time_ranges: Vec::new(),
 };
 
 /// Describes the search fields of a value. The default is a value without any.
@@ -79,7 +80,7 @@ pub struct SearchState {
     counts_by_dimension: BTreeMap<u32, u64>,
     /// The latest commit that has added a document.
     #[serde(rename = "v")]
-    last_version: u64,
+    pub(crate) last_version: u64,
     /// Increases with each change of the documents or of the pages.
     #[serde(rename = "c")]
     change_count: u64,
@@ -89,6 +90,9 @@ pub struct SearchState {
     /// The version and ordinal of the latest of them, the oldest first.
     #[serde(rename = "l", skip_serializing_if = "is_default")]
     recent_removals: Vec<(u64, u32)>,
+    /// In version order. Any element needs cluster version 7.
+    #[serde(rename = "w", skip_serializing_if = "is_default")]
+    pub write_time_ranges: Vec<crate::write_times::WriteTimeRange>,
 }
 
 impl SearchState {

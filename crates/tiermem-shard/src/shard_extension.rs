@@ -35,6 +35,9 @@ pub struct ShardExtension {
     /// No unstamped group has a mark with a lower counter. `None` proves that no group is unstamped.
     #[serde(rename = "s", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub stamp_cursor: Option<u64>,
+    /// The latest commit with a disputed write time. `None` proves that all such times are resolved.
+    #[serde(rename = "w", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub disputed_time_version: Option<u64>,
     /// What compression saves in the payloads that `ShardRecord::usage` counts.
     #[serde(rename = "z", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub savings: crate::Savings,

@@ -1,7 +1,7 @@
 """With one node down and two wrong clocks, a commit with search fields fails.
 
-Promise: T1 (two wrong clocks fail no commit). Each put of the LangGraph store has such fields, so the
-set-up of `tie_stores_future_item_expiry` fails too. With --control, the clocks do not jump.
+Promise: T1 (two wrong clocks fail no commit). Each put of the LangGraph store has such fields.
+With --control, the clocks do not jump.
 """
 
 import signal

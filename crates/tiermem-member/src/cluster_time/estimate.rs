@@ -4,6 +4,7 @@
 //! offset stays valid while time passes, whatever happens to any wall clock.
 
 use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
+use tiermem_proto::NodeId;
 
 /// Any set of this many machines includes one whose clocks are correct.
 pub(super) const QUORUM_SIZE: usize = MAX_MISSING_VOTERS + 1;
@@ -14,10 +15,18 @@ pub(super) const TOLERANCE_US: i64 = 1_000_000;
 /// so each true offset is up to `round_trip_us` above the one here.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sample {
+    pub node: NodeId,
     pub wall_offset_us: i64,
     /// The confirmed time of the node, which advances with its monotonic clock.
     pub confirmed_offset_us: Option<i64>,
     pub round_trip_us: i64,
+}
+
+impl Sample {
+    /// The time that the node takes for correct.
+    pub fn get_offset_us(&self) -> i64 {
+        self.confirmed_offset_us.unwrap_or(self.wall_offset_us)
+    }
 }
 
 /// An interval of offsets.
@@ -71,8 +80,7 @@ impl Estimate {
     ) -> Self {
         let majority = samples.len() / 2 + 1;
         let rank = quorum_size.max(majority);
-        let get_node_offset =
-            |sample: &Sample| sample.confirmed_offset_us.unwrap_or(sample.wall_offset_us);
+        let get_node_offset = Sample::get_offset_us;
         let (wall_bounds, wall_dispute) = compute_ranges(samples, rank, |s| s.wall_offset_us);
         let (node_bounds, node_dispute) = compute_ranges(samples, rank, get_node_offset);
         // Both ranges contain the correct time. The confirmed times narrow the range while only wall
@@ -110,7 +118,7 @@ impl Estimate {
 
 /// Returns the offset that at least two of `samples` have, and that more of them have than any other.
 pub(super) fn find_agreed_offset_us(samples: &[Sample]) -> Option<i64> {
-    let get_offset = |sample: &Sample| sample.confirmed_offset_us.unwrap_or(sample.wall_offset_us);
+    let get_offset = Sample::get_offset_us;
     let is_below = |left: &Sample, right: &Sample| {
         get_offset(left) + left.round_trip_us + TOLERANCE_US < get_offset(right)
     };
@@ -151,6 +159,7 @@ mod tests {
 
     fn create_samples(errors: &[ClockErrors]) -> Vec<Sample> {
         let create_sample = |(wall_days, confirmed_days): &ClockErrors| Sample {
+            node: NodeId(1),
             wall_offset_us: wall_days * DAY_US,
             confirmed_offset_us: confirmed_days.map(|days| days * DAY_US),
             round_trip_us: 0,

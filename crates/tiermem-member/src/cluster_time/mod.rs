@@ -12,9 +12,10 @@
 //! | Start a lifetime, or lower a stored time | [`ClusterClock::sample_bounds`] |
 //! | End a lifetime on time | [`ClusterClock::fetch_recent_bounds`] |
 //! | End a lifetime some seconds late, without a request | [`ClusterClock::get_last_bounds`] |
-//! | Store the time of a document | [`ClusterClock::fetch_agreed_time_us`] |
+//! | Store the time of a document | [`ClusterClock::fetch_write_time`] |
 //! | Schedule work, or decide what can be undone | [`ClusterClock::estimate_bounds`] |
 
+mod disputes;
 mod estimate;
 mod sampling;
 mod skew;
@@ -23,18 +24,19 @@ mod state;
 use std::sync::Arc;
 use std::time::Duration;
 
+use disputes::DisputeHistory;
 use estimate::{OffsetRange, Sample, TOLERANCE_US};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use state::{Round, State};
-use tiermem_proto::{Error, Result, TimeBounds};
+use tiermem_proto::{DisputedTime, Error, NodeId, Result, TimeBounds};
 use tiermem_transport::CALL_TIMEOUT;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::environment::Clock;
 
-pub use sampling::{ReadClocks, start_clock_sampling};
+pub use sampling::{CorrectReportedTimes, ReadClocks, start_clock_sampling};
 
 /// After a power cut, all machines may start with a clock in the past until NTP sets it. Stored
 /// times are therefore lowered only to a cluster time that has had no step for this long.
@@ -61,12 +63,45 @@ pub struct ClockReading {
     confirmed_time_us: Option<u64>,
 }
 
+/// The time for a document.
+pub enum WriteTime {
+    /// The machines agree on this Unix time.
+    Agreed(u64),
+    /// The time must be corrected after the dispute.
+    Disputed {
+        /// The times of the machines.
+        time: DisputedTime,
+        /// Whether more machines have `time.time_us` than any other time.
+        has_plurality: bool,
+    },
+}
+
+impl WriteTime {
+    /// The time for a document that cannot be corrected later. Fails with `Unavailable` if no time has
+    /// more machines than every other.
+    pub fn require_plurality(&self) -> Result<u64> {
+        match self {
+            Self::Agreed(time_us)
+            | Self::Disputed { time: DisputedTime { time_us, .. }, has_plurality: true } => {
+                Ok(*time_us)
+            }
+            Self::Disputed { .. } => Err(Error::unavailable(
+                "the clocks of the reachable nodes disagree about the time; synchronize them, or \
+                 start the nodes that are down",
+            )),
+        }
+    }
+}
+
 /// The cluster time as one node knows it.
 pub struct ClusterClock {
     wall_clock: Arc<dyn Clock>,
     /// The zero of the monotonic clock to which all offsets refer.
     origin: Instant,
     state: RwLock<State>,
+    /// The samples of `State::agreed_round`, if they are disputed. Both locks are taken after `state`.
+    disputed_samples: Mutex<Vec<Sample>>,
+    disputes: Mutex<DisputeHistory>,
     /// A `watch` channel wakes its receivers in a random order, with which a seed of the simulation
     /// would not replay.
     state_change: Notify,
@@ -82,6 +117,8 @@ impl ClusterClock {
             wall_clock,
             origin,
             state,
+            disputed_samples: Mutex::default(),
+            disputes: Mutex::default(),
             state_change: Notify::new(),
             sampling_request: Notify::new(),
         }
@@ -105,23 +142,45 @@ impl ClusterClock {
         self.sample_bounds().await
     }
 
-    /// Returns the time that most machines of a round under 1 s old have, for a stored time that no
-    /// repair can correct. Fails with `Unavailable` if no time has more machines than every other.
-    pub async fn fetch_agreed_time_us(&self) -> Result<u64> {
+    /// Returns the time of the machines of a round under 1 s old.
+    pub async fn fetch_write_time(&self) -> Result<WriteTime> {
         self.detect_wall_clock_step();
-        let mut state = *self.state.read();
+        let state = *self.state.read();
         if state.agreed_round.number < state.min_valid_round_number
             || self.measure_age(state.agreed_round.start_time) >= RECENT_ROUND_AGE
         {
-            state =
-                self.wait_for_round(state.next_round_number, |state| state.agreed_round).await?;
+            self.wait_for_round(state.next_round_number, |state| state.agreed_round).await?;
         }
-        state.agreed_offset_us.map(|offset_us| self.convert_to_time(offset_us)).ok_or_else(|| {
-            Error::unavailable(
-                "the clocks of the reachable nodes disagree about the time; synchronize them, or \
-                 start the nodes that are down",
-            )
-        })
+        let state = self.state.read();
+        if let Some(offset_us) = state.agreed_offset_us.filter(|_| !state.is_agreement_disputed) {
+            return Ok(WriteTime::Agreed(self.convert_to_time(offset_us)));
+        }
+        let samples = self.disputed_samples.lock();
+        let local_offset_us = samples.first().map(Sample::get_offset_us);
+        let offset_us =
+            state.agreed_offset_us.or(local_offset_us).ok_or_else(create_unconfirmed_error)?;
+        let corrections_us =
+            samples.iter().map(|sample| (sample.node, sample.get_offset_us() - offset_us));
+        let time = DisputedTime::new(self.convert_to_time(offset_us), corrections_us);
+        Ok(WriteTime::Disputed { time, has_plurality: state.agreed_offset_us.is_some() })
+    }
+
+    /// Converts times that this node has reported in a dispute to the correct ones, by their age on the
+    /// monotonic clock. A time is `None` if that clock cannot measure it, as after a restart. Fails with
+    /// `Unavailable` until the dispute has ended.
+    async fn correct_reported_times(&self, times_us: &[u64]) -> Result<Vec<Option<u64>>> {
+        self.fetch_recent_bounds().await?;
+        let offset_us = self.state.read().get_confirmed_offset_us();
+        let offset_us =
+            offset_us.filter(|_| self.is_undisputed()).ok_or_else(create_unconfirmed_error)?;
+        let disputes = self.disputes.lock();
+        let now_us = self.convert_to_time(0) as i64;
+        let correct = |time_us: &u64| {
+            let monotonic_us =
+                disputes.find_monotonic_time_us(MAX_TIME_US.min(*time_us) as i64, now_us)?;
+            u64::try_from(monotonic_us + offset_us).ok()
+        };
+        Ok(times_us.iter().map(correct).collect())
     }
 
     /// Returns the bounds of the latest round, or `Unavailable` before the first one. `earliest_us` stops
@@ -302,8 +361,9 @@ impl ClusterClock {
     }
 
     /// Converts a `reading` that was taken between `call_time` and now.
-    fn create_sample(&self, reading: ClockReading, call_time: Instant) -> Sample {
+    fn create_sample(&self, node: NodeId, reading: ClockReading, call_time: Instant) -> Sample {
         Sample {
+            node,
             wall_offset_us: self.convert_to_offset(reading.wall_time_us),
             confirmed_offset_us: reading.confirmed_time_us.map(|time| self.convert_to_offset(time)),
             round_trip_us: self.measure_age(call_time).as_micros() as i64,
@@ -327,10 +387,16 @@ impl ClusterClock {
     ) -> bool {
         let now = self.wall_clock.get_monotonic_time();
         let mut state = self.state.write();
-        let previous_number = state.agreed_round.number;
+        let (previous_number, previous_count) = (state.agreed_round.number, state.agreement_count);
         let is_sufficient =
             state.record_samples(samples, quorum_size, round, is_round_complete, now);
         let has_new_agreement = state.agreed_round.number != previous_number;
+        let is_disputed = state.agreement_count != previous_count && state.is_agreement_disputed;
+        if is_disputed {
+            samples.clone_into(&mut self.disputed_samples.lock());
+        }
+        let disputed_offset_us = is_disputed.then(|| samples[0].get_offset_us());
+        self.disputes.lock().record_round(self.convert_to_time(0) as i64, disputed_offset_us);
         drop(state);
         if is_sufficient || has_new_agreement {
             self.state_change.notify_waiters();

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
@@ -34,6 +35,15 @@ impl PeerCall for ReadClocks {
     type Reply = ClockReading;
 }
 
+/// Asks a peer for the correct values of times that it has reported in a dispute. It needs cluster version 7.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CorrectReportedTimes(pub Vec<u64>);
+
+impl PeerCall for CorrectReportedTimes {
+    const NAME: &str = "CorrectReportedTimes";
+    type Reply = Vec<Option<u64>>;
+}
+
 /// Serves the clocks of `member`, and samples those of the nodes that `list_members` returns: the
 /// members of its Raft groups.
 pub fn start_clock_sampling(
@@ -43,6 +53,9 @@ pub fn start_clock_sampling(
     member
         .calls
         .register(member, |member, ReadClocks| async move { Ok(member.clock.read_clocks()) });
+    member.calls.register(member, |member, CorrectReportedTimes(times_us)| async move {
+        member.clock.correct_reported_times(&times_us).await
+    });
     member.tasks.spawn(run_sampling(member.clone(), list_members));
 }
 
@@ -85,11 +98,12 @@ async fn run_round(member: &Member, peers: BTreeSet<NodeId>, may_end_early: bool
     let call_time = round.start_time;
     // Fewer nodes than a quorum remain only after `declare-lost --accept-data-loss`.
     let quorum_size = QUORUM_SIZE.min(peers.len() + 1);
-    let mut samples = vec![clock.create_sample(clock.read_clocks(), call_time)];
-    let call_peer = |peer| member.call(peer, ReadClocks, CALL_TIMEOUT);
+    let mut samples = vec![clock.create_sample(member.id, clock.read_clocks(), call_time)];
+    let call_peer =
+        |peer| member.call(peer, ReadClocks, CALL_TIMEOUT).map_ok(move |reading| (peer, reading));
     let mut calls: FuturesUnordered<_> = peers.into_iter().map(call_peer).collect();
     while let Some(result) = calls.next().await {
-        samples.extend(result.map(|reading| clock.create_sample(reading, call_time)));
+        samples.extend(result.map(|(peer, reading)| clock.create_sample(peer, reading, call_time)));
         if clock.record_samples(&samples, quorum_size, round, false) && may_end_early {
             break;
         }

@@ -34,6 +34,10 @@ pub(super) struct State {
     lacks_quorum: bool,
     /// The offset that most machines of `agreed_round` had, if any.
     pub agreed_offset_us: Option<i64>,
+    /// Whether the machines of `agreed_round` disagree, and are too few to tell which of them are wrong.
+    pub is_agreement_disputed: bool,
+    /// Counts the changes of these fields.
+    pub agreement_count: u64,
     /// Unlike `round`, it also advances while only two voters of a core are running.
     pub agreed_round: Round,
 }
@@ -52,6 +56,8 @@ impl State {
             reachable_node_count: usize::MAX,
             lacks_quorum: false,
             agreed_offset_us: None,
+            is_agreement_disputed: false,
+            agreement_count: 0,
             agreed_round: Round { number: 0, start_time },
         }
     }
@@ -102,7 +108,8 @@ impl State {
         }
         if samples.len() < quorum_size {
             if self.lacks_quorum && samples.len() > 1 {
-                self.record_agreement(round, find_agreed_offset_us(samples));
+                let offset_us = find_agreed_offset_us(samples);
+                self.record_agreement(round, offset_us, offset_us.is_none());
             }
             return false;
         }
@@ -133,13 +140,15 @@ impl State {
             None => Some(estimate.median_offset_us),
             Some(_) => find_agreed_offset_us(samples).map(|us| estimate.bounds.clamp_offset(us)),
         };
-        self.record_agreement(round, agreed_offset_us);
+        self.record_agreement(round, agreed_offset_us, estimate.dispute.is_some());
         true
     }
 
-    fn record_agreement(&mut self, round: Round, offset_us: Option<i64>) {
+    fn record_agreement(&mut self, round: Round, offset_us: Option<i64>, is_disputed: bool) {
         if round.number >= self.agreed_round.number {
             (self.agreed_round, self.agreed_offset_us) = (round, offset_us);
+            self.is_agreement_disputed = is_disputed;
+            self.agreement_count += 1;
         }
     }
 }

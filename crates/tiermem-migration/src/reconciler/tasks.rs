@@ -27,6 +27,7 @@ impl Components {
             Task::PackErasure,
             Task::PackCollection,
             Task::TimeRepair,
+            Task::WriteTimeCorrection,
             Task::RemovalCheck,
         ];
         // A short term, as during a restart of the preferred leader, must move no bytes and send no
@@ -76,6 +77,7 @@ impl Components {
             Task::PackErasure => self.pack_eraser.erase_packs().boxed(),
             Task::PackCollection => self.pack_collector.collect_packs().boxed(),
             Task::TimeRepair => self.housekeeper.repair_times().boxed(),
+            Task::WriteTimeCorrection => self.housekeeper.correct_write_times().boxed(),
             Task::RemovalCheck => self.pack_registry.check_due_removals().boxed(),
             Task::FirstListing => self.pack_registry.run_first_listing().boxed(),
             Task::WarmRelocation => self.warm_copy_manager.reconcile_warm_holder().boxed(),

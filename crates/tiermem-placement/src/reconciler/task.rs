@@ -64,6 +64,8 @@ pub enum Task {
     PackCollection,
     /// Repairs stored times that are in the future.
     TimeRepair,
+    /// Corrects the write times of documents after a dispute of clocks.
+    WriteTimeCorrection,
     /// Finds the packs that have reappeared after their removal.
     RemovalCheck,
     /// Lists the packs of a shard that has never done so.
@@ -92,7 +94,7 @@ impl Task {
             | Self::Expiry
             | Self::PackErasure
             | Self::TimeRepair => &[Apply, Cluster],
-            Self::RemovalCheck | Self::OverrideCopies => &[Apply],
+            Self::RemovalCheck | Self::OverrideCopies | Self::WriteTimeCorrection => &[Apply],
             _ => &[],
         }
     }
@@ -102,7 +104,9 @@ impl Task {
         match self {
             _ if self.list_triggers().is_empty() => Duration::ZERO,
             Self::TimeRepair | Self::RemovalCheck => Duration::from_secs(5),
-            Self::PackErasure | Self::OverrideCopies => Duration::from_secs(1),
+            Self::PackErasure | Self::OverrideCopies | Self::WriteTimeCorrection => {
+                Duration::from_secs(1)
+            }
             _ => Duration::from_millis(200),
         }
     }

@@ -174,6 +174,9 @@ impl Feature {
     /// Control: the first change of the time scale records `creation_time_us` in the map.
     pub const CREATION_TIME: Self = Self(ClusterVersion::V7);
 
+    /// Shard: the write times of a dispute of clocks are recorded, and corrected after its end.
+    pub const DISPUTED_WRITE_TIMES: Self = Self(ClusterVersion::V7);
+
     /// Shard: a deletion that finds nothing is recorded for erasure, because of refused puts.
     pub const ABSENT_OBJECT_ERASURE: Self = Self(ClusterVersion::V7);
 

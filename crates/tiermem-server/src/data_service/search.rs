@@ -117,7 +117,10 @@ impl DataService {
                 let (document, key_bytes) =
                     (decode_document(&fields.data)?, prost::Message::encoded_len(*hit));
                 (hit.text, hit.attributes_json) = (document.text, document.attributes_json);
-                (hit.object, hit.write_time_us) = (Some(object), document.write_time_us);
+                (hit.object, hit.write_time_us) = (
+                    Some(object),
+                    document.write_time_us.saturating_add_signed(fields.write_time_correction_us),
+                );
                 response_bytes +=
                     prost::Message::encoded_len(*hit).saturating_sub(key_bytes) as u64;
             }

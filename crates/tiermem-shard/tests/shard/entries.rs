@@ -66,6 +66,7 @@ pub fn create_commit_with_all_fields() -> Command {
         call_id: 0,
         cancelled_calls: Vec::new(),
         observed_version: None,
+        disputed_time: None,
     })
 }
 
@@ -231,6 +232,7 @@ prop_compose! {
             call_id: 0,
             cancelled_calls: Vec::new(),
             observed_version: None,
+            disputed_time: None,
         })
     }
 }

@@ -1,7 +1,6 @@
 //! The tools. Each change is one commit that is conditional on the version of its memory.
 
 use chrono::{DateTime, SecondsFormat};
-use prost::Message;
 use rmcp::handler::server::common::Extension;
 use rmcp::handler::server::router::tool::ToolRouter;
 use rmcp::handler::server::wrapper::Parameters;
@@ -211,8 +210,8 @@ impl MemoryTools {
                 object.size
             )));
         };
-        let fields =
-            SearchFields::decode(fields.data).map_err(|error| ToolError(error.to_string()))?;
+        let fields = SearchFields::decode_stored(fields.data, fields.write_time_correction_us)
+            .map_err(|error| ToolError(error.to_string()))?;
         Ok(Json(create_memory(object, text, &fields.attributes_json, fields.write_time_us)))
     }
 

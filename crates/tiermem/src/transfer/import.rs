@@ -489,8 +489,8 @@ async fn read_batches(
         let value_size = entry.size as usize - fields.len();
         let mut put = large_value.take().unwrap_or_else(|| Put::new(data.split_to(value_size)));
         if !fields.is_empty() {
-            let fields: SearchFields =
-                prost::Message::decode(fields).context("cannot decode search fields")?;
+            let fields = SearchFields::decode_stored(fields, entry.write_time_correction_us)
+                .context("cannot decode search fields")?;
             let embedding_count = fields.embeddings.len() as u64;
             if batch.embedding_count + embedding_count > MAX_TOTAL_EMBEDDING_COUNT {
                 batches.push(std::mem::take(&mut batch));

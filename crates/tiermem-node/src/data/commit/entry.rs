@@ -51,6 +51,7 @@ pub(super) fn create_commit(
         call_id,
         cancelled_calls,
         observed_version,
+        disputed_time: None,
     };
     Ok((commit, now))
 }

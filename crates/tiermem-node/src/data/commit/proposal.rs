@@ -45,17 +45,19 @@ impl<'a> PreparedCommit<'a> {
         target: &'a CommitTarget,
         identity: RequestIdentity,
         header: api::CommitRequest,
-        values: Values,
+        mut values: Values,
         fences: Fences,
     ) -> Result<Self> {
         let (member, shard) = (&target.node.member, &target.shard);
         let version = member.check_index(shard.get_cluster_version())?;
         let (deletes_group, is_import) = (header.delete_group, header.imported.is_some());
         let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
+        let disputed_time = values.disputed_time.take();
         let (values, cached) = values.into_parts();
         let (mut commit, now) = create_commit(target, identity, version, header, values, fences)?;
         let is_touch =
             !is_import && !tiermem_shard::is_deletion_of_absent_objects(&commit, version);
+        commit.disputed_time = disputed_time;
         let needs_long_scan = has_ranges
             && member.check_index(query::needs_long_scan(&shard.take_snapshot().rows, &commit))?;
         let is_inline =

@@ -72,6 +72,8 @@ pub(in crate::data) struct Values {
     /// The payloads to write through to DRAM.
     cached: Vec<Payload>,
     cached_bytes: usize,
+    /// The write time of the documents, if the clocks disagree.
+    pub(super) disputed_time: Option<Box<tiermem_proto::DisputedTime>>,
 }
 
 impl Values {
@@ -81,14 +83,16 @@ impl Values {
         tenant: &str,
         request: &mut api::CommitRequest,
     ) -> Result<Self> {
-        let mut documents = Vec::new().into_iter();
+        let (mut documents, mut disputed_time) = (Vec::new(), None);
         if request.puts.iter().any(|put| put.search.is_some()) {
             let (CommitTarget { node, shard, .. }, flow) = (target, FlowId::of_tenant(tenant));
-            documents =
-                Box::pin(encode_search_fields(node, shard, flow, request)).await?.into_iter();
+            (documents, disputed_time) =
+                Box::pin(encode_search_fields(node, shard, flow, request)).await?;
         }
+        let mut documents = documents.into_iter();
         let value_count = request.puts.len() + request.appends.len();
-        let mut values = Self { hashers: Vec::with_capacity(value_count), ..Self::default() };
+        let mut values =
+            Self { hashers: Vec::with_capacity(value_count), disputed_time, ..Self::default() };
         for put in &mut request.puts {
             let index = values.add_value(put.kind().into());
             if let Some((fields, document)) = put.search.as_ref().and_then(|_| documents.next()) {

@@ -321,12 +321,14 @@ impl Pager {
             record_sizes: Vec::new(),
             start_offset: object.trace_start_offset,
             search_field_size: 0,
+            write_time_correction_us: 0,
         };
         if object.kind() != Kind::Trace {
             let value = api::ObjectRead { name: object.name.clone(), ..Default::default() };
             let objects = vec![api::ObjectRead { search_fields: true, ..value.clone() }, value];
             let plan = self.plan_read(api::ReadRequest { objects, ..Default::default() })?;
             entry.search_field_size = plan.response.objects[0].data_length as u32;
+            entry.write_time_correction_us = plan.response.objects[0].write_time_correction_us;
             if entry.search_field_size > 0 && self.format_version < SEARCH_FORMAT_VERSION {
                 return Err(Error::invalid_argument(format!(
                     "object {:?} has search fields, which the caller would store as a part of its \

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use tiermem_admission::{FlowId, Resource, SMALL_CALL_BYTES};
+use tiermem_member::WriteTime;
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::search_limits::MAX_WRITE_TIME_US;
-use tiermem_proto::{Error, Result, api};
+use tiermem_proto::{DisputedTime, Error, Result, api};
 use tiermem_replica::Shard;
 use tiermem_search::encode_document;
 use tiermem_shard::search::NewDocument;
@@ -20,14 +21,14 @@ const STEP_ATTRIBUTE_BYTES: u64 = SMALL_CALL_BYTES;
 
 /// Encodes, for each put of `request` with search fields, the bytes that precede its data in its first
 /// payload. They have the time of this attempt, so the digest of the commit must not cover them. It
-/// normalizes the attributes in `request` for that digest.
+/// normalizes the attributes in `request` for that digest. The second result is that time, if it is disputed.
 pub(in crate::data) async fn encode_search_fields(
     node: &Node,
     shard: &Shard,
     flow: FlowId,
     request: &mut api::CommitRequest,
-) -> Result<Vec<(Bytes, NewDocument)>> {
-    let (mut inputs, mut attribute_bytes, mut needs_time) = (Vec::new(), 0, false);
+) -> Result<(Vec<(Bytes, NewDocument)>, Option<Box<DisputedTime>>)> {
+    let (mut inputs, mut attribute_bytes) = (Vec::new(), 0);
     for put in &mut request.puts {
         let Some(fields) = &mut put.search else { continue };
         if inputs.is_empty() {
@@ -41,14 +42,17 @@ pub(in crate::data) async fn encode_search_fields(
             )));
         }
         attribute_bytes += fields.attributes_json.len() as u64;
-        needs_time |= fields.write_time_us == 0;
         inputs.push((put.name.clone(), std::mem::take(fields)));
     }
     let is_large = attribute_bytes > MAX_DIRECT_ATTRIBUTE_BYTES;
     if is_large {
         node.store.admission.check_delay(Resource::SearchSteps, flow)?;
     }
-    let now_us = if needs_time { node.member.clock.fetch_agreed_time_us().await? } else { 0 };
+    let untimed_count = inputs.iter().filter(|(_, fields)| fields.write_time_us == 0).count();
+    let (now_us, disputed_time) = match untimed_count {
+        0 => (0, None),
+        _ => fetch_write_time(node, shard, untimed_count == inputs.len()).await?,
+    };
     let mut outputs = Vec::with_capacity(inputs.len());
     for batch in split_by_size(inputs, STEP_ATTRIBUTE_BYTES, |(_, fields)| {
         fields.attributes_json.len() as u32
@@ -65,7 +69,27 @@ pub(in crate::data) async fn encode_search_fields(
     let (all_fields, documents): (Vec<_>, _) = outputs.into_iter().unzip();
     let targets = request.puts.iter_mut().filter_map(|put| put.search.as_mut());
     targets.zip(all_fields).for_each(|(target, fields)| *target = fields);
-    Ok(documents)
+    Ok((documents, disputed_time))
+}
+
+/// A correction applies to a whole commit, so it needs the time to be `is_used_by_all_documents`.
+async fn fetch_write_time(
+    node: &Node,
+    shard: &Shard,
+    is_used_by_all_documents: bool,
+) -> Result<(u64, Option<Box<DisputedTime>>)> {
+    match node.member.clock.fetch_write_time().await? {
+        WriteTime::Disputed { time, .. }
+            if is_used_by_all_documents
+                && node
+                    .member
+                    .check_index(shard.get_cluster_version())?
+                    .supports(Feature::DISPUTED_WRITE_TIMES) =>
+        {
+            Ok((time.time_us, Some(Box::new(time))))
+        }
+        time => Ok((time.require_plurality()?, None)),
+    }
 }
 
 fn check_cluster_version(node: &Node, shard: &Shard, name: &str) -> Result<()> {

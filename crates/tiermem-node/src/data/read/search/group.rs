@@ -155,7 +155,12 @@ impl SearchedGroup {
     pub fn create_scope(&self, index: usize) -> Arc<GroupScope> {
         let record_with_deletions =
             (!self.record.range_deletions.is_empty()).then(|| self.record.clone());
-        Arc::new(GroupScope { index, key: self.reader.group.clone(), record_with_deletions })
+        Arc::new(GroupScope {
+            index,
+            key: self.reader.group.clone(),
+            record_with_deletions,
+            write_time_ranges: self.record.get_search_state().write_time_ranges.clone(),
+        })
     }
 
     pub fn get_spans(&self) -> &[PageSpan] {

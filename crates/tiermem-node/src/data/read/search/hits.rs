@@ -209,8 +209,18 @@ impl Search<'_> {
             let Some(parts) = fetch_from_groups(groups, slices, &self.memory).await? else {
                 return Ok(None);
             };
+            let corrections_us =
+                Vec::from_iter(batch.iter().map(|Ranked { item: key, .. }| {
+                    groups[key.group_index]
+                        .record
+                        .get_search_state()
+                        .get_time_correction_us(key.slot.version)
+                }));
             let create = move || create_hits(batch, responses, parts);
-            let batch = self.decode_fields(batch_bytes as usize, create).await?;
+            let mut batch = self.decode_fields(batch_bytes as usize, create).await?;
+            for (hit, correction_us) in batch.iter_mut().zip(corrections_us) {
+                hit.write_time_us = hit.write_time_us.saturating_add_signed(correction_us);
+            }
             let text_bytes = batch
                 .iter()
                 .map(|hit| (hit.attributes_json.len() + hit.text.len()) as u64)
