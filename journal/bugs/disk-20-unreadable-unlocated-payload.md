@@ -1,4 +1,4 @@
-# DISK-20: one unreadable unlocated payload stops the repairs and erasures of its shard (partly fixed)
+# DISK-20: one unreadable unlocated payload stops the repairs and erasures of its shard
 
 - **Found by:** A model tester, with `writepath/unreadable_unlocated_payload_blocks_repairs.py`. It is a regression of the fixes of DISK-16
   and ATTACHMENTS-4.
@@ -7,5 +7,8 @@
 - **Cause:** The payload is not proven lost, so it stays unlocated. The segment check of the emptied nodes waited for its locations.
 - **Fix:** The check marks missing and torn segments at once, and defers only its completion. The other values thus regain their copies.
 - **Test:** `unreadable_unlocated_payload_does_not_block_repairs`.
-- **Open:** Backups, erasures, splits and replacements still wait until the payload is readable or deleted, and `status` does not name its
-  group. That needs an entry that commits a damaged location. Skipping the search on an older member could record an intact copy as lost.
+- **Second fix:** After 5 s of failed reads, the leader commits the locations of the unreadable copies as damaged (`LocateUnreadablePayloads`). Each other
+  surviving member must first have searched its segments. The payload is then like one that was located before the faults: backups and erasures proceed,
+  `status` names its group, and repair copies it once a read succeeds. The test now checks that, in place of the absence of locations.
+- **Limits:** It needs cluster version 7. The shard still waits if all three copies are unreadable and none can be referenced, or if a restarted holder cannot read
+  the batch header that lists the copy. Skipping the search on an older member could record an intact copy as lost.

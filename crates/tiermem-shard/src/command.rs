@@ -226,6 +226,9 @@ pub enum Command {
         /// The [`crate::ShardExtension::disputed_time_version`] up to which all groups are now resolved.
         completed_version: Option<u64>,
     },
+    /// As [`Command::LocatePayloads`], for copies that their holders cannot read. It marks their segments
+    /// as damaged, so they need not take new references. It needs cluster version 7.
+    LocateUnreadablePayloads(Vec<crate::PayloadLocations>),
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.

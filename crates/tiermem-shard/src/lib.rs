@@ -228,7 +228,8 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
             }
             writer.extension.cluster_version = writer.extension.cluster_version.max(version);
         }
-        Command::LocatePayloads(payloads) => writer.locate_payloads(payloads)?,
+        Command::LocatePayloads(payloads) => writer.locate_payloads(payloads, false)?,
+        Command::LocateUnreadablePayloads(payloads) => writer.locate_payloads(payloads, true)?,
         Command::ReplaceTrimmedPayloads { replacements, time, uncompressed_sizes } => {
             for (index, mut replacement) in replacements.into_iter().enumerate() {
                 replacement.suffix.uncompressed_size = uncompressed_sizes.get(&index).copied();

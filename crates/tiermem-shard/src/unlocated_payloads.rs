@@ -7,6 +7,7 @@
 //! - The row exists exactly as long as the record of the payload has no location.
 //! - Only [`Command::LocatePayloads`](crate::Command::LocatePayloads) gives such a payload
 //!   locations. It checks them as a commit does, and a payload never loses all of them again.
+//!   The exception is [`Command::LocateUnreadablePayloads`](crate::Command::LocateUnreadablePayloads).
 
 use std::collections::BTreeSet;
 
@@ -176,16 +177,22 @@ impl Writer<'_> {
     }
 
     /// Skips each payload that has locations, or whose segments take no new reference. The leader copies
-    /// the latter again.
-    pub(crate) fn locate_payloads(&mut self, payloads: Vec<PayloadLocations>) -> Result<()> {
+    /// the latter again. Copies that `are_unreadable` pass the fences: no holder requests the release of a
+    /// segment with the copy of an unlocated payload.
+    pub(crate) fn locate_payloads(
+        &mut self,
+        payloads: Vec<PayloadLocations>,
+        are_unreadable: bool,
+    ) -> Result<()> {
         for PayloadLocations { slot, id, locations } in payloads {
             let Some(row) = self.rows.get(&encode_key(slot))? else { continue };
-            let is_lost = |location: &&Location| {
-                location.holder().map(create_lost_location) == Some(**location)
-                    && self.extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS)
+            let is_damaged = |location: &&Location| {
+                are_unreadable
+                    || location.holder().map(create_lost_location) == Some(**location)
+                        && self.extension.cluster_version.supports(Feature::ATTACHED_PAYLOADS)
             };
-            let lost_locations = Vec::from_iter(locations.iter().filter(is_lost).copied());
-            let copies = locations.iter().filter(|location| !lost_locations.contains(location));
+            let damaged_locations = Vec::from_iter(locations.iter().filter(is_damaged).copied());
+            let copies = locations.iter().filter(|location| !damaged_locations.contains(location));
             if !self.can_reference_segments(copies)? || !has_local_copy_count(&locations) {
                 continue;
             }
@@ -198,7 +205,7 @@ impl Writer<'_> {
             for location in &locations {
                 self.add_reference(location, slot, record.size)?;
             }
-            lost_locations.iter().try_for_each(|location| self.mark_damaged(location.file))?;
+            damaged_locations.iter().try_for_each(|location| self.mark_damaged(location.file))?;
             self.remove_unlocated_row(slot, record.size)?;
             self.put(&key, &PayloadRecord { locations, ..record });
         }

@@ -103,7 +103,7 @@ impl PayloadStore {
     }
 
     /// Returns those of `ids` that `node` does not have.
-    async fn search_member(
+    pub(super) async fn search_member(
         &self,
         node: NodeId,
         shard: ShardId,

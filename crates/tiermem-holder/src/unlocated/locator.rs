@@ -27,6 +27,7 @@ use tokio::time::{Instant, timeout_at};
 use super::backlog::PayloadPermits;
 use super::collection::CollectLocations;
 use super::schedule::{LocatorSchedule, POLL_INTERVAL};
+use super::unreadable::UnreadablePayloads;
 use super::write_back::WriteBack;
 use crate::replicate::{get_copy_count, summarize_errors};
 use crate::store::PayloadStore;
@@ -44,7 +45,13 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Runs until the leadership ends.
 pub async fn run_locator(store: Arc<PayloadStore>, shard: Arc<Shard>) {
     let (first_slot, zones) = (Slot::default(), HolderZones::default());
-    let mut locator = Locator { store: &store, shard: &shard, first_slot, zones };
+    let mut locator = Locator {
+        store: &store,
+        shard: &shard,
+        first_slot,
+        zones,
+        unreadable: UnreadablePayloads::default(),
+    };
     let backlog = store.attachment_backlog.get_shard_backlog(shard.id);
     let mut permits = PayloadPermits::default();
     let (state, mut schedule) = (&shard.attachments, LocatorSchedule::default());
@@ -116,6 +123,7 @@ struct Locator<'a> {
     first_slot: Slot,
     /// As of the start of the current batch.
     zones: HolderZones,
+    unreadable: UnreadablePayloads,
 }
 
 impl Locator<'_> {
@@ -154,6 +162,9 @@ impl Locator<'_> {
             self.mark_lost_copies(&mut batch).await;
             reach_failpoint(node, "WriteBack.after_copies").await;
             let is_complete = batch.iter().all(|candidate| self.is_complete(candidate));
+            let uncopied =
+                batch.iter().filter(|c| !self.is_complete(c) && c.payload.inline_data.is_none());
+            let uncopied = Vec::from_iter(uncopied.map(|candidate| candidate.payload.clone()));
             self.commit_locations(batch).await?;
             reach_failpoint(node, "WriteBack.after_apply").await;
             if !is_complete {
@@ -163,10 +174,15 @@ impl Locator<'_> {
                 if has_failed_holder {
                     break;
                 }
+                if let Err(error) =
+                    self.unreadable.locate_payloads(self.store, self.shard, uncopied).await
+                {
+                    tracing::debug!(shard = %self.shard.id, %error, "cannot locate unreadable payloads");
+                }
             }
             batch = self.load_batch(Slot { ordinal: last.ordinal + 1, ..last }, version)?;
         }
-        result
+        result.inspect(|()| self.unreadable = UnreadablePayloads::default())
     }
 
     /// Reads the first unlocated payloads from the slot `start` through `version`.

@@ -13,6 +13,7 @@
 //! | `schedule` | Decides when a leader commits locations |
 //! | `locator` | Collects and commits the locations of a led shard |
 //! | `collection` | Reports the locations on one holder |
+//! | `unreadable` | Commits the locations of payloads whose remaining copies are unreadable |
 //! | `write_back` | Writes a missing copy on one holder |
 
 mod admission;
@@ -22,6 +23,7 @@ mod earlier_boots;
 mod locator;
 mod schedule;
 mod search;
+mod unreadable;
 mod write_back;
 
 use std::sync::Arc;

@@ -50,7 +50,7 @@ impl PayloadStore {
     }
 
     /// Asks all `nodes` at once. A reply has an element for each of `ids`.
-    fn find_attached_copies(
+    pub(super) fn find_attached_copies(
         &self,
         shard: ShardId,
         ids: &[PayloadId],

@@ -177,6 +177,9 @@ impl Feature {
     /// Shard: the write times of a dispute of clocks are recorded, and corrected after its end.
     pub const DISPUTED_WRITE_TIMES: Self = Self(ClusterVersion::V7);
 
+    /// Shard: the leader proposes `LocateUnreadablePayloads`.
+    pub const UNREADABLE_LOCATIONS: Self = Self(ClusterVersion::V7);
+
     /// Shard: a deletion that finds nothing is recorded for erasure, because of refused puts.
     pub const ABSENT_OBJECT_ERASURE: Self = Self(ClusterVersion::V7);
 

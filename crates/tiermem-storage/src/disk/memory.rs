@@ -212,6 +212,11 @@ impl MemoryDisk {
         self.state.lock().bad_blocks.extend(block);
     }
 
+    /// Ends the effect of [`Self::add_bad_block`].
+    pub fn clear_bad_blocks(&self) {
+        self.state.lock().bad_blocks.clear();
+    }
+
     /// Makes the inode of `segment` unreadable, and that of the previous call readable again.
     pub fn set_damaged_inode(&self, segment: Option<SegmentId>) {
         self.state.lock().damaged_inode = segment.map(FileName::Segment);

@@ -119,9 +119,11 @@ fn unreadable_unlocated_payload_does_not_block_repairs() -> Result<()> {
         let locators = scenario.suspend_locators();
         sleep_seconds(1).await;
         cluster.accept_payload_loss();
+        let mut bad_copies = Vec::new();
         for copy in scenario.list_attached_copies(holders[2]) {
             let AttachedCopy::Segment(location) = copy else { bail!("copy={copy:?}") };
             cluster.get_machine(holders[2]).get_storage().disk.add_bad_block(location);
+            bad_copies.push(location);
         }
         let mut lost_copies = scenario.list_locations(1);
         lost_copies
@@ -138,8 +140,16 @@ fn unreadable_unlocated_payload_does_not_block_repairs() -> Result<()> {
             !locations.is_empty() && locations.iter().all(|copy| !lost_copies.contains(copy))
         };
         wait_until("the lost copies are replaced", 60, is_repaired).await?;
-        ensure!(scenario.count_unlocated_payloads() > 0, "unreadable payloads have locations");
-        scenario.delete_group(0).await
+        scenario.wait_for_locations().await?;
+        // The unreadable copies outlive the reclamation of segments, and serve after the errors.
+        sleep_seconds(120).await;
+        let locations = scenario.list_locations(0);
+        ensure!(bad_copies.iter().all(|copy| locations.contains(copy)), "locations={locations:?}");
+        cluster.get_machine(holders[2]).get_storage().disk.clear_bad_blocks();
+        scenario.read(0).await?;
+        let is_repaired =
+            async || scenario.list_locations(0).iter().all(|copy| !bad_copies.contains(copy));
+        wait_until("the unreadable copies are replaced", 120, is_repaired).await
     })
 }
 
