@@ -28,7 +28,7 @@ and 0.2 s between two polls of the health. A command of `history/` that exceeds 
 |---|---|---|
 | All that search stored files or packs for a value, but one whose value is random | Compression could hide a value that erasure has missed. | The search also decompresses each zstd frame. |
 | 16 scripts, `monitoring/_load.py` and `write_values`, whose constant values stood for a size | Compression had shrunk their load. | Random bytes of the same length |
-| Six in `quorums/` with `fsfreeze` | With [DISK-15](../attempts/disk-15-frozen-file-system.md), the stalled disk had become a paused node. The set-ups of QUORUM-2 and QUORUM-63 failed. | The nodes on those file systems run without AIO, which restores the fault. DISK-15 has its own script. |
+| Six in `quorums/` with `fsfreeze` | With [DISK-15](disk-15-frozen-file-system.md), the stalled disk had become a paused node. The set-ups of QUORUM-2 and QUORUM-63 failed. | The nodes on those file systems run without AIO, which restores the fault. DISK-15 has its own script. |
 | `client_refuses_upgraded_nodes`, `third_declaration_refused_during_upgrade`, `upgraded_node_cannot_replace_missing_log` | Nodes of 86a5a7f no longer run beside this build. | They upgrade from f5579644. Their bugs needed the older peers, so they now check only the promise. |
 | `late_token_create_revives_revoked_secret`, `finalize_ends_accepted_loss`, `retry_with_set_is_refused_before_finalize`, `log_reserve_takes_compaction_space` | The same, but they need only the data of 86a5a7f. | All nodes stop before the upgrade. |
 

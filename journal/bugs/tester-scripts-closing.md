@@ -28,7 +28,7 @@ Whether that bug is gone, or the script no longer fills the reserve of the log, 
 | Bug | Cause |
 |---|---|
 | STATUS-7 | A regression, now fixed: concurrent fsyncs made one stall count as several. |
-| QUORUM-2, QUORUM-63 | Their set-ups met the new [DISK-15](../attempts/disk-15-frozen-file-system.md). |
+| QUORUM-2, QUORUM-63 | Their set-ups met the new [DISK-15](disk-15-frozen-file-system.md). |
 | EXPORT-14 | At a load of 140, one of three exports ended with "stopped responding", and asked to be resumed. The cause was not traced. It passed on 15c30631. |
 | ERASE-14 | An error in its [conversion to the shared harness](replaced-tests-scripts.md), now corrected |
 | SPACE-16, CLIENT-2, CLIENT-12 | As above |

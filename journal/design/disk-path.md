@@ -10,6 +10,7 @@ Kept:
 - **Padding.** A foreground batch of up to 64 KiB that extends its file is followed by up to 512 KiB of zeros, in the
   same write. The next batches overwrite them. There is no pool, and large batches pay nothing.
 - **Linux AIO** for reads and overwrites of up to 128 KiB, submitted by the calling task with `RWF_NOWAIT`.
+  Overwrites have since returned to threads ([DISK-15](../bugs/disk-15-frozen-file-system.md)).
 
 The median commit at 2,000 turns/s halves. **At that load a turn costs 18% more CPU time and writes 74% more bytes
 to the device**, because pacing did share syncs. CPU time falls by 11% at 300 turns/s and at saturation.

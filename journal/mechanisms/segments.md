@@ -6,7 +6,7 @@ These are the internal rules and thresholds behind [Architecture](../../docs/int
 
 Payloads that arrive during the write of a small batch share the next write and its sync. A batch of up to 64 KiB
 that extends its file is followed by up to 512 KiB of zeros, so that the next batches overwrite allocated blocks and
-sync no file metadata. Such overwrites and small reads use Linux AIO. All other requests run on threads, as do these
+sync no file metadata. Small reads use Linux AIO. All other requests run on threads, as do these
 where the kernel forbids AIO.
 
 ## Deleting files

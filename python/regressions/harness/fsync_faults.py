@@ -20,11 +20,6 @@ def build_library(name: str, output_directory: Path) -> str:
     return str(path)
 
 
-def disable_aio(node: Node) -> None:
-    """From the next start of `node`, a frozen file system stalls only its writes; see DISK-15."""
-    node.environment = {"LD_PRELOAD": build_library("disable_aio", node.cluster.directory)}
-
-
 @contextlib.contextmanager
 def inject_fsync_delay() -> Iterator[Callable[[int], object]]:
     """Yields a function that sets the delay, in milliseconds, of the processes started in the context."""

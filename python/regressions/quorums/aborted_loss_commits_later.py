@@ -23,7 +23,6 @@ import time
 
 from harness import BINARY, Cluster, poll_until, run_checked, run_main
 from harness.disks import create_ext4
-from harness.fsync_faults import disable_aio
 from harness.network import partition_nodes, remove_partitions
 from harness.values import count_values, write_value
 
@@ -73,7 +72,6 @@ def main(is_control):
         coordinator, slow_node = cluster.nodes[1], cluster.nodes[6]
         old_nodes = [node for node in cluster.nodes if node not in (coordinator, slow_node)]
         create_ext4(slow_node, 512)
-        disable_aio(slow_node)
         cluster.start(shard_count=1)
         for node in (coordinator, slow_node):
             cluster.run_checked_command("node", "drain", node.name)

@@ -22,7 +22,6 @@ import time
 
 from harness import BINARY, Cluster, poll_until, run_checked, run_main
 from harness.disks import create_ext4, mount_image
-from harness.fsync_faults import disable_aio
 from harness.network import partition_nodes, remove_partitions
 from harness.values import count_values, write_value
 
@@ -73,7 +72,6 @@ def main(is_control):
         old_nodes = [node for node in cluster.nodes if node not in (coordinator, slow_node)]
         for node in (coordinator, slow_node):
             create_ext4(node, 512)
-            disable_aio(node)
         cluster.start(shard_count=1)
         for node in (coordinator, slow_node):
             cluster.run_checked_command("node", "drain", node.name)

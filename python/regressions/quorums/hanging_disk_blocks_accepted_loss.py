@@ -18,7 +18,6 @@ import time
 
 from harness import Cluster, run_checked, run_main
 from harness.disks import create_ext4
-from harness.fsync_faults import disable_aio
 from harness.values import count_values, write_value
 
 GROUPS = [f"group-{index}" for index in range(10)]
@@ -28,7 +27,6 @@ def main(is_control):
     with Cluster(6, omits_stopped_nodes=True) as cluster:
         coordinator, lost_nodes, non_voter = cluster.nodes[0], cluster.nodes[2:5], cluster.nodes[5]
         create_ext4(non_voter, 512)
-        disable_aio(non_voter)
         assert os.path.ismount(non_voter.mount_point)
         cluster.start(shard_count=1)
         cluster.run_checked_command("node", "drain", non_voter.name)

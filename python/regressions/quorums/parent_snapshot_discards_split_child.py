@@ -30,7 +30,6 @@ import time
 import tiermem
 from harness import Cluster, poll_until, run_checked, run_main
 from harness.disks import create_ext4
-from harness.fsync_faults import disable_aio
 from harness.membership import get_voters
 from harness.values import count_values, write_value
 
@@ -47,7 +46,6 @@ def main(is_control):
     with Cluster(8, omits_stopped_nodes=True) as cluster:
         for node in cluster.nodes:
             create_ext4(node, 2048)
-            disable_aio(node)
         cluster.start(shard_count=1)
         for group in LOWER_GROUPS + UPPER_GROUPS:
             assert write_value(cluster.endpoints, "bela", group, b"value")

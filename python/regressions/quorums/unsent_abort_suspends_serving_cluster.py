@@ -21,7 +21,6 @@ import time
 
 from harness import BINARY, Cluster, run_checked, run_main
 from harness.disks import create_ext4
-from harness.fsync_faults import disable_aio
 from harness.network import partition_nodes, remove_partitions
 from harness.values import count_values, write_value
 
@@ -51,7 +50,6 @@ def main(is_control):
     with Cluster(5, omits_stopped_nodes=True) as cluster:
         coordinator, participant, *named_nodes = cluster.nodes
         create_ext4(participant, 512)
-        disable_aio(participant)
         cluster.start(shard_count=1)
         time.sleep(2)
         for node in named_nodes:

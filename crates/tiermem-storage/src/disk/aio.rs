@@ -1,8 +1,9 @@
-//! Small reads and overwrites through Linux AIO, which need no hand-off to a blocking thread.
+//! Small reads through Linux AIO, which need no hand-off to a blocking thread.
 //!
 //! The calling task submits a request with `RWF_NOWAIT`, so the kernel declines one that would wait
-//! for a lock, for the allocation of blocks or for the queue of the device. The caller then repeats
-//! it on a blocking thread. `journal/design/disk-path.md` has the comparison with io_uring.
+//! for a lock or for the queue of the device. The caller then repeats
+//! it on a blocking thread. `journal/design/disk-path.md` has the comparison with io_uring. There are no
+//! writes, because their submission blocks on a frozen file system in spite of `RWF_NOWAIT`.
 //!
 //! Invariant: `Context::requests` owns the buffer of a request until the kernel has completed it,
 //! also if the future of its caller is dropped.
@@ -31,7 +32,6 @@ use super::aligned::AlignedBuffer;
 const EVENT_BATCH_LENGTH: usize = 32;
 
 const IOCB_CMD_PREAD: u16 = 0;
-const IOCB_CMD_PWRITE: u16 = 1;
 const IOCB_FLAG_RESFD: u32 = 1;
 
 /// `struct iocb` of the kernel, which the `libc` crate lacks for musl.
@@ -148,28 +148,6 @@ impl AioQueue {
         &self,
         file: &File,
         offset: u64,
-        buffer: AlignedBuffer,
-    ) -> io::Result<Option<AlignedBuffer>> {
-        self.transfer_blocks(IOCB_CMD_PREAD, ReadWriteFlags::empty(), file, offset, buffer).await
-    }
-
-    /// Durably writes `buffer` at `offset`. Returns `None` if the request was declined or is
-    /// incomplete. An error may be that of the sync.
-    pub async fn overwrite_blocks(
-        &self,
-        file: &File,
-        offset: u64,
-        buffer: AlignedBuffer,
-    ) -> io::Result<Option<AlignedBuffer>> {
-        self.transfer_blocks(IOCB_CMD_PWRITE, ReadWriteFlags::DSYNC, file, offset, buffer).await
-    }
-
-    async fn transfer_blocks(
-        &self,
-        opcode: u16,
-        flags: ReadWriteFlags,
-        file: &File,
-        offset: u64,
         mut buffer: AlignedBuffer,
     ) -> io::Result<Option<AlignedBuffer>> {
         let Ok(event_descriptor) = self.get_event_descriptor() else { return Ok(None) };
@@ -177,8 +155,8 @@ impl AioQueue {
         let address = buffer.as_mut_ptr().expose_provenance() as u64;
         let mut block = ControlBlock {
             request_key: address,
-            read_write_flags: (flags | ReadWriteFlags::NOWAIT).bits(),
-            opcode,
+            read_write_flags: ReadWriteFlags::NOWAIT.bits(),
+            opcode: IOCB_CMD_PREAD,
             file_descriptor: file.as_raw_fd(),
             buffer_address: address,
             length: buffer.len() as u64,
@@ -200,7 +178,7 @@ impl AioQueue {
             return Ok(None);
         }
         let (result, buffer) = completion.await.expect("a submitted request is answered");
-        // ext4 with `data=journal` declines `RWF_NOWAIT` with `EOPNOTSUPP`, before it writes.
+        // ext4 with `data=journal` declines `RWF_NOWAIT` with `EOPNOTSUPP`.
         if result < 0 && ![libc::EAGAIN, libc::EOPNOTSUPP].contains(&(-result as i32)) {
             return Err(io::Error::from_raw_os_error(-result as i32));
         }
@@ -247,7 +225,7 @@ mod tests {
 
     use super::*;
 
-    /// The kernel would ignore `RWF_DSYNC` at a wrong offset, and no other test would notice.
+    /// The kernel would ignore `RWF_NOWAIT` at a wrong offset, and no other test would notice.
     #[cfg(target_env = "gnu")]
     #[test]
     fn control_block_has_the_layout_of_the_kernel() {
@@ -263,10 +241,10 @@ mod tests {
     async fn refused_submission_frees_its_buffer() {
         let queue = AioQueue::create(1).unwrap();
         let path = tempfile::NamedTempFile::new().unwrap();
-        let read_only_file = File::open(&path).unwrap();
+        let write_only_file = File::create(&path).unwrap();
         let mut buffer = AlignedBuffer::default();
         buffer.copy_buffers(&[Bytes::from_static(b"data")]);
-        assert!(queue.overwrite_blocks(&read_only_file, 0, buffer).await.unwrap().is_none());
+        assert!(queue.read_blocks(&write_only_file, 0, buffer).await.unwrap().is_none());
         assert!(queue.context.requests.lock().is_empty());
     }
 }

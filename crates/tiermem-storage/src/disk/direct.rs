@@ -1,4 +1,4 @@
-//! A [`Disk`] on a file system, with `O_DIRECT`. Small reads and overwrites use Linux AIO. Every
+//! A [`Disk`] on a file system, with `O_DIRECT`. Small reads use Linux AIO. Every
 //! other operation, and each one that the kernel declines, is one blocking task.
 
 use std::cell::RefCell;
@@ -222,21 +222,6 @@ impl Disk for DirectDisk {
         .await
     }
 
-    async fn overwrite(&self, name: FileName, offset: u64, buffers: Vec<Bytes>) -> Result<()> {
-        if let Some((queue, file)) = self.prepare_aio(name, buffers.iter().map(Bytes::len).sum()) {
-            let mut buffer = AlignedBuffer::default();
-            buffer.copy_buffers(&buffers);
-            match queue.overwrite_blocks(&file, offset, buffer).await {
-                Ok(Some(_)) => return Ok(()),
-                Ok(None) => {}
-                Err(error) => {
-                    return Err(convert_sync_error(&error, &self.directory.get_path(name)));
-                }
-            }
-        }
-        self.write(name, offset, buffers, Durability::Synced).await
-    }
-
     async fn truncate(&self, name: FileName, length: u64) -> Result<()> {
         self.run_blocking(move |directory| {
             let file = directory.open_file(name)?;
@@ -446,6 +431,29 @@ mod tests {
         assert!(matches!(convert(segment, Errno::BADMSG), StorageError::Unreadable(_)));
         assert!(matches!(convert(segment, Errno::ACCESS), StorageError::Fatal(_)));
         assert!(matches!(convert(FileName::Log(1), Errno::BADMSG), StorageError::Fatal(_)));
+    }
+
+    /// On a frozen file system, a write from the calling thread would block all its tasks.
+    #[test]
+    fn overwrite_runs_only_on_a_blocking_thread() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+            let temporary = tempfile::tempdir().unwrap();
+            let (disk, name) = (DirectDisk::open(temporary.path()).unwrap(), FileName::Log(1));
+            let create_block = |byte| vec![Bytes::from(vec![byte; BLOCK_BYTES as usize])];
+            disk.create_file(name).await.unwrap();
+            disk.write(name, 0, create_block(0), Durability::Synced).await.unwrap();
+            // `RWF_NOWAIT` declines a write that must update the modification time, so it takes several.
+            for byte in 1..=20 {
+                let (sender, receiver) = std::sync::mpsc::channel::<()>();
+                tokio::task::spawn_blocking(move || receiver.recv());
+                let mut write = disk.overwrite(name, 0, create_block(byte));
+                let timeout = std::time::Duration::from_millis(20);
+                assert!(tokio::time::timeout(timeout, &mut write).await.is_err(), "byte={byte}");
+                drop(sender);
+                write.await.unwrap();
+            }
+        });
     }
 
     #[test]

@@ -76,7 +76,7 @@ impl UnsyncedChanges {
                 self.created_entries.retain(|path| path.parent() != Some(descriptor_path));
                 self.removed_entries.retain(|path| path.parent() != Some(descriptor_path));
             }
-            "io_submit" if arguments.contains("PREAD") || arguments.contains("RWF_DSYNC") => {}
+            "io_submit" if arguments.contains("PREAD") => {}
             _ => drop(self.contents.insert(descriptor_path.to_owned())),
         }
         Some(())
