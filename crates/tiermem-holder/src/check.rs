@@ -13,6 +13,7 @@ use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
 use tokio::time::Instant;
 
+use crate::scrub_deadlines::StoredDeadlines;
 use crate::scrub_schedule::ScrubSchedule;
 use crate::store::{PayloadStore, list_references};
 use crate::unlocated::may_have_earlier_payloads;
@@ -21,6 +22,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROPOSAL_COUNT: usize = 64;
 /// The longest pause of the scrub while there is no closed segment.
 const MAX_IDLE_PAUSE: Duration = Duration::from_secs(60);
+/// After a start, the node learns the cluster time and checks its segments before it reads the overdue ones.
+const MAX_START_PAUSE: Duration = Duration::from_secs(10);
 /// The longest pause of the scrub before each segment.
 const MAX_SEGMENT_PAUSE: Duration = Duration::from_secs(3600);
 
@@ -135,8 +138,13 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
     let interval = store.member.config.nvme.scrub_interval;
     // The valid length of each segment that has not been compared with its references yet.
     let mut valid_lengths = BTreeMap::new();
-    // A node that restarts often still covers all segments.
+    // Without stored deadlines, a node that restarts often still covers all segments.
     let mut schedule = ScrubSchedule::new(interval, store.member.draw_random() as usize);
+    tokio::time::sleep(MAX_START_PAUSE.min(interval / 8)).await;
+    let stored = store.member.check_index(StoredDeadlines::load(&store.member, interval));
+    let (mut stored, deadlines) = stored.unwrap_or_default();
+    schedule.restore_deadlines(deadlines);
+    let mut read_segment = None;
     loop {
         let mut segments = store.segments.list_segments();
         segments.retain(|segment| !segment.is_open);
@@ -144,12 +152,14 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
         if schedule.update_segments(&sizes.keys().copied().collect(), Instant::now()) {
             update_counters(&store, |counters| counters.pass_count += 1);
         }
+        stored.update_rows(&store.member, &schedule.list_deadlines(), read_segment.take());
         let Some(pause) = schedule.compute_pause(Instant::now()) else {
             tokio::time::sleep(interval.min(MAX_IDLE_PAUSE)).await;
             continue;
         };
         tokio::time::sleep(pause.min(MAX_SEGMENT_PAUSE)).await;
         let id = schedule.take_segment(Instant::now());
+        read_segment = Some(id);
         let physical_bytes = sizes[&id];
         let valid_length = match store.segments.verify(id, Priority::Scrub).await {
             Ok(entries) => {

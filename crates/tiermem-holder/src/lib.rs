@@ -16,6 +16,7 @@ mod pins;
 mod reclaim;
 mod replicate;
 mod scrub;
+mod scrub_deadlines;
 mod scrub_schedule;
 mod space_wait;
 mod store;

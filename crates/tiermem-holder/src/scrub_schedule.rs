@@ -2,7 +2,7 @@
 //!
 //! Invariant: a segment is due one interval after its last read, whichever others come and go.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tiermem_proto::SegmentId;
@@ -21,6 +21,18 @@ pub(crate) struct ScrubSchedule {
 impl ScrubSchedule {
     pub fn new(interval: Duration, start_index: usize) -> Self {
         Self { interval, start_index, queue: VecDeque::new(), unread: None }
+    }
+
+    /// Continues with the `deadlines` of an earlier boot. It must precede [`Self::update_segments`].
+    pub fn restore_deadlines(&mut self, deadlines: BTreeMap<SegmentId, Instant>) {
+        if !deadlines.is_empty() {
+            (self.queue, self.start_index) = (deadlines.into_iter().collect(), 0);
+            self.queue.make_contiguous().sort_by_key(|(_, deadline)| *deadline);
+        }
+    }
+
+    pub fn list_deadlines(&self) -> BTreeMap<SegmentId, Instant> {
+        self.queue.iter().copied().collect()
     }
 
     /// Replaces the set of closed segments. Returns whether a pass has ended.
@@ -58,8 +70,6 @@ impl ScrubSchedule {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use tiermem_proto::{BootId, NodeId};
 
     use super::*;

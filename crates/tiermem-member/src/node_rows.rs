@@ -28,6 +28,8 @@ pub(crate) const PEER_STARTS_KEY: &[u8] = b"\0p";
 pub const REPLICA_PREFIX: &[u8] = b"\0r";
 /// With a shard ID: the progress of its pack scrub.
 pub const PACK_SCRUB_PREFIX: &[u8] = b"\0s";
+/// With an encoded segment ID: the Unix time by which the scrub must read it.
+pub const SEGMENT_SCRUB_PREFIX: &[u8] = b"\0t";
 // The keys `\0u` and `\0y` are reserved, because earlier builds write them.
 
 /// The key of the row of `shard` under `prefix`.

@@ -48,6 +48,9 @@ def run_case(is_control):
         for index in range(5):
             if index > 0 and not is_control:
                 node.stop(signal.SIGTERM)
+                # The scrub continues during a graceful stop.
+                for name, open_time in read_open_events(descriptor, 0.01):
+                    open_times[name].append(open_time)
                 node.start().wait_until_started()
                 list(read_open_events(descriptor, 0.5))
             for name, open_time in read_open_events(descriptor, 1.5 * INTERVAL_S):

@@ -180,6 +180,9 @@ impl Feature {
     /// Shard: the leader proposes `LocateUnreadablePayloads`.
     pub const UNREADABLE_LOCATIONS: Self = Self(ClusterVersion::V7);
 
+    /// Map: each node stores the deadlines of the scrub of its segments.
+    pub const STORED_SCRUB_DEADLINES: Self = Self(ClusterVersion::V7);
+
     /// Shard: a deletion that finds nothing is recorded for erasure, because of refused puts.
     pub const ABSENT_OBJECT_ERASURE: Self = Self(ClusterVersion::V7);
 

@@ -175,3 +175,33 @@ fn bad_sector_in_a_located_payload_does_not_prevent_a_start_during_an_outage() -
         scenario.read(1).await.map(drop)
     })
 }
+
+/// DISK-22
+#[test]
+fn restart_does_not_delay_the_scrub_of_segments() -> Result<()> {
+    let mut options = ClusterOptions::new(0).without_inline_commits();
+    options.config.nvme.scrub_interval = Duration::from_secs(200);
+    run_script_once(options, async |scenario| {
+        scenario.write_turn(0).await?;
+        let (cluster, location) = (&scenario.cluster, scenario.list_locations(0)[0]);
+        let holder = scenario.find_holder(location)?;
+        // The first restart closes the segments, and the second precedes their deadlines.
+        let mut verified_bytes = 0;
+        for seconds in [150, 65] {
+            scenario.get_service(holder)?.get_node()?.member.environment.index.flush().await?;
+            cluster.power_off(holder);
+            cluster.power_on(holder);
+            sleep_seconds(seconds).await;
+            let scrub = scenario.get_service(holder)?.get_node_status().scrub;
+            verified_bytes +=
+                scrub.and_then(|scrub| scrub.segments).map_or(0, |c| c.verified_bytes);
+        }
+        let segments = scenario.get_service(holder)?.get_node()?.store.segments.list_segments();
+        let expected: u64 = segments.iter().map(|segment| segment.physical_bytes).sum();
+        ensure!(
+            (1..=verified_bytes).contains(&expected),
+            "verified_bytes={verified_bytes}, expected={expected}"
+        );
+        Ok(())
+    })
+}
