@@ -10,7 +10,7 @@ use tiermem_shard::write_times::{Correction, find_correction};
 use crate::filter::Filter;
 use crate::page::Page;
 use crate::scan::GroupScope;
-use crate::tokens::{NormalizedText, list_version_6_terms};
+use crate::tokens::{NormalizedText, sort_as_version_6};
 use crate::vector::VectorQuery;
 
 /// Each ranking of a hybrid search has at least this many documents.
@@ -35,8 +35,12 @@ impl Query {
     pub fn compile(request: &api::SearchRequest) -> Result<Self> {
         validate_search(request)?;
         let api::SearchRequest { vector, text, filter_json, .. } = request;
-        let terms = NormalizedText::new(request.text()).list_query_terms();
+        let mut terms = NormalizedText::new(request.text()).list_query_terms();
         check_limit("the count of distinct words in text", terms.len() as u64, MAX_TERM_COUNT)?;
+        if request.shard.is_some() {
+            // The statistics are indexed by term, and another shard may have a leader of the previous release.
+            terms = sort_as_version_6(request.text(), &terms).unwrap_or(terms);
+        }
         if let Some(statistics) = request.shard.as_ref().and_then(|shard| shard.statistics.as_ref())
         {
             check_statistics(statistics, request.text(), &terms)?;
@@ -129,7 +133,7 @@ fn check_statistics(statistics: &api::TextStatistics, text: &str, terms: &[Strin
         return Err(Error::invalid_argument("shard.statistics has a count above 2^63"));
     }
     // The counts are indexed by the positions of their terms.
-    let has_same_terms = statistics.has_version_7_terms || list_version_6_terms(text) == terms;
+    let has_same_terms = statistics.has_version_7_terms || sort_as_version_6(text, terms).is_some();
     match has_same_terms && term_object_counts.len() == terms.len() {
         true => Ok(()),
         false => Err(create_term_mismatch_error()),
@@ -155,8 +159,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn terms_of_a_search_across_shards_have_the_order_of_version_6() {
+        let request = api::SearchRequest {
+            namespace: "n".into(),
+            text: Some("Łódź trip".into()),
+            shard: Some(Default::default()),
+            ..Default::default()
+        };
+        assert_eq!(Query::compile(&request).unwrap().terms.unwrap(), ["trip", "lodz"]);
+    }
+
+    #[test]
     fn statistics_of_version_6_are_refused_if_their_terms_differ() {
-        for (text, is_accepted) in [("Café trip", true), ("Łódź trip", false)] {
+        for (text, is_accepted) in [("Café trip", true), ("Łódź trip", true), ("すし", false)]
+        {
             let mut request = api::SearchRequest {
                 namespace: "n".into(),
                 text: Some(text.into()),
@@ -165,7 +181,7 @@ mod tests {
             let query = Query::compile(&request).unwrap();
             query.check_totals(&query.create_statistics(), text).unwrap();
             let statistics =
-                api::TextStatistics { term_object_counts: vec![0, 0], ..Default::default() };
+                api::TextStatistics { term_object_counts: vec![0; 2], ..Default::default() };
             assert_eq!(query.check_totals(&statistics, text).is_ok(), is_accepted, "{text}");
             request.shard.get_or_insert_default().statistics = Some(statistics);
             assert_eq!(Query::compile(&request).is_ok(), is_accepted, "{text}");

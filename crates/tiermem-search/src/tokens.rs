@@ -124,13 +124,28 @@ impl NormalizedText {
 }
 
 /// The distinct tokens, in ascending order, into which a node of cluster version 6 splits a query.
-pub fn list_version_6_terms(text: &str) -> Vec<String> {
+fn list_version_6_terms(text: &str) -> Vec<String> {
     let is_accent = |character: &char| ('\u{300}'..='\u{36F}').contains(character);
     let characters = text.nfkd().filter(|character| !is_accent(character)).nfc();
     let separate = |c: char| if c.is_ascii_punctuation() || c == '’' { ' ' } else { c };
     let text: String = characters.map(separate).collect();
     let terms = text.unicode_words().map(|word| UniCase::new(word).to_folded_case());
     BTreeSet::from_iter(terms).into_iter().collect()
+}
+
+/// Returns the `terms` of the query `text` in the order of their counterparts in cluster version 6, or
+/// `None` if that version splits `text` into other words.
+pub fn sort_as_version_6(text: &str, terms: &[String]) -> Option<Vec<String>> {
+    let old_terms = list_version_6_terms(text);
+    if old_terms == terms {
+        return Some(old_terms);
+    }
+    let fold =
+        |term: &String| <[_; 1]>::try_from(NormalizedText::new(term).list_query_terms()).ok();
+    let folded = old_terms.iter().map(fold).collect::<Option<Vec<_>>>()?.concat();
+    let has_same_terms =
+        folded.len() == terms.len() && BTreeSet::from_iter(&folded) == BTreeSet::from_iter(terms);
+    has_same_terms.then_some(folded)
 }
 
 #[cfg(test)]

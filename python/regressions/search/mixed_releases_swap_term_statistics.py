@@ -56,7 +56,8 @@ def main(is_control: bool) -> bool:
             print(f"actual:   {results[-1]} after the upgrade of {node.name}; leaders {leaders}")
         if expected[0] != "city" or results[-1] != expected:
             raise SetupError("the results before and after the upgrade differ")
-        return any(result != expected and (is_control or result != REFUSAL) for result in results)
+        allows_refusal = "--japanese" in sys.argv and not is_control
+        return any(r != expected and not (allows_refusal and r == REFUSAL) for r in results)
 
 
 run_main(main)
