@@ -8,3 +8,6 @@
 - **Test:** `bad_sector_in_a_located_payload_does_not_prevent_a_start_during_an_outage`.
 - **Cost:** The start takes 2 s longer. A bad sector in a batch header or in a needed payload may hide the latest commits, so the node still
   exits unless three other replicas answer.
+- **Second fix:** If `Defer` fails, the node also skips the blocks if the two other voters of the core of each shard are active. They have every committed entry, so the
+  node is then like one with an old disk. An error on all three cannot pass, because each needs two active peers. Without a core, the shard would not resume anyway.
+  The test is `bad_sector_in_a_batch_header_does_not_prevent_a_start_during_an_outage`, and the script now uses values of 200 bytes.

@@ -9,7 +9,7 @@ use tiermem_replica::start_replicas;
 use tiermem_storage::StorageError;
 
 use crate::node::Node;
-use crate::{can_catch_up, cluster, quota, split};
+use crate::{cluster, quota, split};
 
 /// Opens the replicas of `node`, and starts all its tasks. `is_founding_boot` means that `init` has
 /// named this boot.
@@ -24,7 +24,13 @@ pub(crate) async fn start_subsystems(
     let mut addresses = Vec::from_iter(peers.map(|peer| peer.info.peer_address));
     addresses.retain(|address| *address != member.info.peer_address);
     addresses.extend_from_slice(&options.seed_addresses);
-    let poll_peers = || can_catch_up(&member.environment.network, &member.info.name, &addresses);
+    let poll_peers = || {
+        cluster::can_catch_up_with_cores(
+            &member.environment.network,
+            (member.id, &member.info.name),
+            &addresses,
+        )
+    };
     start_replicas(replicas, node.clone(), poll_peers).await?;
     cluster::start(node, options);
     let replicas = replicas.clone();

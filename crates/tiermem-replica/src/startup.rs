@@ -16,8 +16,8 @@ use crate::log_writer::{run_idle_syncs, run_index_flusher, run_log_maintenance};
 use crate::replica_set::ReplicaSet;
 use crate::snapshot;
 
-/// Opens the stored replicas and starts their tasks. `can_catch_up` tells whether a majority of each
-/// shard answers without this node.
+/// Opens the stored replicas and starts their tasks. `can_catch_up` tells whether peers that answer have
+/// the committed entries of each shard.
 pub async fn start_replicas<F: Future<Output = bool>>(
     host: &Arc<ReplicaHost>,
     observer: Arc<dyn ReplicaObserver>,

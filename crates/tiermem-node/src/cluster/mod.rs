@@ -40,6 +40,7 @@ pub(crate) use join::{
 pub(crate) use policy::PolicyVotes;
 pub use refresh::refresh_map;
 pub use stored_files::can_catch_up;
+pub(crate) use stored_files::can_catch_up_with_cores;
 
 /// Serves the membership calls of other nodes, and starts the tasks that follow the control group.
 pub(crate) fn start(node: &Arc<Node>, options: &NodeOptions) {

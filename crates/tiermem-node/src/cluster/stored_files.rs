@@ -3,13 +3,13 @@
 //! In another cluster, its segments would be unreferenced, and deleted. So such a node neither founds
 //! a cluster nor registers in one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::{RecoveryState, VOTER_COUNT};
-use tiermem_proto::{Error, NodeId, Result, ShardId};
+use tiermem_proto::{Core, Error, NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, Network, PeerCall};
 
 use super::join::Describe;
@@ -33,6 +33,15 @@ impl PeerCall for ListStoredShards {
     type Reply = (NodeId, Vec<ShardId>);
 }
 
+/// Asks a member for its ID, and for the cores of the shards in which it is active.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ListActiveCores;
+
+impl PeerCall for ListActiveCores {
+    const NAME: &str = "ListActiveCores";
+    type Reply = (NodeId, Vec<(ShardId, Core)>);
+}
+
 impl NodeService {
     pub(crate) fn register_stored_file_calls(self: &Arc<Self>) {
         let calls = &self.join_calls;
@@ -44,6 +53,14 @@ impl NodeService {
             let mut shards = node.replicas.list_shards();
             shards.retain(|shard| shard.get_view().recovery_state != RecoveryState::Empty);
             Ok((node.member.id, shards.iter().map(|shard| shard.id).collect()))
+        });
+        calls.register(self, |service, ListActiveCores| async move {
+            let node = service.get_node()?;
+            let mut shards = node.replicas.list_shards();
+            shards.retain(|shard| shard.get_view().recovery_state == RecoveryState::Active);
+            let cores =
+                shards.iter().filter_map(|shard| Some((shard.id, shard.get_membership().core?)));
+            Ok((node.member.id, cores.collect()))
         });
     }
 
@@ -79,6 +96,32 @@ impl NodeService {
 /// Whether, for each shard of the stopped node `name`, a majority of the voters answers at
 /// `addresses` and has state.
 pub async fn can_catch_up(network: &Arc<dyn Network>, name: &str, addresses: &[String]) -> bool {
+    has_peers_for_all_shards(network, name, addresses, &BTreeSet::new()).await
+}
+
+/// As [`can_catch_up`], for the node `id`. For a shard, the two other voters of its core suffice if they
+/// are active, because they then have every committed entry.
+pub(crate) async fn can_catch_up_with_cores(
+    network: &Arc<dyn Network>,
+    (id, name): (NodeId, &str),
+    addresses: &[String],
+) -> bool {
+    let calls = addresses.iter().map(|a| network.call_address(a, &ListActiveCores, CALL_TIMEOUT));
+    let members = BTreeMap::from_iter(join_all(calls).await.into_iter().flatten());
+    let is_complete = |entry: &&(ShardId, Core)| {
+        let is_active = |voter| members.get(voter).is_some_and(|cores| cores.contains(entry));
+        entry.1.contains(&id) && entry.1.iter().filter(|voter| **voter != id).all(is_active)
+    };
+    let shards = members.values().flatten().filter(is_complete).map(|(shard, _)| *shard);
+    has_peers_for_all_shards(network, name, addresses, &shards.collect()).await
+}
+
+async fn has_peers_for_all_shards(
+    network: &Arc<dyn Network>,
+    name: &str,
+    addresses: &[String],
+    exempt_shards: &BTreeSet<ShardId>,
+) -> bool {
     let calls = addresses.iter().map(|a| network.call_address(a, &ListStoredShards, CALL_TIMEOUT));
     let descriptions = addresses.iter().map(|a| network.call_address(a, &Describe, CALL_TIMEOUT));
     let (replies, descriptions) = futures::join!(join_all(calls), join_all(descriptions));
@@ -88,6 +131,7 @@ pub async fn can_catch_up(network: &Arc<dyn Network>, name: &str, addresses: &[S
         return false;
     };
     map.shards.iter().filter(|(_, shard)| shard.replicas.contains(&id)).all(|(shard, _)| {
-        members.values().filter(|shards| shards.contains(shard)).count() > VOTER_COUNT / 2
+        exempt_shards.contains(shard)
+            || members.values().filter(|shards| shards.contains(shard)).count() > VOTER_COUNT / 2
     })
 }

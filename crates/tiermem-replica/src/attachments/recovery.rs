@@ -81,10 +81,6 @@ pub(crate) async fn recover_replicas<F: Future<Output = bool>>(
             result => return result,
         };
         let duration = first_error_time.get_or_insert_with(Instant::now).elapsed();
-        if duration >= BAD_SECTOR_DELAY && can_catch_up().await {
-            tracing::error!(cause, "skipping the unreadable blocks; catching up from peers");
-            return read_replicas(host, rows, logs, ReadErrorPolicy::Skip).await;
-        }
         if duration >= BAD_SECTOR_DELAY {
             match read_replicas(host, rows, logs.clone(), ReadErrorPolicy::Defer).await {
                 Err(StorageError::Unreadable(_)) => {}
@@ -93,6 +89,10 @@ pub(crate) async fn recover_replicas<F: Future<Output = bool>>(
                     return result;
                 }
             }
+        }
+        if duration >= BAD_SECTOR_DELAY && can_catch_up().await {
+            tracing::error!(cause, "skipping the unreadable blocks; catching up from peers");
+            return read_replicas(host, rows, logs, ReadErrorPolicy::Skip).await;
         }
         if duration >= BAD_SECTOR_DELAY + PEER_TIMEOUT {
             return Err(StorageError::Unreadable(format!(

@@ -156,6 +156,16 @@ fn unreadable_unlocated_payload_does_not_block_repairs() -> Result<()> {
 /// DISK-21
 #[test]
 fn bad_sector_in_a_located_payload_does_not_prevent_a_start_during_an_outage() -> Result<()> {
+    check_start_during_outage(10_000)
+}
+
+#[test]
+fn bad_sector_in_a_batch_header_does_not_prevent_a_start_during_an_outage() -> Result<()> {
+    check_start_during_outage(0)
+}
+
+/// Restarts the third voter of a core with a bad sector `offset` bytes into the first payload of a batch.
+fn check_start_during_outage(offset: u64) -> Result<()> {
     run_attached_script(async |scenario| {
         let cluster = &scenario.cluster;
         scenario.commit(1, scenario.build_puts(&[(0, 20_000)])).await?;
@@ -168,7 +178,11 @@ fn bad_sector_in_a_located_payload_does_not_prevent_a_start_during_an_outage() -
         }
         let holder = scenario.find_holder(location)?;
         cluster.power_off(holder);
-        scenario.add_bad_sector(location)?;
+        cluster
+            .get_machine(holder)
+            .get_storage()
+            .disk
+            .add_bad_block(Location { offset: location.offset + offset, ..location });
         cluster.power_on(holder);
         sleep_seconds(15).await;
         scenario.write_turn(0).await?;
