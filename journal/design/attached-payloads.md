@@ -92,6 +92,6 @@ voters rotate every 250 ms; a new one needs all uncommitted attachments. The fur
 7. `warm_files_fill_nodes_in_proportion_to_their_capacity` fails at its third seed, by one point. It attaches no payload. Of further seeds, 3 of 23
    fail with this design, and 1 of 27 without. Preferred voters now avoid overfilled nodes; whether that matters is unknown.
 8. With 90 ms for each disk operation, 16 writers still cause 3.87 copies (ATTACHMENTS-2). Probably 200 ms without a commit are then normal, and lift
-   the budget; that limit should grow with the duration of a write.
+   the budget; that limit should grow with the duration of a write. Multiplying it by the ticks of the latest log write only gave 3.60 copies in place of 3.78, and was dropped.
 9. `deadline_is_met_under_writes_deletions_splits_and_restarts` failed with staging at one of four seeds, in the pass over the archive. The shard came from
     two splits within 10 s. It began the pass of its parent again, and a restart then delayed it. A child should resume that pass.
