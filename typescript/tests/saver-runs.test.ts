@@ -1,6 +1,7 @@
 /** Runs that overlap with a deletion of their thread, or with another run. */
 
 import { setImmediate } from "node:timers/promises";
+import { AIMessage } from "@langchain/core/messages";
 import { RunnableLambda } from "@langchain/core/runnables";
 import { tool } from "@langchain/core/tools";
 import {
@@ -13,6 +14,7 @@ import {
   START,
   StateGraph,
 } from "@langchain/langgraph";
+import { ToolNode } from "@langchain/langgraph/prebuilt";
 import { beforeEach, describe, expect, onTestFinished, test } from "vitest";
 import { ConflictError, OutcomeUnknownError } from "../src/index.js";
 import { TiermemSaver } from "../src/langgraph/index.js";
@@ -729,6 +731,22 @@ describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
       expect(confirmed).toBe(expected);
     },
   );
+});
+
+test("a tool that reads the state with the config of its node starts no run", async () => {
+  async function runTool(_, nodeConfig) {
+    const readState = () => graph.getState({ ...nodeConfig, ...config }).then(() => "read");
+    const tools = new ToolNode([tool(readState, { name: "read", schema: { type: "object" } })]);
+    const message = new AIMessage({
+      content: "",
+      tool_calls: [{ name: "read", args: {}, id: "1" }],
+    });
+    const { messages } = await tools.invoke({ messages: [message] }, nodeConfig);
+    return { log: [messages[0].content] };
+  }
+  const graph = createGraph(STATES.delta, runTool);
+  const { log } = await graph.invoke({ log: ["a"] }, { ...config, durability: "sync" });
+  expect(log).toEqual(["a", "read"]);
 });
 
 test.fails("JS-29: a Buffer in a list returns as from MemorySaver", async () => {

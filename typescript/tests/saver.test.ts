@@ -97,6 +97,13 @@ test.each(
       a: [...a, { text: generateText() }],
       b: [...b, generateText()],
     })),
+    "two lists of short strings": createGrowingGraph({ a: [], b: [] }, ({ a, b }) => ({
+      a: [...a, ...createRange(20).map(() => generateText().slice(0, 100))],
+      b: [...b, ...createRange(20).map(() => generateText().slice(0, 100))],
+    })),
+    "a list in an element of a list": createGrowingGraph([{ notes: [] }], ([{ notes }]) => [
+      { name: "researcher", notes: [...notes, { text: generateText() }] },
+    ]),
     "equal items": createGrowingGraph([], (list) => [
       ...list,
       ...createRange(100).map((index) => ({ step: index % 2 })),

@@ -232,3 +232,27 @@ test("the deletion of an absent item is no touch", async () => {
   await store.delete(["notes"], "absent");
   expect((await group.stat()).idleTimeMs).toBeGreaterThan(3_500_000);
 });
+
+test("a search returns up to 64 MiB of values, each at the version of its hit", async () => {
+  const text = "x".repeat(200_000);
+  const putItems = (start: number, count: number) =>
+    store.batch(
+      createRange(count).map((index) => ({
+        namespace: ["notes"],
+        key: String(start + index),
+        value: { text, isSelected: true },
+      })),
+    );
+  for (const start of [0, 100]) await putItems(start, 100);
+  const search = client.search.bind(client);
+  client.search = async (...parameters) => {
+    const result = await search(...parameters);
+    client.search = search;
+    await store.put(["notes"], "0", { isSelected: false });
+    return result;
+  };
+  const results = await store.search(["notes"], { filter: { isSelected: true }, limit: 1000 });
+  expect(results.map(({ value }) => value.text === text)).toEqual(Array(199).fill(true));
+  for (const start of [200, 300]) await putItems(start, 100);
+  await expect(store.search(["notes"], { limit: 1000 })).rejects.toThrow(LimitExceededError);
+});

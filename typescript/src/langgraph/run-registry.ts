@@ -21,7 +21,9 @@ interface Root {
 function isRunConfig(config: RunConfig): config is RunConfig & { metadata: object } {
   const nodeConfig: RunConfig | undefined = AsyncLocalStorageProviderSingleton.getRunnableConfig();
   // `updateState` copies `metadata` if the graph has a config. Only a run gets a new signal.
-  const hasNodeSignal = nodeConfig?.writer && config.signal && config.signal === nodeConfig.signal;
+  // The config of a tool has the signal and the task ID of its node, but no `writer`.
+  const isInNode = nodeConfig?.writer || nodeConfig?.configurable?.__pregel_task_id;
+  const hasNodeSignal = isInNode && config.signal && config.signal === nodeConfig?.signal;
   return (
     Boolean(config.writer && config.metadata) &&
     config.metadata !== nodeConfig?.metadata &&

@@ -36,6 +36,7 @@ import { InvalidArgumentError, LimitExceededError, OutcomeUnknownError } from ".
 import { validateObject } from "../requests.js";
 import type { Put, SearchHit } from "../types.js";
 import * as items from "./store-items.js";
+import { searchWithValues } from "./store-search.js";
 
 export interface TiermemStoreOptions {
   /** The tiermem namespace, which must hold nothing else. The default is "langgraph-js-store". */
@@ -264,7 +265,7 @@ export class TiermemStore extends BaseStore {
       const options = { prefix, filter: filter.undecidable, limit: 1, metadataOnly: true };
       (await this.#client.search(this.#namespace, options)).hits.forEach(checkDecidable);
     }
-    const { hits } = await this.#client.search(this.#namespace, {
+    const hits = await searchWithValues(this.#client, this.#namespace, {
       prefix,
       vector,
       filter: filter && { $or: [filter.matching, filter.undecidable] },

@@ -87,6 +87,19 @@ function measureCollections(value: unknown, depth: number): number {
   );
 }
 
+/**
+ * Returns whether `value` has a long array below arrays and objects with few children. Such an array
+ * needs a leaf of its own, because its growth would shift all later chunks of an enclosing leaf.
+ */
+function hasNestedLongArray(value: unknown, depth: number): boolean {
+  const children = (depth > 0 && listChildren(value)) || [];
+  const isLongArray = (child: unknown) => Array.isArray(child) && child.length > MAX_FIELD_COUNT;
+  return (
+    children.length <= MAX_FIELD_COUNT &&
+    children.some((child) => isLongArray(child) || hasNestedLongArray(child, depth - 1))
+  );
+}
+
 function splitChunks({ data }: Item): Item[] {
   const chunkBytes = Math.max(
     MIN_CHUNK_BYTES,
@@ -178,12 +191,21 @@ export class ValueCodec {
         const trees = children.map((child) => this.splitValue(child, path, depth - 1));
         return { kind: "elements", children: await Promise.all(trees) };
       }
+      if (hasNestedLongArray(value, depth)) {
+        const trees = children.map((child, index) =>
+          this.splitValue(child, `${path}/${index}`, depth - 1),
+        );
+        return { kind: "elements", children: await Promise.all(trees) };
+      }
       if (areItems(children))
         return createCollection("elements", path, await this.#serializeItems(children));
     } else if (children.length > 0) {
       const keys = Object.keys(value as object);
       const minLength = keys.length > MAX_FIELD_COUNT ? keys.length : 1;
-      if (children.some((child) => measureCollections(child, depth - 1) >= minLength)) {
+      if (
+        hasNestedLongArray(value, depth) ||
+        children.some((child) => measureCollections(child, depth - 1) >= minLength)
+      ) {
         const trees = children.map((child, index) =>
           this.splitValue(child, `${path}/${keys[index]}`, depth - 1),
         );
