@@ -292,10 +292,10 @@ async fn advance_markers(
         _ => {}
     }
     let start_time = Instant::now();
-    let has_failed = matches!(state.last_advance, Some((_, Err(_))));
+    let needs_check = state.last_advance.as_ref().map_or(!is_urgent, |(_, result)| result.is_err());
     let advance = async {
-        // A wrong archive must not get a PUT every few seconds.
-        if !is_urgent || has_failed {
+        // A wrong archive must not get a PUT every few seconds. The advance deletes the first one again.
+        if needs_check {
             manager.store.packs.check_sequence().await?;
         }
         record_new_markers(manager, &mut state, false).await

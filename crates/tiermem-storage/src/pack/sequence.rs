@@ -6,6 +6,7 @@
 //! - An archive that has had a recorded marker keeps it, or two consecutive later ones of its writer and
 //!   service. One PUT that reaches an outdated copy therefore proves nothing.
 //! - A recorded marker did not exist before the start of the advance that has returned it.
+//! - One listing has shown a recorded marker together with the markers that it replaces.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +56,10 @@ pub struct SequenceAdvance {
 fn parse_marker(path: &Path) -> Option<Marker> {
     let (number, index) = path.filename()?.split_once('-')?;
     Some((number.parse().ok()?, index.parse().ok()?))
+}
+
+fn parse_writer_id(path: &Path) -> Option<u64> {
+    u64::from_str_radix(path.as_ref().rsplit('/').nth(1)?, 16).ok()
 }
 
 /// Whether the `listed` markers of a writer prove that each service has reached its element of `numbers`.
@@ -156,6 +161,64 @@ impl PackStore {
             || is_sufficient(&self.list_markers(writer_id, min_number, is_sufficient).await?))
     }
 
+    /// Whether one listing proves all `required` pairs of a writer ID and its numbers. Separate requests
+    /// could reach different copies of the archive.
+    async fn has_markers_in_one_listing(&self, required: &[(u64, Vec<u64>)]) -> Result<bool> {
+        let Some(first_id) = required.iter().map(|(id, _)| *id).min() else { return Ok(true) };
+        let first_numbers = required.iter().filter(|(id, _)| *id == first_id);
+        let first_numbers = first_numbers.flat_map(|(_, numbers)| numbers).copied();
+        let min_number = first_numbers.filter(|number| *number > 0).min().unwrap_or(0);
+        let mut prefix = self.format_writer_prefix(first_id);
+        let offset = Path::from(format!("{prefix}/{min_number:020}"));
+        if required.iter().any(|(id, _)| *id != first_id) {
+            prefix = format!("{}/sequence", self.cluster_id).into();
+        }
+        let progress = Progress::default();
+        let list = || async {
+            let mut listed =
+                BTreeMap::from_iter(required.iter().map(|(id, _)| (*id, BTreeSet::new())));
+            let mut listing = self.client.store.list_with_offset(Some(&prefix), &offset);
+            while !required.iter().all(|(id, numbers)| has_reached_numbers(&listed[id], numbers)) {
+                let Some(object) = listing.try_next().await? else { return Ok(false) };
+                progress.record();
+                if let Some(markers) =
+                    parse_writer_id(&object.location).and_then(|id| listed.get_mut(&id))
+                {
+                    markers.extend(parse_marker(&object.location));
+                }
+            }
+            Ok(true)
+        };
+        self.send_request_with_progress(ArchiveOperation::List, &prefix, &progress, list).await
+    }
+
+    /// Fails unless one archive has the `written` markers of `writer_id` and, except in an adoption, the
+    /// recorded ones.
+    async fn confirm_markers(
+        &self,
+        writer_id: u64,
+        written: &BTreeSet<Marker>,
+        is_adoption: bool,
+    ) -> Result<()> {
+        let mut numbers = vec![0; self.get_service_count().max(1)];
+        written.iter().for_each(|(number, index)| numbers[*index] = *number);
+        let recorded = self.get_recorded_markers().1.into_iter().filter(|_| !is_adoption);
+        let required = Vec::from_iter(recorded.chain([(writer_id, numbers)]));
+        // A listing can miss the markers that are being replaced.
+        if self.has_markers_in_one_listing(&required).await?
+            || self.has_markers_in_one_listing(&required).await?
+        {
+            return Ok(());
+        }
+        if !is_adoption {
+            self.check_sequence().await?;
+        }
+        Err(StorageError::Unavailable(format!(
+            "the archive does not list the new markers {written:?} below sequence/{writer_id:016x}; \
+             its endpoint may lead to several copies"
+        )))
+    }
+
     /// Fails, and reports reads as failing, if the archive is an outdated copy.
     pub async fn require_sequence(&self) -> Result<()> {
         let result = self.check_sequence().await;
@@ -229,8 +292,8 @@ impl PackStore {
                 Err(error) => result = Err(error),
             }
         }
-        if result.is_ok() && !is_adoption {
-            result = self.check_sequence().await;
+        if result.is_ok() {
+            result = self.confirm_markers(id, &written, is_adoption).await;
         }
         if let Err(error) = result {
             // A remaining marker is only garbage.
@@ -273,7 +336,9 @@ impl PackStore {
 mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicU64, Ordering};
+    use std::time::Duration;
 
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
     use object_store::{ObjectStore, memory::InMemory};
     use tiermem_proto::BootId;
 
@@ -383,6 +448,35 @@ mod tests {
         misdirected.advance_sequence(true).await.unwrap();
         misdirected.packs.check_sequence().await.unwrap();
         Leader::new(&[&service], Some(&misdirected)).packs.check_sequence().await.unwrap_err();
+    }
+
+    /// ARCHIVE-46. The first service confirms a PUT, but then lacks the marker, as if a copy had received it.
+    #[tokio::test(start_paused = true)]
+    async fn marker_that_the_current_archive_lacks_is_not_recorded() {
+        for (is_new_writer, is_adoption) in [(false, false), (true, false), (true, true)] {
+            let (first, delay) = (Arc::new(InMemory::new()), Duration::from_millis(2));
+            let config = ThrottleConfig { wait_put_per_call: delay, ..Default::default() };
+            let second = Arc::new(ThrottledStore::new(InMemory::new(), config));
+            let (store, id) = (stripe_stores(vec![first.clone(), second]), BootId::default());
+            let packs = PackStore::new(store, id).with_identity(2, id, Default::default);
+            let mut leader = Leader { packs, writer: SequenceWriter::default() };
+            leader.advance_sequence(false).await.unwrap();
+            if is_new_writer {
+                leader.writer = SequenceWriter::default();
+            }
+            let previous = first.fork();
+            let remove_new_marker = async {
+                tokio::time::sleep(delay / 2).await;
+                for object in first.list(None).try_collect::<Vec<_>>().await.unwrap() {
+                    if previous.head(&object.location).await.is_err() {
+                        first.delete(&object.location).await.unwrap();
+                    }
+                }
+            };
+            tokio::join!(leader.advance_sequence(is_adoption), remove_new_marker).0.unwrap_err();
+            leader.packs.check_sequence().await.unwrap();
+            leader.advance_sequence(false).await.unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]
