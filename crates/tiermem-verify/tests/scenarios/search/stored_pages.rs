@@ -50,6 +50,10 @@ fn text_that_exceeds_a_page_does_not_block_the_page_writer() -> Result<()> {
 
 /// Stores one page of format 3 for all documents of the group.
 async fn store_outdated_page(scenario: &Scenario, name: &str) -> Result<()> {
+    store_page(scenario, name, bytes::Bytes::from_static(&[3])).await
+}
+
+async fn store_page(scenario: &Scenario, name: &str, data: bytes::Bytes) -> Result<()> {
     let service = scenario.get_service(scenario.find_leader()?)?;
     let (node, group) = (service.get_node()?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, name));
     let shard = node.replicas.find_led_shard(&group)?;
@@ -57,13 +61,13 @@ async fn store_outdated_page(scenario: &Scenario, name: &str) -> Result<()> {
     let record = query::get_group(&rows, &group)?.context("the group is absent")?;
     let documents = scan_documents(&rows, &group, record.get_document_slots());
     let slots: Vec<_> = documents.map(|document| Ok(document?.slot)).collect::<Result<_>>()?;
-    let data = bytes::Bytes::from_static(&[3]);
+    let size = data.len() as u32;
     let (id, checksum) = (node.store.allocate_payload_id(), compute_checksum(&data));
     let payload = Payload { id, checksum, data };
     let writes = [SegmentWrite { group: group.clone(), lifetime: Lifetime::Long, payload }];
     let locations = node.store.replicate(&shard, &writes, 3, &[]).await?.remove(0);
     let payload =
-        NewPayload { id, size: 1, checksum, locations, inline_data: None, uncompressed_size: None };
+        NewPayload { id, size, checksum, locations, inline_data: None, uncompressed_size: None };
     let (first_slot, last_slot) = (slots[0], slots[slots.len() - 1]);
     let write = PageWrite {
         group,
@@ -99,6 +103,36 @@ fn page_of_an_earlier_format_is_replaced_only_after_the_upgrade_is_finalized() -
         sleep_seconds(5).await;
         ensure!(matches!(list_sizes()[..], [2..=u32::MAX]), "sizes={:?}", list_sizes());
         check_search(&client, &model, 100).await.map(drop)
+    })
+}
+
+#[test]
+fn archived_page_of_format_3_serves_only_searches_without_text() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let leader = scenario.find_leader()?;
+        let (model, client) = (create_model(100), scenario.connect_directly(leader)?);
+        client.commit(build_commit(&model)).await?;
+        sleep_seconds(5).await;
+        let (service, group) =
+            (scenario.get_service(leader)?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, GROUP));
+        let (page, store) = (list_pages(scenario).remove(0), &service.get_node()?.store);
+        let priority = tiermem_storage::scheduler::Priority::Foreground;
+        let mut data = store.fetch_payloads(&[(&group, &page)], priority).await.remove(0)?.to_vec();
+        // The page gets a term that no text has, as with the earlier tokenizer.
+        let offset = data.windows(8).position(|bytes| bytes == b"secret7x").context("no term")?;
+        (data[0], data[offset + 7]) = (3, b'y');
+        store_page(scenario, GROUP, data.into()).await?;
+        move_group(scenario, Tier::Archive).await?;
+        for (text, expected_count) in [(None, 10), (Some("secret7x"), 1), (Some("secret7y"), 0)] {
+            let (namespace, text) = (NAMESPACE.into(), text.map(String::from));
+            let request =
+                api::SearchRequest { namespace, text, no_touch: true, ..Default::default() };
+            let hits = client.search(request).await?.hits;
+            ensure!(hits.len() == expected_count, "hits={hits:?}");
+            sleep_seconds(5).await;
+            ensure!(count_pages(scenario) == 1, "the page was dropped");
+        }
+        Ok(())
     })
 }
 

@@ -13,7 +13,9 @@ use tiermem_holder::is_only_in_archive;
 use tiermem_migration::Leadership;
 use tiermem_proto::{AgingTime, PayloadId, Result};
 use tiermem_replica::AttachedCopies;
-use tiermem_search::{GroupScope, Layout, PageBuilder, PageInput, PageSpan, has_documents};
+use tiermem_search::{
+    GroupScope, Layout, PageBuilder, PageInput, PageSpan, has_current_terms, has_documents,
+};
 use tiermem_shard::query::{self, Slice};
 use tiermem_shard::search::scan_documents;
 use tiermem_shard::{GroupRecord, Slot};
@@ -111,6 +113,8 @@ pub(super) struct SearchedGroup {
     pub record: GroupRecord,
     layout: Arc<Layout>,
     cache: Arc<GroupCache>,
+    /// Whether the search has text.
+    needs_terms: bool,
     /// Those of the shard at about the time of `rows`.
     pub attached_copies: Arc<AttachedCopies>,
 }
@@ -130,6 +134,7 @@ impl SearchedGroup {
         mut rows: Keyspace,
         mut record: GroupRecord,
         attached_copies: Arc<AttachedCopies>,
+        needs_terms: bool,
     ) -> Result<Option<Self>> {
         let (Reader { node, shard, group, .. }, cache) =
             (&reader, GroupCache::find_or_create(&reader));
@@ -149,7 +154,7 @@ impl SearchedGroup {
             let update = move || cache.update_layout(&mut latest, (&state.0, &state.1, &state.2));
             run_step(node, reader.flow, update).await?
         };
-        Ok(Some(Self { reader, rows, record, layout, cache, attached_copies }))
+        Ok(Some(Self { reader, rows, record, layout, cache, needs_terms, attached_copies }))
     }
 
     pub fn create_scope(&self, index: usize) -> Arc<GroupScope> {
@@ -167,10 +172,14 @@ impl SearchedGroup {
         &self.layout.spans
     }
 
+    fn is_page_usable(&self, data: &[u8], span: &PageSpan) -> bool {
+        has_documents(data, span) && (!self.needs_terms || has_current_terms(data))
+    }
+
     pub fn get_cached_page(&self, scope: &Arc<GroupScope>, span: &PageSpan) -> Option<PageInput> {
         let Reader { node, group, touch_time, .. } = &self.reader;
         let data = node.store.dram.get(group, &[span.id], *touch_time).pop()??;
-        has_documents(&data, span)
+        self.is_page_usable(&data, span)
             .then(|| PageInput::new(scope.clone(), data, span.removed.clone()))
     }
 
@@ -197,13 +206,16 @@ impl SearchedGroup {
             return Ok(Some(page));
         }
         // The fetch reports damaged copies, and repair drops a page that has no other.
-        let slot = slice.slot;
+        let (slot, is_archived) = (slice.slot, is_only_in_archive(&slice.payload));
         let parts = source.fetch_slices(&self.rows, &self.record, vec![slice]).await;
         let Some(data) = parts.ok().flatten().and_then(|mut parts| parts.pop()) else {
             return Ok(None);
         };
-        if !has_documents(&data, span) {
+        // A page in the archive gets no replacement, so it stays while it serves any search.
+        if !has_documents(&data, span) || !has_current_terms(&data) && !is_archived {
             node.page_writer.replace_page(&source, slot);
+        }
+        if !self.is_page_usable(&data, span) {
             return Ok(None);
         }
         self.cache_page(scope, span, move || Ok(data)).await.map(Some)
@@ -254,6 +266,8 @@ impl SearchedGroup {
         let step = move || {
             let data = create_data()?;
             if let Some(time) = cache.get_insertion_time(&reader) {
+                // DRAM may have a page with outdated terms.
+                reader.node.store.dram.remove_payloads(&reader.group, &[id]);
                 reader.node.store.dram.insert(&reader.group, vec![(id, data.clone())], time);
             }
             Ok(data)
