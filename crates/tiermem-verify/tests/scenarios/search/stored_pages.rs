@@ -137,6 +137,26 @@ fn archived_page_of_format_3_serves_only_searches_without_text() -> Result<()> {
 }
 
 #[test]
+fn group_that_is_searched_before_and_after_the_upgrade_gets_pages() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.initial_version = ClusterVersion::V6;
+    run_script_once(options, async |scenario| {
+        let (model, client) =
+            (create_model(100), scenario.connect_directly(scenario.find_leader()?)?);
+        client.commit(build_commit(&model)).await?;
+        for step in 0..30 {
+            if step == 10 {
+                scenario.get_service(0)?.finalize_upgrade().await?;
+            }
+            check_search(&client, &model, 1).await?;
+            sleep_seconds(1).await;
+        }
+        ensure!(count_pages(scenario) == 1, "page_count={}", count_pages(scenario));
+        Ok(())
+    })
+}
+
+#[test]
 fn outdated_pages_of_small_groups_are_rebuilt_in_one_window() -> Result<()> {
     let mut options = ClusterOptions::new(0);
     options.initial_version = ClusterVersion::V6;

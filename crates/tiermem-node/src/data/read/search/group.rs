@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ use tiermem_shard::query::{self, Slice};
 use tiermem_shard::search::scan_documents;
 use tiermem_shard::{GroupRecord, Slot};
 use tiermem_storage::index::Keyspace;
+use tokio::time::Instant;
 
 use super::super::bulk::{Parts, PlanSource};
 use super::super::inline_source::InlineSource;
@@ -35,6 +37,10 @@ const SPAN_BYTES: u64 = 256;
 /// The memory of the payload row of a document, and of its row in a page.
 const DOCUMENT_BYTES: u64 = 512;
 
+/// The page writer skips a group before an upgrade is finalized, and documents in the archive. The
+/// searches of an unchanged group therefore schedule it again, once in this period.
+const SCHEDULE_INTERVAL: Duration = Duration::from_secs(10);
+
 /// What the searches of a group share during one term.
 struct GroupCache {
     leadership: Weak<Leadership>,
@@ -44,6 +50,7 @@ struct GroupCache {
     load_locks: Mutex<BTreeMap<PayloadId, Weak<tokio::sync::Mutex<()>>>>,
     /// The latest touch of all documents; `NEVER` while one runs.
     touch_time: Mutex<Option<AgingTime>>,
+    schedule_time: Mutex<Instant>,
 }
 
 impl GroupCache {
@@ -54,7 +61,13 @@ impl GroupCache {
         let weak = leadership.as_ref().map(Arc::downgrade).unwrap_or_default();
         Self::find(reader).filter(|cache| cache.leadership.ptr_eq(&weak)).unwrap_or_else(|| {
             let (layout, load_locks, touch_time) = Default::default();
-            let cache = Arc::new(Self { leadership: weak, layout, load_locks, touch_time });
+            let cache = Arc::new(Self {
+                leadership: weak,
+                layout,
+                load_locks,
+                touch_time,
+                schedule_time: Instant::now().into(),
+            });
             if let Some(time) = reader.touch_time.filter(|_| leadership.is_some()) {
                 node.store.dram.set_attachment(group, cache.clone(), CACHE_BYTES, time);
             }
@@ -147,6 +160,11 @@ impl SearchedGroup {
             record = current;
         }
         let layout = if latest.position == record.get_search_position() {
+            let mut schedule_time = cache.schedule_time.lock();
+            if schedule_time.elapsed() >= SCHEDULE_INTERVAL {
+                *schedule_time = Instant::now();
+                node.page_writer.schedule_group(node, group, &record);
+            }
             latest.clone()
         } else {
             node.page_writer.schedule_group(node, group, &record);
