@@ -126,6 +126,7 @@ impl Writer<'_> {
             copies_targets: metadata_bytes.is_some(),
             has_tags: commit.has_tags,
             allows_mixed_dimensions: true,
+            dimension_counts: BTreeSet::new(),
         };
         for operation in operations {
             match editor.apply_operation(operation)? {
@@ -139,6 +140,7 @@ impl Writer<'_> {
         match editor.writer.check_dimension_counts(
             &group,
             &editor.record,
+            &editor.dimension_counts,
             editor.allows_mixed_dimensions,
         )? {
             Ok(()) => {}
@@ -258,6 +260,8 @@ struct GroupEditor<'w, 'a> {
     has_tags: bool,
     /// No embedding so far requires that the group has one dimension count.
     allows_mixed_dimensions: bool,
+    /// Those of the embeddings that the commit has put.
+    dimension_counts: BTreeSet<u32>,
 }
 
 impl GroupEditor<'_, '_> {
@@ -359,6 +363,7 @@ impl GroupEditor<'_, '_> {
             let version = self.record.version;
             self.record.extension.search.get_or_insert_default().add_document(version, shape);
             self.allows_mixed_dimensions &= allows_mixed_dimensions || shape.dimension_count == 0;
+            self.dimension_counts.extend(Some(shape.dimension_count).filter(|count| *count > 0));
         }
         let document =
             codec::Extension(document.map(|document| document.shape).unwrap_or_default());

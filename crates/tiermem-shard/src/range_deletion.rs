@@ -98,6 +98,14 @@ impl GroupRecord {
         has_targets && self.range_deletions.iter().any(|deletion| deletion.version <= version)
     }
 
+    /// Lists the parts of `range` that may hold a visible object from before the latest commit.
+    pub(crate) fn list_earlier_visible_ranges(&self, range: RowRange) -> Vec<RowRange> {
+        let deletions = self.range_deletions.iter().filter(|d| d.version == self.version);
+        deletions.fold(self.list_visible_ranges(range), |parts, deletion| {
+            parts.into_iter().flat_map(|part| part.subtract(&deletion.rows)).collect()
+        })
+    }
+
     /// Must be called for each object that is written, so that scans find it.
     pub(crate) fn record_object_write(&mut self, key: &Key) {
         for deletion in self.range_deletions.iter_mut().filter(|d| d.rows.contains(key)) {

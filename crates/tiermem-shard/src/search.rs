@@ -7,7 +7,7 @@
 //! - A page changes no version and no result of a read.
 //! - Documents enter the version log only at its end, so a range of slots never gains one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -319,29 +319,32 @@ fn list_overlapping_pages(
 
 impl Writer<'_> {
     /// Refuses a commit that leaves visible embeddings of several dimension counts, unless `allows_mix`.
-    /// `record` is the group after the commit. After `Unavailable`, a later attempt can succeed.
+    /// `record` is the group after the commit, which has put embeddings of `new_counts` dimensions.
+    /// After `Unavailable`, a later attempt can succeed.
     pub(crate) fn check_dimension_counts(
         &self,
         group: &GroupKey,
         record: &GroupRecord,
+        new_counts: &BTreeSet<u32>,
         allows_mix: bool,
     ) -> Result<Result<(), Error>> {
         let state = record.get_search_state();
         let result = state.check_dimensions(allows_mix);
         if result.is_ok()
             || allows_mix
+            || new_counts.len() > 1
             || record.range_deletions.is_empty()
             || !self.extension.cluster_version.supports(Feature::VISIBLE_DIMENSION_COUNTS)
         {
             return Ok(result);
         }
-        let ranges = record.list_visible_ranges(keys::select_objects(
+        let ranges = record.list_earlier_visible_ranges(keys::select_objects(
             group,
             record.created_version,
             [""; 3],
         ));
         let mut rows = ranges.iter().flat_map(|range| range.scan(&self.rows));
-        let mut visible_count = None;
+        let mut visible_count = new_counts.first().copied();
         for row in rows.by_ref().take(MAX_DIMENSION_SCAN_COUNT) {
             let (key, value) = row?;
             let object: rows::ObjectRow = codec::decode(&value)?;

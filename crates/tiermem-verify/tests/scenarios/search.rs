@@ -256,6 +256,23 @@ fn only_visible_embeddings_restrict_the_dimension_count() -> Result<()> {
 }
 
 #[test]
+fn many_embeddings_that_a_commit_deletes_do_not_restrict_its_dimension_count() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        scenario.cluster.skip_deletion_audits();
+        for start in (10_000..28_000).step_by(1000) {
+            let objects = (start..start + 1000).map(|number| (number.to_string(), number));
+            scenario.client.commit(build_commit(&objects.collect())).await?;
+        }
+        let mut request = build_commit(&[("11000".into(), 0), ("99999".into(), 0)].into());
+        for put in &mut request.puts {
+            put.search.as_mut().unwrap().embeddings[0].values.push(1.0);
+        }
+        request.delete_ranges.push(api::NameRange::default());
+        Ok(scenario.client.commit(request).await.map(drop)?)
+    })
+}
+
+#[test]
 fn new_leader_searches_payloads_without_locations() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
         let (model, _locators) = (create_model(20), scenario.suspend_locators());
