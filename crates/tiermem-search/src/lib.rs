@@ -25,7 +25,7 @@ mod vector;
 
 pub use document::{Document, EncodedDocument, decode_document, encode_document};
 pub use layout::{Layout, PagePlan, PageSpan, plan_stored_page};
-pub use page::{PageBuilder, has_current_terms, has_documents};
+pub use page::{PageBuilder, has_current_format, has_documents};
 pub use query::{Query, check_response_size, create_term_mismatch_error};
 pub use ranking::{DocumentKey, Ranked};
 pub use scan::{GroupScope, PageInput, SCAN_STEP_COST, Scan, count_terms};

@@ -17,8 +17,8 @@ use crate::vector::{QuantizedVector, VectorBlock};
 
 /// A page of another version is ignored, and built again from its documents.
 const FORMAT_VERSION: u8 = 4;
-/// This version differs only in its terms, so it serves the searches without text.
-const OUTDATED_TERMS_VERSION: u8 = 3;
+/// This version has other terms, and misreads one reserved key in attributes. It serves the other searches.
+const PREVIOUS_FORMAT_VERSION: u8 = 3;
 /// Row numbers have 16 bits. A larger page would take longer to build again after an overwrite.
 pub const MAX_ROW_COUNT: usize = 4096;
 /// The version and ordinal of the slot, the token count and the write time.
@@ -83,7 +83,7 @@ pub struct Page<Column> {
 impl<'a> Page<&'a [u8]> {
     pub fn open(data: &'a [u8]) -> Result<Self> {
         let columns =
-            data.strip_prefix(&[FORMAT_VERSION]).or(data.strip_prefix(&[OUTDATED_TERMS_VERSION]));
+            data.strip_prefix(&[FORMAT_VERSION]).or(data.strip_prefix(&[PREVIOUS_FORMAT_VERSION]));
         let page = columns.and_then(|columns| postcard::from_bytes(columns).ok());
         page.ok_or_else(|| Error::internal("an index page has an unknown format"))
     }
@@ -144,8 +144,8 @@ impl<'a> Page<&'a [u8]> {
     }
 }
 
-/// Whether the page `data` can serve a search with text.
-pub fn has_current_terms(data: &[u8]) -> bool {
+/// Whether the page `data` can serve a search with text or a filter.
+pub fn has_current_format(data: &[u8]) -> bool {
     data.first() == Some(&FORMAT_VERSION)
 }
 

@@ -15,7 +15,7 @@ use tiermem_migration::Leadership;
 use tiermem_proto::{AgingTime, PayloadId, Result};
 use tiermem_replica::AttachedCopies;
 use tiermem_search::{
-    GroupScope, Layout, PageBuilder, PageInput, PageSpan, has_current_terms, has_documents,
+    GroupScope, Layout, PageBuilder, PageInput, PageSpan, has_current_format, has_documents,
 };
 use tiermem_shard::query::{self, Slice};
 use tiermem_shard::search::scan_documents;
@@ -126,8 +126,8 @@ pub(super) struct SearchedGroup {
     pub record: GroupRecord,
     layout: Arc<Layout>,
     cache: Arc<GroupCache>,
-    /// Whether the search has text.
-    needs_terms: bool,
+    /// Whether the search has text or a filter.
+    needs_current_format: bool,
     /// Those of the shard at about the time of `rows`.
     pub attached_copies: Arc<AttachedCopies>,
 }
@@ -147,7 +147,7 @@ impl SearchedGroup {
         mut rows: Keyspace,
         mut record: GroupRecord,
         attached_copies: Arc<AttachedCopies>,
-        needs_terms: bool,
+        needs_current_format: bool,
     ) -> Result<Option<Self>> {
         let (Reader { node, shard, group, .. }, cache) =
             (&reader, GroupCache::find_or_create(&reader));
@@ -172,7 +172,15 @@ impl SearchedGroup {
             let update = move || cache.update_layout(&mut latest, (&state.0, &state.1, &state.2));
             run_step(node, reader.flow, update).await?
         };
-        Ok(Some(Self { reader, rows, record, layout, cache, needs_terms, attached_copies }))
+        Ok(Some(Self {
+            reader,
+            rows,
+            record,
+            layout,
+            cache,
+            needs_current_format,
+            attached_copies,
+        }))
     }
 
     pub fn create_scope(&self, index: usize) -> Arc<GroupScope> {
@@ -191,7 +199,7 @@ impl SearchedGroup {
     }
 
     fn is_page_usable(&self, data: &[u8], span: &PageSpan) -> bool {
-        has_documents(data, span) && (!self.needs_terms || has_current_terms(data))
+        has_documents(data, span) && (!self.needs_current_format || has_current_format(data))
     }
 
     pub fn get_cached_page(&self, scope: &Arc<GroupScope>, span: &PageSpan) -> Option<PageInput> {
@@ -230,7 +238,7 @@ impl SearchedGroup {
             return Ok(None);
         };
         // A page in the archive gets no replacement, so it stays while it serves any search.
-        if !has_documents(&data, span) || !has_current_terms(&data) && !is_archived {
+        if !has_documents(&data, span) || !has_current_format(&data) && !is_archived {
             node.page_writer.replace_page(&source, slot);
         }
         if !self.is_page_usable(&data, span) {

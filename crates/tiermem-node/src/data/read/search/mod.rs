@@ -289,11 +289,17 @@ impl Search<'_> {
         let touch_time = (!self.request.no_touch).then(|| self.node.member.get_access_time());
         let (node, shard, flow, rows) =
             (self.node.clone(), self.shard.clone(), self.flow, rows.clone());
-        let needs_terms = self.query.has_text();
+        let needs_current_format = self.query.has_text() || !self.request.filter_json.is_empty();
         let open = move |(group, record)| {
             let reader =
                 Reader { node: node.clone(), shard: shard.clone(), group, touch_time, flow };
-            SearchedGroup::open(reader, rows.clone(), record, attached_copies.clone(), needs_terms)
+            SearchedGroup::open(
+                reader,
+                rows.clone(),
+                record,
+                attached_copies.clone(),
+                needs_current_format,
+            )
         };
         let groups = stream::iter(records).map(open).buffered(CONCURRENCY);
         Ok(groups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
