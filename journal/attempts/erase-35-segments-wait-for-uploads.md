@@ -122,3 +122,8 @@ None of these options was built:
 | Upgraded nodes take or keep the leadership of late shards | The first upgraded node would lead most shards, for the sake of a deadline that is a thousandth of the default. |
 | Repeat a request every 1.4 s in place of every 4 s | A pack that cannot be rewritten would be due in each round, and keep the others waiting. The old relative is late itself in that case. |
 | Do not count a late erasure as unhealthy while the builds are mixed | It hides a missed deadline, and an old leader reports it anyway. |
+
+## The upgrade from 95fe88a6
+
+`check_upgrade.py` passed with the seeds 92004 and 1, with its deadline and health limit unchanged. The new build was a development build, and the load average about 60 on 32 cores.
+Nothing was changed for that, and a node that restarts still repeats its pass, so ERASE-35 stays open.

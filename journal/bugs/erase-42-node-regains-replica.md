@@ -6,6 +6,7 @@ A model tester found it in 95fe88a6. A node left a shard, was down while the mem
 
 **Fix.** If a shard has discarded hashes that the node has not confirmed, the pass looks for dead payloads in all its groups. It does the same after an accepted loss has dropped writes, which the tester found by reading, and which has no test.
 
-**Test.** The script `erase_misses_node_that_regains_its_replica`. The scenario `node_that_regains_a_replica_erases_the_deletions_that_the_shard_has_forgotten` runs the same steps, but also passes without the fix, for a reason that was not traced.
+**Test.** The script `erase_misses_node_that_regains_its_replica`. The scenario `node_that_regains_a_replica_erases_the_deletions_that_the_shard_has_forgotten` runs the same steps, and fails without the fix.
+Its first version passed without it, because it had found the value in a spare file, which went before the erasure. It now uses a live segment that no compaction or repair removes, and checks that the value exists just before the erasure.
 
 **Cost.** The first pass of a new member compacts each segment with a dead payload of that shard, and drops its groups from DRAM.

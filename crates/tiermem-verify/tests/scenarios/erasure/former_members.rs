@@ -1,5 +1,7 @@
 //! A node keeps the copies of a shard that it has left in the segments that it shares with others.
 
+use tiermem_storage::disk::FileName;
+
 use super::*;
 
 const NAMESPACE_COUNT: usize = 100;
@@ -35,7 +37,10 @@ fn has_replica(scenario: &Scenario, machine: usize, index: usize) -> Result<bool
 async fn find_former_holder(scenario: &Scenario) -> Result<(usize, usize)> {
     for machine in 0..5 {
         let disk = scenario.cluster.get_machine(machine).get_storage().disk;
-        for (file, length) in disk.list_files().await? {
+        let mut files = disk.list_files().await?;
+        // A spare file has the bytes of a deleted segment, but each pass removes it.
+        files.retain(|(file, _)| matches!(file, FileName::Segment(_)));
+        for (file, length) in files {
             let content = disk.read(file, 0, length as usize).await?;
             let content = String::from_utf8_lossy(&content);
             for index in 0..NAMESPACE_COUNT {
@@ -52,12 +57,14 @@ async fn find_former_holder(scenario: &Scenario) -> Result<(usize, usize)> {
 /// ERASE-42
 #[test]
 fn node_that_regains_a_replica_erases_the_deletions_that_the_shard_has_forgotten() -> Result<()> {
-    let options = ClusterOptions { shard_count: 12, ..ClusterOptions::new(0) };
+    let mut options = ClusterOptions { shard_count: 12, ..ClusterOptions::new(0) };
+    // The repair of a failed machine would release all its segments.
+    options.config.cluster.failure_timeout = Duration::from_secs(60);
     run_script_once(options.without_inline_commits(), async |scenario| {
         let cluster = &scenario.cluster;
         sleep_seconds(10).await;
         for index in 0..NAMESPACE_COUNT {
-            let puts = [("deleted", format_value(index)), ("kept", "k".repeat(2000))].map(
+            let puts = [("deleted", format_value(index)), ("kept", "k".repeat(500))].map(
                 |(name, data)| api::Put {
                     name: name.into(),
                     data: data.into(),
@@ -67,6 +74,8 @@ fn node_that_regains_a_replica_erases_the_deletions_that_the_shard_has_forgotten
             let commit = api::CommitRequest { puts: puts.into(), ..Default::default() };
             send_commit(scenario, index, commit).await?;
         }
+        // After their compaction, the segments gain too little from a second one when a shard leaves.
+        sleep_seconds(120).await;
         cluster.add_machine();
         sleep_seconds(60).await;
         let (machine, index) = find_former_holder(scenario).await?;
@@ -88,6 +97,9 @@ fn node_that_regains_a_replica_erases_the_deletions_that_the_shard_has_forgotten
         wait_until("the node is drained", 300, async || drained_service.count_replicas() == 0)
             .await?;
         ensure!(has_replica(scenario, machine, index)?, "the replica has not returned");
+
+        let kinds = find_bytes(scenario, format_value(index).as_bytes()).await?;
+        ensure!(kinds == ["segments"], "before the erasure, the value is in {kinds:?}");
 
         let is_erased = async || service.erase(2).await.is_ok_and(|reply| reply.pending.is_empty());
         wait_until("the erasure is complete", 120, is_erased).await?;
