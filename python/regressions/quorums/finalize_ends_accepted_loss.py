@@ -32,7 +32,9 @@ def main(is_control):
         for node in cluster.nodes[2:]:
             node.destroy()
         names = [node.name for node in cluster.nodes[2:]]
-        cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
+        cluster.run_checked_command(
+            "node", "declare-lost", *names, "--accept-data-loss", "--assume-no-other-quorum"
+        )
         expected = {b"value": len(GROUPS)}
         assert poll_until(lambda: count_values(cluster.endpoints, "bela", GROUPS) == expected, 30)
         if not is_control:

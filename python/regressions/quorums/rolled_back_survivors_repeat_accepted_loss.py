@@ -35,7 +35,9 @@ def main(is_control):
         for node in lost_nodes:
             node.destroy()
         names = [node.name for node in lost_nodes]
-        cluster.run_checked_command("node", "declare-lost", *names, "--accept-data-loss")
+        cluster.run_checked_command(
+            "node", "declare-lost", *names, "--accept-data-loss", "--assume-no-other-quorum"
+        )
         if not is_control:
             copy_disks(survivors)
         new_nodes = [cluster.join_node() for _ in lost_nodes]

@@ -24,7 +24,9 @@ import mmap
 import os
 import signal
 import struct
+import subprocess
 import sys
+from functools import partial
 
 import tiermem
 from harness import Cluster, poll_until, run_checked, run_main
@@ -77,18 +79,19 @@ def deprovision_zero_log_blocks(node):
     node.process.send_signal(signal.SIGCONT)
 
 
+def shrink_to_usage(pool):
+    """Returns false if the usage of `pool` has grown since its measurement."""
+    statistics = os.statvfs(pool)
+    used_bytes = (statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize
+    return subprocess.run(["mount", "-o", f"remount,size={used_bytes}", pool]).returncode == 0
+
+
 def exhaust_pools_and_restart(cluster, nodes, needs_reboot):
     for node in nodes:
         deprovision_zero_log_blocks(node)
     pools = [node.image_path.parent for node in nodes]
     for pool in pools:
-        statistics = os.statvfs(pool)
-        run_checked(
-            "mount",
-            "-o",
-            f"remount,size={(statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize}",
-            pool,
-        )
+        assert poll_until(partial(shrink_to_usage, pool), 10), f"cannot shrink {pool}"
     try:
         tiermem.Client(cluster.endpoints, timeout=2.0).group("bela", "trip").commit(
             puts={"photo": os.urandom(100_000)}

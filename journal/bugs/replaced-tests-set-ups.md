@@ -1,0 +1,8 @@
+# Scripts of fixed bugs whose set-up no longer worked
+
+A run of all scripts of fixed bugs found these. No check, limit or workload has changed.
+
+| Script | Cause | Change |
+|---|---|---|
+| `quorums/finalize_ends_accepted_loss`, `quorums/rolled_back_survivors_repeat_accepted_loss` | Since the fix of QUORUM-36, their accepted loss is refused: one precedes `upgrade finalize`, and the other the first claim of its cluster. | They pass `--assume-no-other-quorum`, which is true in both. |
+| `storage/restart_after_failed_fsync_trusts_page_cache` | It shrinks a tmpfs to its usage, which fails if a node has written in between. | It measures and shrinks again. |
