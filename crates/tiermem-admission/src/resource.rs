@@ -92,13 +92,11 @@ pub enum Resource {
     PipelineStreams,
     /// The other gRPC streams beyond the first few of each connection. Each takes about 20 KB.
     CallStreams,
-    /// The running changes of tenants and tokens. Each sends the whole access table to every node.
-    AccessChanges,
 }
 
 impl Resource {
     /// All resources, in the order of their discriminants.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 24] = [
         Self::Backups,
         Self::RequestMemory,
         Self::MetadataMemory,
@@ -123,7 +121,6 @@ impl Resource {
         Self::StalledMemory,
         Self::PipelineStreams,
         Self::CallStreams,
-        Self::AccessChanges,
     ];
 
     /// The value of the label `resource` in the metrics.
@@ -153,7 +150,6 @@ impl Resource {
             Self::StalledMemory => "stalled_memory",
             Self::PipelineStreams => "pipeline_streams",
             Self::CallStreams => "call_streams",
-            Self::AccessChanges => "access_changes",
         }
     }
 
@@ -272,7 +268,6 @@ impl Resource {
             Self::PipelineStreams => Limits { hard_limit: 12_288, ..Limits::new(8192) },
             // The capacity is that of `Calls` and `Forwards` with their queues.
             Self::CallStreams => Limits { hard_limit: 24_576, ..Limits::new(16_384) },
-            Self::AccessChanges => Limits { max_delay: Duration::from_secs(10), ..Limits::new(8) },
             Self::Backups => Limits::new(4),
             Self::UploadMemory => Limits::new(96 * MIB),
             Self::PromotionMemory => Limits::new(64 * MIB),

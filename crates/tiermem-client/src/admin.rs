@@ -10,6 +10,7 @@ use crate::api::{
 };
 use crate::call::Attempt;
 use crate::channel::Channel;
+use crate::request_id::generate_request_id;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Result, format_request_id};
@@ -43,7 +44,12 @@ impl Client {
     {
         self.call_unary(Target::AnyNode, self.begin_write(None), |attempt| {
             let mut request = attempt.wrap_message(message.clone());
-            if let Some(id) = attempt.request_id {
+            // The cluster remembers only its latest changes, so the ID of a refused attempt would soon expire.
+            let time_us =
+                self.router.get_cluster_time_us().filter(|_| attempt.may_replace_request_id);
+            let new_id = time_us.map(generate_request_id);
+            attempt.progress.lock().new_request_id = new_id;
+            if let Some(id) = new_id.or(attempt.request_id) {
                 let id = format_request_id(id).parse().expect("digits are valid metadata");
                 request.metadata_mut().insert(tiermem_proto::REQUEST_ID_METADATA_KEY, id);
             }

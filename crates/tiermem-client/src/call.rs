@@ -280,6 +280,13 @@ impl Client {
                 // A node that has lost its state names no other leader.
                 self.router.refresh_route(target);
             }
+            // Another attempt would probably be refused too, but a missing reply leaves its outcome unknown.
+            let reply_margin = match &failure {
+                Failure::Rejected(error) if error.detail.retry_after_ms > 0 => {
+                    self.options.timeout / 10
+                }
+                _ => Duration::ZERO,
+            };
             let backoff = failure.compute_backoff(attempt_index);
             match state.handle_failure(failure) {
                 Decision::Retry => {}
@@ -305,7 +312,7 @@ impl Client {
             if is_waiting_for_source {
                 deadline += last_time.unwrap_or(start_time).elapsed();
             }
-            if Instant::now() + backoff >= limit_deadline(deadline) {
+            if Instant::now() + backoff >= limit_deadline(deadline - reply_margin) {
                 break;
             }
             if !backoff.is_zero() {

@@ -33,6 +33,8 @@ pub struct Node {
     pub tenant_usage: TenantUsage,
     /// Stores the index pages of the led groups.
     pub page_writer: PageWriter,
+    /// `None` if the memory is not limited.
+    pub(crate) memory_budget_bytes: Option<u64>,
     pub(crate) archive_fetches: ArchiveFetches,
     pub(crate) declarations: RunningDeclarations,
     pub(crate) failure_detector: FailureDetector,
@@ -58,7 +60,8 @@ impl Node {
         segments.scheduler().apply_config(&config.scheduler);
         let dram = DramTier::new(config.dram.capacity.as_u64());
         let dram = Arc::new(dram.with_probation(config.damping.dram_probation));
-        let admission = Admission::new(options.memory_budget_bytes);
+        let memory_budget_bytes = options.memory_budget_bytes;
+        let admission = Admission::new(memory_budget_bytes);
         let member = Member::new(options, environment, record, segments.clone())?;
         let replicas = ReplicaHost::new(member.clone(), dram.clone(), segments.clone());
         let store = PayloadStore::new(replicas.clone(), dram, segments, admission);
@@ -71,6 +74,7 @@ impl Node {
             store,
             tenant_usage: TenantUsage::default(),
             page_writer: PageWriter::default(),
+            memory_budget_bytes,
             archive_fetches: ArchiveFetches::default(),
             declarations: RunningDeclarations::default(),
             failure_detector: FailureDetector::default(),

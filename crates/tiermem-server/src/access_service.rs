@@ -4,12 +4,13 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tiermem_admission::{FlowId, Permit, Resource, run_with_deadline};
 use tiermem_control::{AccessCommand, Quota, TokenRecord};
 use tiermem_proto::api::access_server::Access;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, limits};
 use tiermem_security::{Secret, Token};
+use tokio::sync::SemaphorePermit;
+use tokio::time::{Instant, timeout};
 use tonic::{Request, Response};
 
 use crate::gateway::{Effect, Gateway, run_change, run_until_stopped};
@@ -19,6 +20,9 @@ use crate::token_limits::{remove_expired_tokens, resolve_limits};
 
 /// With this delay, frequent creations of tokens share one removal of the expired ones.
 const EXPIRED_TOKEN_RETENTION: Duration = Duration::from_secs(60);
+/// The changes that a node runs at a time. Each sends the whole access table to every node.
+pub(crate) const MAX_CONCURRENT_CHANGES: usize = 8;
+const MAX_CHANGE_DELAY: Duration = Duration::from_secs(10);
 
 /// The secret that all attempts of `request` share, or a new one unless they are deduplicated: a late
 /// attempt would then make a revoked secret valid again.
@@ -35,12 +39,27 @@ fn resolve_secret<T>(request: &Request<T>, version: ClusterVersion) -> Result<Se
 }
 
 impl Gateway {
-    /// Waits for the turn of a change. A refusal has no effect, unlike the timeout of a running change.
-    async fn admit_access_change<T: Debug>(&self, request: &Request<T>) -> Result<Permit> {
+    /// Waits for the turn of a change, for at most half of its timeout. A refusal has no effect, unlike the
+    /// timeout of a running change. The order is that of arrival, in which the request IDs expire too.
+    async fn admit_access_change<T: Debug>(
+        &self,
+        request: &Request<T>,
+    ) -> Result<SemaphorePermit<'_>> {
         let service = self.authorize_admin(request)?;
-        let admission = service.get_admission()?;
-        let permit = async { Ok(admission.admit(Resource::AccessChanges, FlowId::NODE, 1).await?) };
-        let permit = run_with_deadline(parse_deadline(request.metadata()), permit);
+        let max_delay = parse_deadline(request.metadata()).map_or(MAX_CHANGE_DELAY, |deadline| {
+            MAX_CHANGE_DELAY.min((deadline - Instant::now()) / 2)
+        });
+        let permit = async {
+            let permit = timeout(max_delay, self.access_changes.acquire()).await.map_err(|_| {
+                let mut error = Error::unavailable(format!(
+                    "the node is overloaded: the call has waited {max_delay:?} for other changes of tokens and tenants"
+                ));
+                // An earlier retry would have too little time left for its wait and its reply.
+                error.detail.retry_after_ms = max_delay.as_millis().max(1) as u32;
+                error
+            })?;
+            Ok(permit.expect("the semaphore is never closed"))
+        };
         run_until_stopped(&service, Effect::None, permit).await
     }
 }

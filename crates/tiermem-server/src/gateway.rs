@@ -11,9 +11,11 @@ use tiermem_client::{Client, ClientCredentials, ClientOptions};
 use tiermem_node::{Caller, NodeService, convert_to_unknown_outcome, refresh_map};
 use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, Error, ErrorKind, Result};
 use tiermem_security::Resolver;
+use tokio::sync::Semaphore;
 
 use crate::ServerError;
 use crate::access::{AccessControl, Principal};
+use crate::access_service::MAX_CONCURRENT_CHANGES;
 use crate::account::is_saturated;
 use crate::audit::AuditLog;
 use crate::flow_control::connections::get_connection;
@@ -26,6 +28,8 @@ pub(crate) struct Gateway {
     /// Has the admin role, so it must only be used through [`Gateway::get_forwarder`].
     forwarder: Client,
     pub access: Arc<AccessControl>,
+    /// The turns of `CreateToken` and `PutTenant`.
+    pub access_changes: Semaphore,
     pub audit_log: Arc<AuditLog>,
     pub request_metrics: Arc<RequestMetrics>,
     /// For calls to the gRPC API of other nodes.
@@ -59,6 +63,7 @@ impl Gateway {
             service,
             forwarder,
             access,
+            access_changes: Semaphore::new(MAX_CONCURRENT_CHANGES),
             audit_log: Arc::default(),
             request_metrics,
             client_credentials,

@@ -13,6 +13,8 @@ use crate::{Commit, GroupRecord, Operation};
 
 /// A scan pauses after this many tombstones and hidden objects.
 pub(crate) const STEP_SKIPPED_ROW_COUNT: usize = 4096;
+/// A scan also pauses after this many metadata keys, each of which takes allocations.
+const STEP_METADATA_KEY_COUNT: usize = 2048;
 /// A range with fewer skipped rows is scanned again.
 const MIN_EMPTY_RANGE_ROW_COUNT: usize = 256;
 const MAX_EMPTY_RANGE_COUNT: usize = 16;
@@ -45,7 +47,8 @@ fn split_range(range: RowRange, key: &Bytes, direction: Direction) -> (RowRange,
 }
 
 impl RangeScanner {
-    /// Stops after `max_object_count` objects or `STEP_SKIPPED_ROW_COUNT` other rows.
+    /// Stops after `max_object_count` objects, `STEP_METADATA_KEY_COUNT` metadata keys, or
+    /// `STEP_SKIPPED_ROW_COUNT` other rows.
     pub fn scan_part(
         &mut self,
         index: &dyn IndexRead,
@@ -66,14 +69,17 @@ impl RangeScanner {
         let scan = |part: RowRange| index.scan_with_tombstones(&part.start, &part.end, direction);
         let (mut objects, mut remainder) = (Vec::new(), None);
         // The gap is the run of skipped rows since the latest object.
-        let (mut skipped_count, mut gap_length) = (0, 0);
+        let (mut skipped_count, mut gap_length, mut key_count) = (0, 0, 0);
         let select_gap = |objects: &[(Bytes, ObjectRow)]| match objects.last() {
             Some((key, _)) => split_range(range.clone(), key, direction).1,
             None => range.clone(),
         };
         for row in parts.into_iter().flat_map(scan) {
             let (key, value) = row?;
-            let object = value.map(|value| codec::decode(&value)).transpose()?;
+            let object: Option<ObjectRow> = value.map(|value| codec::decode(&value)).transpose()?;
+            if let Some(ObjectRow::Value { metadata, .. }) = &object {
+                key_count += metadata.len();
+            }
             if let Some(object) = object.filter(|object| !record.is_object_hidden(&key, object)) {
                 if std::mem::take(&mut gap_length) >= MIN_EMPTY_RANGE_ROW_COUNT {
                     self.record_empty_range(split_range(select_gap(&objects), &key, direction).0);
@@ -82,7 +88,10 @@ impl RangeScanner {
             } else {
                 (skipped_count, gap_length) = (skipped_count + 1, gap_length + 1);
             }
-            if objects.len() == max_object_count || skipped_count == STEP_SKIPPED_ROW_COUNT {
+            if objects.len() == max_object_count
+                || skipped_count == STEP_SKIPPED_ROW_COUNT
+                || key_count >= STEP_METADATA_KEY_COUNT
+            {
                 remainder = Some(split_range(range.clone(), &key, direction).1);
                 break;
             }

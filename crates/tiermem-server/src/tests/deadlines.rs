@@ -82,9 +82,8 @@ async fn forwarded_read_outlasts_the_admission_timeout_and_the_timeout_of_the_fo
 async fn token_creation_that_cannot_start_has_no_effect() {
     let root = tempfile::tempdir().unwrap();
     let (nodes, client) = start_cluster(root.path()).await;
-    let service = nodes[0].gateway.get_service().unwrap();
-    let permit =
-        service.get_admission().unwrap().force_admit(Resource::AccessChanges, FlowId::NODE, 8);
+    let turn_count = access_service::MAX_CONCURRENT_CHANGES as u32;
+    let permit = nodes[0].gateway.access_changes.acquire_many(turn_count).await.unwrap();
     let creation = api::CreateTokenRequest { admin: true, ..Default::default() };
     let mut request = tonic::Request::new(creation.clone());
     request.metadata_mut().insert(TIMEOUT_METADATA_KEY, "100m".parse().unwrap());

@@ -106,3 +106,46 @@ fn deletion_over_many_tombstones_needs_a_long_scan() {
         assert!(index.visited_row_count.swap(0, Relaxed) < 10_000);
     }
 }
+
+#[test]
+fn read_decodes_many_metadata_keys_in_short_steps() {
+    let (mut shard, group) = (Shard::new(), create_key("n", "g"));
+    let build_put = |index| {
+        let mut put = build_put(&format_name(index), vec![]);
+        if let Operation::Put { metadata, .. } = &mut put {
+            metadata.extend((0..1000).map(|key| (key.to_string(), String::new())));
+        }
+        put
+    };
+    shard.commit(&group, (0..100).map(build_put).collect());
+    let rows = shard.list_rows().into_iter().map(|(key, value)| (key, Some(value))).collect();
+    let index = TombstoneIndex { rows, visited_row_count: AtomicUsize::new(0) };
+    for (limit, expected_count) in [(0, 100), (30, 30), (31, 31), (32, 32)] {
+        let ranges = vec![api::RangeRead { limit, ..Default::default() }];
+        let request = api::ReadRequest { ranges, ..Default::default() };
+        let mut planner = query::ReadPlanner::new(&index, &group, &request).unwrap();
+        let mut plan = loop {
+            let result = planner.advance().unwrap();
+            let row_count = index.visited_row_count.swap(0, Relaxed);
+            assert!(row_count < 10, "row_count: {row_count}");
+            if let Some(plan) = result {
+                break plan.unwrap();
+            }
+        };
+        let page = plan.response.ranges.remove(0);
+        assert!(page.objects.into_iter().map(|o| o.name).eq((0..expected_count).map(format_name)));
+        assert_eq!(page.next_cursor.is_empty(), limit == 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "visited_row_count=")] // SERVER-23
+fn range_deletion_visits_few_tombstones_in_one_entry() {
+    let (mut shard, group, index) = create_sparse_group();
+    let (prefix, start, end) = Default::default();
+    let commit = shard.build_commit(&group, vec![Operation::DeleteRange { prefix, start, end }]);
+    let mut transaction = tiermem_storage::index::Transaction::new(&index);
+    tiermem_shard::apply(&mut transaction, &shard.membership, Command::Commit(commit)).unwrap();
+    let visited_row_count = index.visited_row_count.load(Relaxed);
+    assert!(visited_row_count < 10_000, "visited_row_count={visited_row_count}");
+}

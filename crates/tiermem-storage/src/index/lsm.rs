@@ -225,6 +225,10 @@ impl Index for LsmIndex {
     fn disk_bytes(&self) -> u64 {
         self.shared.get_view().tables.compute_disk_bytes()
     }
+
+    fn compute_pinned_bytes(&self) -> u64 {
+        self.shared.get_view().tables.compute_pinned_bytes()
+    }
 }
 
 impl Shared {

@@ -117,6 +117,11 @@ pub trait Index: Send + Sync {
 
     /// The size of the index files.
     fn disk_bytes(&self) -> u64;
+
+    /// The memory that the files take outside of any cache: their block indexes and filters.
+    fn compute_pinned_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// Computes the smallest key that is greater than every key with `prefix`.

@@ -40,6 +40,14 @@ impl TableSet {
         self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
     }
 
+    /// The total size of the blocks that the tables keep in memory.
+    pub fn compute_pinned_bytes(&self) -> u64 {
+        let tables = self.runs.iter().flatten();
+        tables
+            .map(|table| (table.pinned_block_index_size() + table.pinned_filter_size()) as u64)
+            .sum()
+    }
+
     fn get(&self, key: &[u8], sequence: SeqNo) -> lsm_tree::Result<Option<InternalValue>> {
         let key_hash = BloomBuilder::get_hash(key);
         for run in &self.runs {
