@@ -9,7 +9,7 @@ After an expiry, the client issued its next ID at the floor of that log, where i
 
 ## Fix
 
-`CreateToken` and `PutTenant` wait in arrival order for one of 8 turns, for at most half of the timeout that the client now sends. A refusal has no effect, and asks for a pause as long as the wait. An expiry reports the current time.
+`CreateToken` and `PutTenant` wait in arrival order for one of 8 turns, for at most three quarters of the timeout that the client now sends. A refusal has no effect, and asks for a pause as long as the wait. An expiry reports the current time.
 After a refusal for overload, a client starts no attempt in the last tenth of its timeout, because it might miss the reply. The retry of a refused change has a new ID.
 
 A first attempt used a queue of the admission control. That serves the newest call first, so the oldest ones starved, and their last attempts had an unknown outcome.

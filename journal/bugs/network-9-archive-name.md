@@ -8,7 +8,7 @@ The option was parsed into socket addresses.
 
 ## Fix
 
-The node keeps the name, and its HTTP client resolves it for each connection. The address at the start still removes duplicates from the list, and decides the default of `archive.durable`.
+The node keeps the name, and its HTTP client resolves it for each connection. While lookups fail, it uses the latest address, however old. The address at the start still removes duplicates from the list, and decides the default of `archive.durable`.
 
 ## Test
 

@@ -88,15 +88,40 @@ pub async fn submit(host: &Arc<ReplicaHost>, command: Command) -> Result<Cluster
 /// As [`submit`], and waits until each reachable node has the map. It fails unless those include a
 /// majority of the control replicas, on which a refresh without a control leader relies.
 pub async fn submit_and_broadcast(host: &Arc<ReplicaHost>, command: Command) -> Result<ClusterMap> {
+    submit_with_permit(host, command, ()).await
+}
+
+/// As [`submit_and_broadcast`]. It drops `permit` once most nodes have the map, so that a node that does not
+/// answer delays no further change.
+pub async fn submit_with_permit(
+    host: &Arc<ReplicaHost>,
+    command: Command,
+    permit: impl Send,
+) -> Result<ClusterMap> {
     let map = submit(host, command).await?;
-    broadcast_map(host, &map).await.map(|_| map)
+    broadcast_with_permit(host, &map, permit).await.map(|_| map)
 }
 
 /// The second half of [`submit_and_broadcast`]. Returns the nodes that have `map`.
 pub async fn broadcast_map(host: &ReplicaHost, map: &ClusterMap) -> Result<Vec<NodeId>> {
+    broadcast_with_permit(host, map, ()).await
+}
+
+async fn broadcast_with_permit(
+    host: &ReplicaHost,
+    map: &ClusterMap,
+    permit: impl Send,
+) -> Result<Vec<NodeId>> {
     let is_running = |state| matches!(state, NodeState::Up | NodeState::Draining);
     let nodes = map.nodes.iter().filter(|(_, node)| is_running(node.state)).map(|(id, _)| id);
-    let adopt = async |id: &NodeId| send_map(&host.member, *id, map).await.ok().map(|()| *id);
+    let majority = parking_lot::Mutex::new((nodes.clone().count() / 2 + 1, Some(permit)));
+    let adopt = async |id: &NodeId| {
+        send_map(&host.member, *id, map).await.ok()?;
+        let (missing_count, permit) = &mut *majority.lock();
+        *missing_count = missing_count.saturating_sub(1);
+        permit.take_if(|_| *missing_count == 0);
+        Some(*id)
+    };
     let adopted = Vec::from_iter(join_all(nodes.map(adopt)).await.into_iter().flatten());
     require_control_majority(map, adopted.iter().copied()).map(|()| adopted)
 }

@@ -40,7 +40,9 @@ pub use attachments::{
     AttachedCopies, AttachedCopy, AttachmentState, MIN_SEPARATED_BYTES, select_lifetime,
     split_attachment, take_attachment,
 };
-pub use control::{broadcast_map, require_control_majority, submit, submit_and_broadcast};
+pub use control::{
+    broadcast_map, require_control_majority, submit, submit_and_broadcast, submit_with_permit,
+};
 pub use hedge_delay::HedgeDelay;
 pub use host::{ReplicaHost, ReplicaObserver};
 pub use key_log::KeyLog;

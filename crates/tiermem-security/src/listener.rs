@@ -118,11 +118,17 @@ impl ConnectionTable {
         let now = Instant::now();
         let rank = |state: &Arc<ConnectionState>| {
             let Usage { call_count, is_authenticated, last_use_time } = *state.usage.lock();
-            let is_idle = call_count == 0 && now >= last_use_time + MIN_IDLE_DURATION;
+            let is_new = !is_authenticated && now < last_use_time + MIN_IDLE_DURATION;
+            let is_idle = call_count == 0 && !is_new;
             is_idle.then(|| ((is_authenticated, last_use_time), state.clone()))
         };
         let mut candidates: Vec<_> = self.connections.lock().values().filter_map(rank).collect();
         candidates.sort_by_key(|(rank, _)| *rank);
+        // A connection with a recent call goes only if no other can, because its next request may be under way.
+        let is_unused = |((_, time), _): &((bool, Instant), _)| now >= *time + MIN_IDLE_DURATION;
+        if candidates.iter().any(is_unused) {
+            candidates.retain(is_unused);
+        }
         candidates.truncate(self.limit.div_ceil(EVICTION_DIVISOR));
         self.eviction_count.fetch_add(candidates.len() as u64, Relaxed);
         candidates.iter().for_each(|(_, state)| state.eviction.cancel());
@@ -206,6 +212,18 @@ impl Drop for CallGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn connections_with_frequent_calls_do_not_keep_a_new_one_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let listener = LimitedListener::new(listener, 1);
+        let _client = TcpStream::connect(address).await.unwrap();
+        let permit = listener.accept().await.1;
+        drop(permit.get_handle().begin_call());
+        listener.table.evict_idle_connections();
+        assert!(permit.handle.state.eviction.is_cancelled());
+    }
 
     #[tokio::test]
     async fn eviction_prefers_unauthenticated_connections_and_spares_calls() {

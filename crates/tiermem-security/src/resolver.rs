@@ -76,10 +76,15 @@ impl Resolver {
         }
     }
 
+    /// Makes this handle use previous addresses of any age while lookups fail.
+    pub fn without_age_limit(self) -> Self {
+        Self { max_address_age: Duration::MAX, ..self }
+    }
+
     /// Resolves `address`, and returns a resolver that yields the result at once. The timeout of a probe then
     /// covers only its node. Previous addresses of any age count, so the probe must check which node answers.
     pub async fn resolve_in_advance(&self, address: &str) -> io::Result<Self> {
-        let resolver = Self { max_address_age: Duration::MAX, ..self.clone() };
+        let resolver = self.clone().without_age_limit();
         let addresses =
             timeout(ADVANCE_LOOKUP_TIMEOUT, resolver.resolve_address(address)).await??;
         Ok(Self::new(move |_| Ok(addresses.clone())))

@@ -39,7 +39,7 @@ fn resolve_secret<T>(request: &Request<T>, version: ClusterVersion) -> Result<Se
 }
 
 impl Gateway {
-    /// Waits for the turn of a change, for at most half of its timeout. A refusal has no effect, unlike the
+    /// Waits for the turn of a change, for at most 3/4 of its timeout. A refusal has no effect, unlike the
     /// timeout of a running change. The order is that of arrival, in which the request IDs expire too.
     async fn admit_access_change<T: Debug>(
         &self,
@@ -47,7 +47,7 @@ impl Gateway {
     ) -> Result<SemaphorePermit<'_>> {
         let service = self.authorize_admin(request)?;
         let max_delay = parse_deadline(request.metadata()).map_or(MAX_CHANGE_DELAY, |deadline| {
-            MAX_CHANGE_DELAY.min((deadline - Instant::now()) / 2)
+            MAX_CHANGE_DELAY.min((deadline - Instant::now()) * 3 / 4)
         });
         let permit = async {
             let permit = timeout(max_delay, self.access_changes.acquire()).await.map_err(|_| {
@@ -70,7 +70,7 @@ impl Access for Gateway {
         &self,
         request: Request<api::PutTenantRequest>,
     ) -> Reply<api::AccessChangeResponse> {
-        let _permit = self.admit_access_change(&request).await?;
+        let permit = self.admit_access_change(&request).await?;
         let service = self.confirm_admin(&request).await?;
         let api::PutTenantRequest { name, create, max_bytes, max_requests_per_second } =
             request.get_ref().clone();
@@ -78,8 +78,11 @@ impl Access for Gateway {
         let change =
             Quota { stored_bytes: max_bytes, requests_per_second: max_requests_per_second };
         let command = AccessCommand::PutTenant { name, change, may_create: create };
-        run_change(&service, service.change_access_once(command, extract_request_id(&request)?))
-            .await?;
+        run_change(
+            &service,
+            service.change_access_with_permit(command, extract_request_id(&request)?, permit),
+        )
+        .await?;
         Ok(Response::new(Default::default()))
     }
 
@@ -144,7 +147,7 @@ impl Access for Gateway {
         &self,
         request: Request<api::CreateTokenRequest>,
     ) -> Reply<api::CreateTokenResponse> {
-        let _permit = self.admit_access_change(&request).await?;
+        let permit = self.admit_access_change(&request).await?;
         let service = self.confirm_admin(&request).await?;
         let api::CreateTokenRequest { tenant, admin, metrics, label, limited } =
             request.get_ref().clone();
@@ -171,7 +174,8 @@ impl Access for Gateway {
             limits: token_limits,
         };
         let command = AccessCommand::CreateToken(record);
-        let change = service.change_access_once(command, extract_request_id(&request)?);
+        let change =
+            service.change_access_with_permit(command, extract_request_id(&request)?, permit);
         let table = run_change(&service, change).await?.access;
         // Only now is the map of this node certain to have a revocation of the caller's token.
         get_principal(&request)?.require_valid_token(&table)?;

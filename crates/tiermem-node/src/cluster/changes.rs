@@ -5,7 +5,7 @@ use tiermem_consensus::quorum::MAX_MISSING_VOTERS;
 use tiermem_control::{AccessCommand, ClusterMap, Command, NodeState};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, ErrorKind, Result, api};
-use tiermem_replica::{broadcast_map, submit, submit_and_broadcast};
+use tiermem_replica::{broadcast_map, submit, submit_with_permit};
 
 use crate::node::Node;
 use crate::service::NodeService;
@@ -45,6 +45,15 @@ pub(super) async fn submit_change(
     command: Command,
     request_id: Option<api::RequestId>,
 ) -> Result<ClusterMap> {
+    submit_change_with_permit(node, command, request_id, ()).await
+}
+
+async fn submit_change_with_permit(
+    node: &Node,
+    command: Command,
+    request_id: Option<api::RequestId>,
+    permit: impl Send,
+) -> Result<ClusterMap> {
     let has_request_log =
         node.member.get_map().extension.cluster_version.supports(Feature::CONTROL_REQUEST_LOG);
     let command = match request_id.filter(|_| has_request_log) {
@@ -54,7 +63,7 @@ pub(super) async fn submit_change(
         }
         None => command,
     };
-    submit_and_broadcast(&node.replicas, command).await.map_err(|mut error| {
+    submit_with_permit(&node.replicas, command, permit).await.map_err(|mut error| {
         // The client issues its next ID at this time. At the floor, it would expire with the next change.
         if error.kind() == ErrorKind::RequestExpired
             && let Ok(bounds) = node.member.clock.estimate_bounds()
@@ -78,9 +87,19 @@ impl NodeService {
         command: AccessCommand,
         request_id: Option<api::RequestId>,
     ) -> Result<ClusterMap> {
+        self.change_access_with_permit(command, request_id, ()).await
+    }
+
+    /// As [`Self::change_access_once`]. It drops `permit` once most nodes have the change.
+    pub async fn change_access_with_permit(
+        &self,
+        command: AccessCommand,
+        request_id: Option<api::RequestId>,
+        permit: impl Send,
+    ) -> Result<ClusterMap> {
         let node = self.get_node()?;
         command.check_version(node.member.get_map().extension.cluster_version)?;
-        submit_change(node, Command::Access(command), request_id).await
+        submit_change_with_permit(node, Command::Access(command), request_id, permit).await
     }
 
     /// Revokes the token `id`, and returns the names of the nodes that have not confirmed it. It fails

@@ -27,6 +27,8 @@ struct Faults {
     misdirected_count: usize,
     /// New connections to this client port are closed.
     blocked_port: Option<u16>,
+    /// The connections to this port deliver nothing.
+    paused_port: Option<u16>,
     /// Closes the open peer connections.
     disconnect: CancellationToken,
 }
@@ -43,6 +45,9 @@ async fn relay_bytes(
             && faults.lock().changed_traffic.take_if(|changed| *changed == traffic).is_some()
         {
             buffer[offset + 8] ^= 8;
+        }
+        if faults.lock().paused_port == Some(source.local_addr()?.port()) {
+            std::future::pending::<()>().await;
         }
         sink.write_all(&buffer[..length]).await?;
     }
@@ -226,5 +231,24 @@ async fn archive_name_is_resolved_for_each_connection() {
             Ok(Vec::from_iter((name == "archive").then(|| SocketAddr::new(address.ip(), 0))))
         });
         options.connect_archive(&resolver).unwrap().list_with_delimiter(None).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unresponsive_node_holds_no_permit_of_an_access_change() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, _client, faults) = start_proxied_cluster(root.path()).await;
+    let (service, deadline) = (nodes[0].gateway.get_service().unwrap(), Instant::now() + TIMEOUT);
+    faults.lock().paused_port = Some(nodes[4].options.get_peer_listen_address().port());
+    for index in 0.. {
+        let (permit, release) = tokio::sync::oneshot::channel::<()>();
+        let (name, change) = (format!("tenant-{index}"), Default::default());
+        let command = tiermem_control::AccessCommand::PutTenant { name, change, may_create: true };
+        let mut change = Box::pin(service.change_access_with_permit(command, None, permit));
+        tokio::select! {
+            biased;
+            _ = &mut change => assert!(Instant::now() < deadline, "each change has kept its permit"),
+            _ = release => break,
+        }
     }
 }

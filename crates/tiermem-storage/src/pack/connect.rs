@@ -60,7 +60,7 @@ pub struct ServiceHost {
 
 impl From<ServiceHost> for ArchiveResolver {
     fn from(host: ServiceHost) -> Self {
-        Self { resolver: host.resolver, service_host: Some(host.name) }
+        Self { resolver: host.resolver.without_age_limit(), service_host: Some(host.name) }
     }
 }
 
