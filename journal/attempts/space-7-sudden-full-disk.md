@@ -24,3 +24,9 @@ It also passed once without the reserve, because the log keeps two prepared file
 On c8bf7d13, 12, 7 and 0 of 40 commits had an unknown outcome in three runs, and none with `--control`. In the third run, all 40 were refused.
 
 **Rejected.** Allocating beyond the end of the active log file. The engine does not truncate a file that it has filled exactly, which would keep those blocks.
+
+## The scenario without inline commits
+
+`cluster_refuses_commits_while_all_disks_are_full_and_then_resumes` had failed at 17 of 21 seed offsets, and on 5bcd8680 at one of 21. There the node answered `TIER_FULL`, but after an attempt with an unknown outcome.
+A commit may wait 8 s for space, and the simulated client abandons its first attempt after 500 ms, which the real client does not. The scenario now uses
+`without_attempt_timeout` for its two commits, with the same assertions, and passed at 60 of 60 offsets. The inline case above stays open.

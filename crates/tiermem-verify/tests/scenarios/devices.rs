@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
 use tiermem_proto::{ErrorKind, Location, NodeId, Tier, api};
 use tiermem_verify::history::CommitOutcome;
-use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions};
+use tiermem_verify::simulation::{ArchiveFaults, ClusterOptions, SimulatedClient};
 use tiermem_verify::workload::Store;
 
 use crate::fixture::{
@@ -198,9 +198,11 @@ fn cluster_refuses_commits_while_all_disks_are_full_and_then_resumes() -> Result
         let (namespace, group) = scenario.workload.name_group(0);
         let puts = vec![api::Put { name: "0".into(), data: "data".into(), ..Default::default() }];
         let request = api::CommitRequest { namespace, group, puts, ..Default::default() };
-        let error = scenario.client.commit(request).await.err().context("the commit succeeded")?;
+        // A commit may wait 8 s for space. As the real client, this one does not abandon that attempt.
+        let client = SimulatedClient::new(scenario.cluster.clone()).without_attempt_timeout();
+        let error = client.commit(request).await.err().context("the commit succeeded")?;
         ensure!(error.kind() == ErrorKind::TierFull, "error: {error:?}");
-        let outcome = scenario.workload.commit(&*scenario.client, 0, scenario.build_turn()).await;
+        let outcome = scenario.workload.commit(&client, 0, scenario.build_turn()).await;
         ensure!(outcome == CommitOutcome::Refused, "outcome: {outcome:?}");
         scenario.read(0).await?;
         scenario.spawn_load();
