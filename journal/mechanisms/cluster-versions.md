@@ -5,6 +5,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | New in version 7 | Content |
 |---|---|
 | Dimension counts | A commit compares its embeddings only with the visible ones. |
+| Former members | The peer calls `CompactForErasure` and `FindDeadPayload` |
 | Dashboard | `member_count` of a point in the file `history` |
 | Policy | The control command `ChangePolicyIf` |
 | Search pages | Index pages of format 4, and the shard command `DropSearchPages`. At version 6, this build stores no page. |

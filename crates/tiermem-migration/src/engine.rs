@@ -11,7 +11,7 @@ use tiermem_member::Member;
 use tiermem_placement::reconciler::Task;
 use tiermem_placement::{Policy, Purpose};
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{AgingTime, FileId, GroupKey, Result};
+use tiermem_proto::{AgingTime, FileId, GroupKey, NodeId, Result};
 use tiermem_replica::{ReplicaHost, Shard};
 use tiermem_shard::{FileRecord, GroupRecord, ShardExtension, ShardRecord, query};
 use tiermem_storage::index::Keyspace;
@@ -19,6 +19,7 @@ use tiermem_storage::scheduler::Budget;
 use tokio::time::Instant;
 
 use crate::attempt::Claims;
+use crate::expiring_set::ExpiringSet;
 use crate::migrator::Migrator;
 use crate::queue::GroupQueue;
 use crate::rebuild::InactivityTimes;
@@ -42,6 +43,10 @@ const COMPACTION_CHANGE_CHARGE_BYTES: u64 = 16 << 10;
 /// A shard that has applied an entry within this time counts as busy.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
 const MAX_UPLOAD_BACKOFF: Duration = Duration::from_secs(8);
+/// Exceeds the first delays of a blocked repair, so that its retries reach every other member.
+const REFUSAL_TTL: Duration = Duration::from_secs(60);
+/// A holder repeats its request for the compaction of an erased segment several times within this time.
+const ERASED_SEGMENT_TTL: Duration = Duration::from_secs(60);
 
 /// Pauses automatic uploads after a failure, for twice as long after each further one.
 #[derive(Default)]
@@ -90,6 +95,10 @@ pub(crate) struct Engine {
     pub is_restoring_redundancy: AtomicBool,
     /// The damaged files with live payloads, as of the last view.
     pub damaged_files: Mutex<BTreeSet<FileId>>,
+    /// The source of `Topology::refusing`. Heartbeats do not report how much of a reserve is free.
+    pub refusing_holders: ExpiringSet<NodeId>,
+    /// The source of `Topology::erased`.
+    pub erased_segments: ExpiringSet<FileId>,
 }
 
 impl Engine {
@@ -123,6 +132,8 @@ impl Engine {
             inactivity_times: InactivityTimes::default(),
             is_restoring_redundancy: AtomicBool::new(true),
             damaged_files: Mutex::default(),
+            refusing_holders: ExpiringSet::new(REFUSAL_TTL),
+            erased_segments: ExpiringSet::new(ERASED_SEGMENT_TTL),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tiermem_control::RepairProgress;
+use tiermem_holder::CompactForErasure;
 use tiermem_placement::parts::needs_payload_touch;
 use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
 use tiermem_replica::Shard;
@@ -90,6 +91,16 @@ impl Leadership {
         for group in groups {
             queue.update(group, |files| files.extend([file]));
         }
+    }
+
+    /// Serves [`CompactForErasure`].
+    pub fn compact_for_erasure(&self, call: CompactForErasure) -> Result<bool> {
+        let CompactForErasure { request, ignores_space_limit } = call;
+        if ignores_space_limit {
+            self.engine.erased_segments.insert(request.file);
+        }
+        self.compact(request.file, request.groups);
+        Ok(!self.engine.take_view()?.topology.exhausted.is_empty())
     }
 
     /// Whether a migration of `group` is running, or an urgent erasure waits for the group.

@@ -44,6 +44,7 @@ mod dram_targets;
 mod due;
 mod engine;
 mod eviction;
+mod expiring_set;
 mod expiry;
 mod explain;
 mod housekeeping;

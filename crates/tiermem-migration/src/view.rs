@@ -68,6 +68,7 @@ impl Engine {
         let mut topology = Topology { warm_holder, damaged, running, ..Topology::default() };
         let policy = self.policy.lock().clone();
         topology.zones = migrator.store.get_holder_zones(&self.shard);
+        topology.erased = self.erased_segments.list_items();
         topology.extra_warm_copy_count = policy.warm_copy_count().saturating_sub(1);
         let local_bytes = count_local_bytes(shard.usage, policy.warm_copy_count());
         let spaces = migrator.store.measure_spaces(&holders);
@@ -87,8 +88,12 @@ impl Engine {
                 if utilization >= MAX_REPAIR_UTILIZATION {
                     topology.exhausted.insert(*id);
                 }
+                if space.available_bytes == 0 {
+                    topology.reserve_only.insert(*id);
+                }
             }
         }
+        topology.refusing = &self.refusing_holders.list_items() & &topology.full;
         nodes.classify_holders(&mut topology, &holders, map.shards.get(&self.shard.id));
         self.classify_unresponsive_holders(&mut topology, &nodes);
         let extension = self.member.check_index(query::get_shard_extension(&snapshot.rows))?;
@@ -131,10 +136,18 @@ impl Engine {
             return TaskReport::FAILED;
         }
         let Topology {
-            eligible, retained, unresponsive, running, full, exhausted, damaged, ..
+            eligible,
+            retained,
+            unresponsive,
+            running,
+            full,
+            exhausted,
+            reserve_only,
+            damaged,
+            ..
         } = &view.topology;
         let holders = (
-            [eligible, retained, unresponsive, &**running, full, exhausted],
+            [eligible, retained, unresponsive, &**running, full, exhausted, reserve_only],
             view.get_pressure() as u8,
         );
         TaskReport::blocked(compute_fingerprint((work, holders, damaged)))
@@ -195,6 +208,9 @@ impl Nodes<'_> {
         topology.retained.extend(returning.filter(|id| !lost.contains(id)));
         for &ReplicaMove { source, target } in shard.iter().flat_map(|shard| &shard.moves) {
             topology.successors.insert(source, target);
+            if map.is_up(source) && topology.running.contains(&source) {
+                topology.rebalanced.insert(source);
+            }
             // The copies of a draining member are safe, so they can wait for its successor.
             let is_waiting = members.contains(&source)
                 && map.is_up(target)

@@ -26,12 +26,19 @@ pub struct Topology {
     pub unreachable: BTreeSet<NodeId>,
     /// Nodes that have reached [`MAX_REPAIR_UTILIZATION`](crate::space::MAX_REPAIR_UTILIZATION).
     pub exhausted: BTreeSet<NodeId>,
+    /// The part of `exhausted` that has only its reserve left, which commits cannot use.
+    pub reserve_only: BTreeSet<NodeId>,
+    /// The part of `full` that has recently refused a copy that cannot be deferred.
+    pub refusing: BTreeSet<NodeId>,
     /// All nodes of the cluster that are up or draining. Unless such a node is retained, its copies are
     /// readable and must move. Copies on all other nodes are lost.
     pub running: std::sync::Arc<BTreeSet<NodeId>>,
     /// The node that replaces each node that has left the shard. It takes over its copies, or else
     /// the other members would get two thirds of them.
     pub successors: BTreeMap<NodeId, NodeId>,
+    /// The keys of `successors` that are up and not draining, such as the substitute of a node that has
+    /// returned. The move of their copies returns as much space to commits as it takes.
+    pub rebalanced: BTreeSet<NodeId>,
     /// Nodes that are short of space, and get a copy only if no other node can.
     pub full: BTreeSet<NodeId>,
     /// Nodes that are slow, or have more than their share by capacity. They rank before `full` ones.
@@ -44,6 +51,8 @@ pub struct Topology {
     pub zones: HolderZones,
     /// Files that are missing or corrupt.
     pub damaged: BTreeSet<FileId>,
+    /// Segments with deleted data. Their compaction does not wait for exhausted nodes.
+    pub erased: BTreeSet<FileId>,
 }
 
 impl Topology {
@@ -83,6 +92,18 @@ impl Topology {
         let mut holders = payload.locations.iter().filter_map(Location::holder);
         (holders.any(|node| !self.retained.contains(&node)) || self.needs_rebuild(payload))
             && !self.is_endangered(payload)
+    }
+
+    /// Whether a new copy of `payload` on `target` waits while `target` is exhausted. The successor of a
+    /// rebalanced node takes its copies with the space of commits, or else that move would never end.
+    pub fn can_defer_copy_to(&self, payload: &PayloadRecord, target: NodeId) -> bool {
+        let holders = || payload.locations.iter().filter_map(Location::holder);
+        let is_successor = holders()
+            .filter(|node| self.rebalanced.contains(node) && !self.retained.contains(node))
+            .filter_map(|node| self.successors.get(&node))
+            // A successor that already has a copy cannot take another, so any member replaces it.
+            .any(|successor| *successor == target || holders().any(|node| node == *successor));
+        self.can_defer_copy(payload) && (!is_successor || self.reserve_only.contains(&target))
     }
 
     /// Whether `payload` has an intact archive copy.
@@ -284,10 +305,16 @@ pub fn plan_additions(
     if missing_count == 0 || payload.is_unlocated() || (needs_restore && !goal.restore) {
         return Additions { upload, ..Additions::default() };
     }
-    let can_defer = !topology.exhausted.is_empty() && topology.can_defer_copy(payload);
+    // A former member cannot rewrite its own segment, so an erasure needs the space of another node.
+    let is_erased = (copies.iter()).any(|copy| {
+        goal.compacted.contains(&copy.2.file) && topology.erased.contains(&copy.2.file)
+    });
     // A node that replaces its own copy needs no further space.
     let lacks_space = |node: &NodeId| {
-        can_defer && topology.exhausted.contains(node) && get_condition(*node).is_none()
+        !is_erased
+            && topology.exhausted.contains(node)
+            && get_condition(*node).is_none()
+            && topology.can_defer_copy_to(payload, *node)
     };
     for _ in 0..missing_count {
         let add_holder = |node: &NodeId| holders.iter().copied().chain([*node]);
@@ -309,10 +336,15 @@ pub fn plan_additions(
                 copies.iter().any(|copy| topology.successors.get(&copy.1) == Some(node));
             (
                 !is_compacted,
+                topology.refusing.contains(node),
+                topology.reserve_only.contains(node),
                 topology.full.contains(node),
                 topology.zones.is_single_zone(add_holder(node)),
                 topology.extra_warm_copy_count > 0
                     && holders.iter().any(|holder| topology.zones.is_same_zone(*node, *holder)),
+                topology.exhausted.contains(node),
+                // A node that replaces its damaged copy has had the space for it.
+                topology.full.contains(node) && get_condition(*node).is_none(),
                 !is_successor || is_spread,
                 topology.avoided.contains(node),
                 rank_holder(group, payload.id, payload.size, *node, warm_holder),

@@ -159,6 +159,64 @@ fn planner_reaches_expected_copies() {
 }
 
 #[test]
+fn repair_among_full_nodes_selects_a_holder_with_space() {
+    let goal = Goal {
+        tier: DurableTier::Nvme,
+        upload_until: None,
+        repack: false,
+        restore: false,
+        relocate: false,
+        is_archive_durable: false,
+        compacted: &BTreeSet::new(),
+    };
+    let build_nodes = |nodes: &[u32]| BTreeSet::from_iter(nodes.iter().copied().map(NodeId));
+    let all = build_topology(&[1, 2, 3, 4, 5]);
+    let full = Topology { full: all.eligible.clone(), ..all.clone() };
+    let damaged = Topology { damaged: [build_location(1, 0).file].into(), ..full.clone() };
+    let exhausted = Topology { exhausted: build_nodes(&[1, 4]), ..damaged.clone() };
+    let reserve_only = Topology {
+        exhausted: all.eligible.clone(),
+        reserve_only: build_nodes(&[1, 5]),
+        ..damaged.clone()
+    };
+    let refusing = Topology {
+        reserve_only: all.eligible.clone(),
+        refusing: build_nodes(&[1, 4]),
+        ..reserve_only.clone()
+    };
+    let draining = Topology {
+        exhausted: all.eligible.clone(),
+        running: build_nodes(&[6]).into(),
+        successors: [(NodeId(6), NodeId(5))].into(),
+        ..full
+    };
+    let rebalanced = Topology { rebalanced: build_nodes(&[6]), ..draining.clone() };
+    let full_successor = Topology { reserve_only: build_nodes(&[5]), ..rebalanced.clone() };
+    // (name, holders, topology, expected new holders)
+    let cases: [(_, _, _, &[u32]); 8] = [
+        ("holder of the damaged copy", [1, 2, 3], damaged, &[1]),
+        ("only one node is below 90%", [1, 2, 3], exhausted, &[5]),
+        ("only one node has space for commits", [1, 2, 3], reserve_only.clone(), &[4]),
+        ("two nodes have used their reserve", [1, 2, 3], refusing, &[5]),
+        ("drain waits", [1, 2, 6], draining, &[]),
+        ("successor takes the copy", [1, 2, 6], rebalanced.clone(), &[5]),
+        ("successor keeps its reserve", [1, 2, 6], full_successor, &[]),
+        (
+            "successor has a copy",
+            [1, 5, 6],
+            Topology { reserve_only: build_nodes(&[2, 3]), ..rebalanced },
+            &[4],
+        ),
+    ];
+    for group in ["a", "b", "c", "d", "e", "f"] {
+        for (case_name, holders, topology, expected) in &cases {
+            let [_, added] = apply_plan(group, holders, &goal, topology);
+            assert_eq!(added, *expected, "case: {case_name}");
+        }
+    }
+}
+
+#[test]
 fn warm_copies_spread_evenly_over_the_nodes() {
     let no_files = BTreeSet::new();
     let upload = Goal {

@@ -10,7 +10,7 @@ use tiermem_storage::DirectoryEntry;
 
 use crate::store::PayloadStore;
 
-const PAYLOAD_PAGE_LENGTH: usize = 1024;
+pub(super) const PAYLOAD_PAGE_LENGTH: usize = 1024;
 
 /// The live bytes of groups in each file. It is valid for the deletions that the replicas of the
 /// node had applied when it was created.

@@ -12,6 +12,7 @@
 mod boundaries;
 mod deadline;
 mod exports;
+mod former_shards;
 mod live_bytes;
 mod metadata;
 mod replicas;
@@ -44,7 +45,7 @@ pub use exports::ExportLease;
 pub use live_bytes::LiveBytes;
 pub use metadata::wait_for_index_purge;
 pub use replicas::load_hashes;
-pub use segments::request_compaction;
+pub use segments::{CompactForErasure, request_compaction};
 pub use trims::{RewriteTrimmedPayloads, rewrite_trimmed_payloads};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -428,6 +429,7 @@ impl PeerCall for Erase {
 
 pub(crate) fn register_calls(store: &Arc<PayloadStore>) {
     boundaries::register_calls(store);
+    former_shards::register_calls(store);
     store
         .member
         .calls

@@ -129,6 +129,8 @@ pub(super) async fn redact_results(store: &Arc<PayloadStore>) -> Result<()> {
 pub(super) struct Deletions {
     counts: BTreeMap<ShardId, u64>,
     hashes: BTreeSet<u64>,
+    /// The key ranges of the shards in `counts`.
+    ranges: Vec<KeyRange>,
     /// The shards in which any group may have deleted payloads: an accepted loss has dropped writes, or
     /// hashes were discarded while this node, which may have copies from an earlier membership, was no member.
     unknown_ranges: Vec<KeyRange>,
@@ -137,25 +139,34 @@ pub(super) struct Deletions {
 impl Deletions {
     /// Reads those that this node has not confirmed.
     pub async fn load(store: &PayloadStore) -> Result<Self> {
-        let mut deletions =
-            Self { counts: BTreeMap::new(), hashes: BTreeSet::new(), unknown_ranges: Vec::new() };
+        let mut deletions = Self {
+            counts: BTreeMap::new(),
+            hashes: BTreeSet::new(),
+            ranges: Vec::new(),
+            unknown_ranges: Vec::new(),
+        };
         for shard in store.replicas.list_data_shards() {
             let rows = shard.take_snapshot().rows;
             let record = store.member.check_index(get_erasure(&rows))?;
             let erased_count = record.nodes.get(&store.member.id).map_or(0, |own| own.erased_count);
             let sequences = erased_count..record.deletion_count;
             let hashes = load_hashes(store, &rows, sequences).await?;
+            let range = store.member.check_index(query::get_shard(&rows))?.range;
             if erased_count < record.forgotten_count
                 || hashes.contains(&erasure::UnrestoredData::Dropped.compute_hash())
             {
-                deletions
-                    .unknown_ranges
-                    .push(store.member.check_index(query::get_shard(&rows))?.range);
+                deletions.unknown_ranges.push(range.clone());
             }
+            deletions.ranges.push(range);
             deletions.hashes.extend(hashes);
             deletions.counts.insert(shard.id, record.deletion_count);
         }
         Ok(deletions)
+    }
+
+    /// Whether this node had a replica of the shard of `group` at the load.
+    pub fn covers_group(&self, group: &GroupKey) -> bool {
+        self.ranges.iter().any(|range| range.contains(group.as_bytes()))
     }
 
     /// As [`Self::select_recorded`], for copies that may precede the replica of this node.

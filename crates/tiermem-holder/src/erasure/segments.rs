@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{FileId, GroupKey, Result, SegmentId, ShardId};
 use tiermem_shard::Command;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
+use tiermem_transport::{Lane, PeerCall};
 use tokio::time::{Instant, sleep};
 
 use super::replicas::Deletions;
-use super::{LiveBytes, POLL_INTERVAL};
+use super::{LiveBytes, POLL_INTERVAL, former_shards};
 use crate::compaction::Compact;
 use crate::pins::limit_holds;
 use crate::store::PayloadStore;
@@ -34,14 +37,43 @@ pub async fn request_compaction(
     file: FileId,
     entries: Vec<DirectoryEntry>,
 ) {
+    let requests = build_requests(store, file, &entries).into_iter();
+    join_all(requests.map(|request| store.replicas.call_leader(request.shard, request))).await;
+}
+
+fn build_requests(store: &PayloadStore, file: FileId, entries: &[DirectoryEntry]) -> Vec<Compact> {
     let (map, mut shards) = (store.member.get_map(), BTreeMap::<ShardId, Vec<GroupKey>>::new());
-    for group in list_groups(&entries) {
+    for group in list_groups(entries) {
         shards.entry(map.find_shard(group.as_bytes())).or_default().push(group);
     }
-    let requests = shards
-        .into_iter()
-        .map(|(shard, groups)| store.replicas.call_leader(shard, Compact { shard, file, groups }));
-    join_all(requests).await;
+    shards.into_iter().map(|(shard, groups)| Compact { shard, file, groups }).collect()
+}
+
+/// As [`Compact`], for a segment of an erasure. The reply says whether a member of the shard has reached
+/// `MAX_REPAIR_UTILIZATION`, so that the copies of a former member may wait for space.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompactForErasure {
+    /// The segment and its groups in one shard.
+    pub request: Compact,
+    /// The segment is known to have deleted data, so its copies do not wait at that utilization.
+    pub ignores_space_limit: bool,
+}
+
+impl PeerCall for CompactForErasure {
+    const NAME: &str = "CompactForErasure";
+    type Reply = bool;
+
+    fn select_lane(&self) -> Lane {
+        Lane::Background
+    }
+}
+
+/// A segment whose deletion a pass waits for.
+#[derive(Default)]
+struct PendingSegment {
+    request_time: Option<Instant>,
+    /// [`confirm_erasure`] has found deleted data in it.
+    is_confirmed: bool,
 }
 
 /// Returns once no segment file has a payload or a name of `deletions`.
@@ -51,26 +83,39 @@ pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deleti
     // A segment that opens after the listing has only later writes.
     let listed = store.segments.list_segments();
     store.segments.seal_open_segments().await?;
-    let mut remaining = BTreeMap::<SegmentId, Option<Instant>>::new();
+    let mut remaining = BTreeMap::<SegmentId, PendingSegment>::new();
     let mut live_bytes = LiveBytes::default();
     for segment in listed {
-        if needs_erasure(store, deletions, &mut live_bytes, segment.id).await? {
+        let needs_erasure = match read_entries(store, segment.id).await? {
+            Some(entries) => {
+                has_erased_payload(store, deletions, &mut live_bytes, segment.id, &entries).await?
+            }
+            None => true,
+        };
+        if needs_erasure {
             limit_holds(store, FileId::Segment(segment.id));
-            remaining.insert(segment.id, None);
+            remaining.insert(segment.id, PendingSegment::default());
         }
     }
+    let mut confirmation_time = None;
     while !remaining.is_empty() {
         store.erasure.set_activity(format!(
             "waits until the shards have moved the live payloads out of {} segments and released them",
             remaining.len()
         ));
-        for (segment, request_time) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
-            if request_time.is_none_or(|time| time.elapsed() >= RETRY_INTERVAL)
-                && store.segments.admit_compaction(*segment, None)
-            {
-                compact_segment(store, *segment).await?;
-                *request_time = Some(Instant::now());
+        // The copies take the last space of commits only if a caller waits, or the deadline is near.
+        let is_urgent = store.erasure.is_urgent() || store.erasure.has_open_call();
+        let mut lacks_space = false;
+        for (segment, state) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
+            if is_retry_due(state.request_time) && store.segments.admit_compaction(*segment, None) {
+                lacks_space |=
+                    compact_segment(store, *segment, state.is_confirmed && is_urgent).await?;
+                state.request_time = Some(Instant::now());
             }
+        }
+        if lacks_space && is_retry_due(confirmation_time) {
+            remove_unaffected_segments(store, deletions, &mut remaining).await;
+            confirmation_time = Some(Instant::now());
         }
         sleep(POLL_INTERVAL).await;
         let existing: BTreeSet<_> = store.segments.list_segments().iter().map(|s| s.id).collect();
@@ -79,22 +124,33 @@ pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deleti
     Ok(store.segments.erase_deleted_segments().await?)
 }
 
-async fn needs_erasure(
+fn is_retry_due(attempt_time: Option<Instant>) -> bool {
+    attempt_time.is_none_or(|time| time.elapsed() >= RETRY_INTERVAL)
+}
+
+/// Returns `None` if the file may have a torn write, or the bytes of the segment that used it before.
+async fn read_entries(
+    store: &PayloadStore,
+    segment: SegmentId,
+) -> Result<Option<Vec<DirectoryEntry>>> {
+    match store.segments.read_complete_directory(segment, PRIORITY).await {
+        Err(StorageError::Unreadable(_)) => Ok(None),
+        Err(StorageError::NotFound(_)) => Ok(Some(Vec::new())),
+        result => Ok(result?),
+    }
+}
+
+/// It is true for any of `entries` whose shard has no replica on this node.
+async fn has_erased_payload(
     store: &PayloadStore,
     deletions: &Deletions,
     live_bytes: &mut LiveBytes,
     segment: SegmentId,
+    entries: &[DirectoryEntry],
 ) -> Result<bool> {
-    let entries = match store.segments.read_complete_directory(segment, PRIORITY).await {
-        Ok(Some(entries)) => entries,
-        // The file may have a torn write, or the bytes of the segment that used it before.
-        Ok(None) | Err(StorageError::Unreadable(_)) => return Ok(true),
-        Err(StorageError::NotFound(_)) => return Ok(false),
-        Err(error) => return Err(error.into()),
-    };
-    for groups in list_groups(&entries).chunks(GROUP_PAGE_LENGTH) {
+    for groups in list_groups(entries).chunks(GROUP_PAGE_LENGTH) {
         let erased = deletions.select_erased(store, groups)?;
-        if live_bytes.has_dead_payload(store, FileId::Segment(segment), &entries, erased).await? {
+        if live_bytes.has_dead_payload(store, FileId::Segment(segment), entries, erased).await? {
             return Ok(true);
         }
         store.segments.scheduler().acquire_cpu_step().await;
@@ -103,9 +159,60 @@ async fn needs_erasure(
     Ok(false)
 }
 
-async fn compact_segment(store: &Arc<PayloadStore>, segment: SegmentId) -> Result<()> {
+/// Removes the segments that are in `remaining` only because this node has left one of their shards.
+/// After an error, the next call continues.
+async fn remove_unaffected_segments(
+    store: &PayloadStore,
+    deletions: &Deletions,
+    remaining: &mut BTreeMap<SegmentId, PendingSegment>,
+) {
+    let (mut live_bytes, mut unaffected) = (LiveBytes::default(), BTreeSet::new());
+    for (segment, state) in remaining.iter_mut().filter(|(_, state)| !state.is_confirmed) {
+        match confirm_erasure(store, deletions, &mut live_bytes, *segment).await {
+            Ok(true) => state.is_confirmed = true,
+            Ok(false) => drop(unaffected.insert(*segment)),
+            Err(error) => {
+                tracing::debug!(?segment, %error, "cannot check a segment for deleted data");
+                break;
+            }
+        }
+    }
+    remaining.retain(|segment, _| !unaffected.contains(segment));
+}
+
+/// Whether `segment` has deleted data, according to `deletions` and the leaders of the other shards.
+async fn confirm_erasure(
+    store: &PayloadStore,
+    deletions: &Deletions,
+    live_bytes: &mut LiveBytes,
+    segment: SegmentId,
+) -> Result<bool> {
+    // A file that has gone since the first check stays pending until its deletion has ended.
+    let entries = read_entries(store, segment).await?.filter(|entries| !entries.is_empty());
+    let Some(entries) = entries else { return Ok(true) };
+    let (local_entries, other_entries): (Vec<_>, Vec<_>) =
+        entries.into_iter().partition(|entry| deletions.covers_group(&entry.group));
+    Ok(has_erased_payload(store, deletions, live_bytes, segment, &local_entries).await?
+        || former_shards::has_dead_payload(store, other_entries).await?)
+}
+
+/// Returns whether a shard has replied that its members lack space.
+async fn compact_segment(
+    store: &Arc<PayloadStore>,
+    segment: SegmentId,
+    ignores_space_limit: bool,
+) -> Result<bool> {
     let file = FileId::Segment(segment);
+    let version = store.member.get_map().extension.cluster_version;
     match store.segments.read_directory(segment, PRIORITY).await {
+        Ok(entries) if version.supports(Feature::FORMER_MEMBER_ERASURE) => {
+            let calls = build_requests(store, file, &entries).into_iter().map(|request| {
+                store
+                    .replicas
+                    .call_leader(request.shard, CompactForErasure { request, ignores_space_limit })
+            });
+            return Ok(join_all(calls).await.contains(&Ok(true)));
+        }
         Ok(entries) => request_compaction(store, file, entries).await,
         Err(StorageError::NotFound(_)) => {}
         // Repair finds the groups in a file without its directory.
@@ -120,7 +227,7 @@ async fn compact_segment(store: &Arc<PayloadStore>, segment: SegmentId) -> Resul
         }
         Err(error) => return Err(error.into()),
     }
-    Ok(())
+    Ok(false)
 }
 
 /// A deletion evicts its groups at once. This drops their move history, and the copies that a

@@ -189,6 +189,9 @@ impl Feature {
     /// Shard: a commit can cancel earlier calls, and deletions are recorded for conditions on absence.
     pub const LATE_COMMIT_FENCES: Self = Self(ClusterVersion::V7);
 
+    /// Map: the leaders serve the peer calls `CompactForErasure` and `FindDeadPayload`.
+    pub const FORMER_MEMBER_ERASURE: Self = Self(ClusterVersion::V7);
+
     /// Map: a Raft group keeps its core while it replaces a voter.
     pub const JOINT_CORES: Self = Self(ClusterVersion::V7);
 

@@ -3,6 +3,7 @@
 mod full_peers;
 mod held_segments;
 mod leader_changes;
+mod repairs;
 mod reserve;
 mod sudden;
 

@@ -1,0 +1,145 @@
+//! Repairs, moves and erasure on nodes that are about 90% full.
+
+use anyhow::Context;
+use tiermem_proto::NodeId;
+
+use super::*;
+use crate::erasure::find_bytes;
+use crate::fixture::run_script_once;
+
+const FILE_BYTES: usize = 100_000;
+/// The part of `nvme.capacity` that commits cannot use.
+const RESERVE_BYTES: u64 = 4 << 20;
+
+fn create_cluster_options(node_count: usize) -> ClusterOptions {
+    let mut options = ClusterOptions { node_count, shard_count: 6, ..create_options() };
+    options.config.nvme.capacity = ByteSize::mib(24);
+    options.without_inline_commits()
+}
+
+fn format_marker(namespace: &str) -> String {
+    format!("the value of {namespace};")
+}
+
+async fn write_value(scenario: &Scenario, namespace: &str, size: usize) -> Result<()> {
+    let mut data = format_marker(namespace).into_bytes();
+    data.resize(size, 7);
+    let mut request = build_put("group", "value", 0);
+    (request.namespace, request.puts[0].data) = (namespace.into(), data.into());
+    Ok(scenario.client.commit(request).await.map(drop)?)
+}
+
+async fn delete_value(scenario: &Scenario, namespace: &str) -> Result<()> {
+    let mut request = build_put("group", "value", 0);
+    (request.namespace, request.puts) = (namespace.into(), Vec::new());
+    request.deletes.push("value".into());
+    Ok(scenario.client.commit(request).await.map(drop)?)
+}
+
+/// Writes one file to each of `file_count` namespaces. Returns those for which the tier had space.
+async fn write_files(scenario: &Scenario, file_count: usize) -> Vec<String> {
+    scenario.cluster.skip_deletion_audits();
+    sleep_seconds(10).await;
+    let mut namespaces = Vec::new();
+    for namespace in (0..file_count).map(|index| format!("user-{index}")) {
+        if write_value(scenario, &namespace, FILE_BYTES).await.is_ok() {
+            namespaces.push(namespace);
+        }
+    }
+    sleep_seconds(10).await;
+    namespaces
+}
+
+fn get_used_bytes(scenario: &Scenario, machine: usize) -> Result<u64> {
+    Ok(scenario.get_service(machine)?.get_node_status().nvme_bytes)
+}
+
+/// Restarts each node with the capacity at which it has `utilization`.
+async fn set_utilization(scenario: &Scenario, utilization: f64) -> Result<()> {
+    for machine in 0..scenario.cluster.options.node_count {
+        let mut config = scenario.cluster.options.config.clone();
+        let usable_bytes = (get_used_bytes(scenario, machine)? as f64 / utilization) as u64;
+        config.nvme.capacity = ByteSize(usable_bytes + RESERVE_BYTES);
+        scenario.cluster.power_off(machine);
+        scenario.cluster.set_config(machine, config);
+    }
+    scenario.wait_until_healthy().await
+}
+
+/// ERASE-48
+#[test]
+fn erasure_ends_while_a_drain_waits_for_space() -> Result<()> {
+    run_script_once(create_cluster_options(6), async |scenario| {
+        let namespaces = write_files(scenario, 450).await;
+        let (machine, service) = (scenario.cluster.get_machine(1), scenario.get_service(1)?);
+        scenario.get_service(0)?.drain(&machine.name()).await?;
+        wait_until("the replicas have moved", 120, async || service.count_replicas() == 0).await?;
+        sleep_seconds(30).await;
+        let node = NodeId(service.get_node_status().node_id);
+        let (group, _) = (scenario.cluster.list_live_payloads().into_iter())
+            .find(|(_, payload)| payload.locations.iter().any(|copy| copy.holder() == Some(node)))
+            .context("the drain has ended")?;
+        let ([_, namespace, _], initial_bytes) =
+            (group.decode_names(), get_used_bytes(scenario, 1)?);
+
+        delete_value(scenario, &namespace).await?;
+        wait_for_erasure(scenario).await?;
+        let kinds = find_bytes(scenario, format_marker(&namespace).as_bytes()).await?;
+        ensure!(kinds.is_empty(), "the value remains in {kinds:?}");
+        let used_bytes = get_used_bytes(scenario, 1)?;
+        ensure!(
+            used_bytes + (2 << 20) >= initial_bytes,
+            "segments without a deletion have moved: initial_bytes={initial_bytes}, used_bytes={used_bytes}"
+        );
+        // The fixture requires the end of the drain.
+        for namespace in namespaces.iter().step_by(2) {
+            delete_value(scenario, namespace).await?;
+        }
+        sleep_seconds(120).await;
+        Ok(())
+    })
+}
+
+/// SPACE-23
+#[test]
+fn repair_above_eighty_percent_avoids_the_node_without_space() -> Result<()> {
+    let mut options = create_cluster_options(5);
+    options.config.nvme.scrub_interval = Duration::from_secs(30);
+    run_script_once(options, async |scenario| {
+        let cluster = &scenario.cluster;
+        write_files(scenario, 280).await;
+        set_utilization(scenario, 0.88).await?;
+        let storage = cluster.get_machine(0).get_storage();
+        storage.set_disk_capacity_bytes(get_used_bytes(scenario, 0)? + (20 << 20));
+        sleep_seconds(10).await;
+        let node = NodeId(scenario.get_service(1)?.get_node_status().node_id);
+        let list_copies = || {
+            let payloads = cluster.list_live_payloads().into_iter();
+            let copies = payloads.flat_map(|(_, payload)| payload.locations);
+            Vec::from_iter(copies.filter(|copy| copy.holder() == Some(node)))
+        };
+        let corrupt_copies = Vec::from_iter(list_copies().into_iter().step_by(30));
+        corrupt_copies.iter().for_each(|copy| cluster.flip_bit(1, *copy));
+        let is_repaired = async || list_copies().iter().all(|copy| !corrupt_copies.contains(copy));
+        wait_until("the corrupt copies are replaced", 120, is_repaired).await?;
+        cluster.wait_until_healthy(Duration::from_secs(120)).await
+    })
+}
+
+/// SPACE-24
+#[test]
+fn returned_node_above_ninety_percent_takes_the_commits_of_its_substitutes() -> Result<()> {
+    run_script_once(create_cluster_options(6), async |scenario| {
+        write_files(scenario, 340).await;
+        set_utilization(scenario, 0.95).await?;
+        scenario.cluster.power_off(5);
+        sleep_seconds(30).await;
+        for index in 0..100 {
+            write_value(scenario, &format!("late-{index}"), 1000).await?;
+        }
+        scenario.cluster.power_on(5);
+        sleep_seconds(30).await;
+        scenario.cluster.wait_until_healthy(Duration::from_secs(120)).await?;
+        wait_for_erasure(scenario).await
+    })
+}
