@@ -132,6 +132,12 @@ struct Round<'a> {
     max_moves_per_node: usize,
 }
 
+/// Whether a node with `running_count` moves may start a unit of `unit_size` shards. A unit that exceeds
+/// `limit` by itself runs alone, because its parts would exceed the limit on copysets.
+fn is_within_move_limit(running_count: usize, unit_size: usize, limit: usize) -> bool {
+    limit > 0 && running_count + unit_size.min(limit) <= limit
+}
+
 /// Whether the balancer would move a replica out of a zone with a majority of its group, if all groups
 /// were healthy. `capacities` has the NVMe capacity of each node in bytes.
 pub fn can_separate_zones(map: &ClusterMap, capacities: &BTreeMap<NodeId, u64>) -> bool {

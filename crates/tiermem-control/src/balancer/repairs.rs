@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 
-use super::Round;
+use super::{Round, is_within_move_limit};
 use crate::{ClusterMap, NodeState, ReplicaMove, ShardAssignment, ShardChange};
 
 /// The limit of a node if `max_moves_per_node` is lower, because that setting must not stop repairs.
@@ -58,7 +58,7 @@ pub(super) fn plan_repairs(
             break;
         }
         let mut shard = map.shards[&unit[0]].clone();
-        while let Some((change, target)) = planner.select_change(&shard, is_limited) {
+        while let Some((change, target)) = planner.select_change(&shard, unit.len(), is_limited) {
             shard.apply_change(change);
             changes.extend(unit.iter().map(|id| (*id, change)));
             if is_limited {
@@ -122,14 +122,16 @@ impl<'a> Planner<'a> {
         2 * move_count >= self.max_moves_per_node * self.replica_counts.len()
     }
 
-    fn is_node_limit_reached(&self, node: NodeId) -> bool {
-        self.move_counts.get(&node).is_some_and(|count| *count >= self.max_moves_per_node)
+    fn is_node_limit_reached(&self, node: NodeId, unit_size: usize) -> bool {
+        let running_count = self.move_counts.get(&node).copied().unwrap_or(0);
+        !is_within_move_limit(running_count, unit_size, self.max_moves_per_node)
     }
 
     /// Returns the next change of `shard` with its target, or `None` if there is none or it must wait.
     fn select_change(
         &self,
         shard: &ShardAssignment,
+        unit_size: usize,
         is_limited: bool,
     ) -> Option<(ShardChange, NodeId)> {
         let map = self.round.map;
@@ -143,17 +145,22 @@ impl<'a> Planner<'a> {
             }
             None => {
                 let source = find_source(map, shard)?;
-                let target = self.select_target(shard, source)?;
+                let target = self.select_target(shard, unit_size, source)?;
                 (ShardChange::StartMove(ReplicaMove { source, target }), target)
             }
         };
-        (!is_limited || !self.is_node_limit_reached(target)).then_some((change, target))
+        (!is_limited || !self.is_node_limit_reached(target, unit_size)).then_some((change, target))
     }
 
     /// The best successor of `source`, which may have reached its limit: a move waits for a node in
     /// the right zone and with space. A drain also waits for the node with the fewest replicas, so that
     /// the balancer need not move the replica again.
-    fn select_target(&self, shard: &ShardAssignment, source: NodeId) -> Option<NodeId> {
+    fn select_target(
+        &self,
+        shard: &ShardAssignment,
+        unit_size: usize,
+        source: NodeId,
+    ) -> Option<NodeId> {
         let map = self.round.map;
         let get_zone = |node: NodeId| map.nodes.get(&node).map(|node| &*node.info.zone);
         let (is_awaited, is_urgent) = (map.is_awaited(source), !is_draining(map, source));
@@ -167,7 +174,7 @@ impl<'a> Planner<'a> {
             let is_allowed =
                 !is_awaited || get_zone(target) != get_zone(source) && (excess == 0 || had_excess);
             (is_allowed && !shard.replicas.contains(&target)).then(|| {
-                let is_busy = is_urgent && self.is_node_limit_reached(target);
+                let is_busy = is_urgent && self.is_node_limit_reached(target, unit_size);
                 let lacks_space = self.round.exhausted_nodes.contains(&target);
                 let is_unavailable = !self.round.is_available(target);
                 ((excess, is_unavailable, lacks_space, is_busy, replica_count), target)

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 
 use super::weight::{Distribution, Weight};
-use super::{Mobility, Round};
+use super::{Mobility, Round, is_within_move_limit};
 use crate::assignment::MAX_ZONE_REPLICAS;
 use crate::{ReplicaMove, ShardChange};
 
@@ -43,8 +43,10 @@ fn create_planner<'a>(round: &'a Round<'a>) -> (Planner<'a>, Vec<Unit>) {
     let unavoidable_excess = VOTER_COUNT.saturating_sub(zone_capacity);
     let (mut units, mut move_counts) = (Vec::new(), BTreeMap::new());
     for shards in round.map.list_move_units() {
-        let moving_shard = round.moving_shards.get(&shards[0]).map(|id| &round.map.shards[id]);
-        for ReplicaMove { source, target } in moving_shard.iter().flat_map(|shard| &shard.moves) {
+        let moving_shards = shards.iter().filter(|id| round.moving_shards.contains(id));
+        for ReplicaMove { source, target } in
+            moving_shards.flat_map(|id| &round.map.shards[id].moves)
+        {
             [source, target].iter().for_each(|node| *move_counts.entry(**node).or_default() += 1);
         }
         let weight = shards.iter().filter_map(|id| distribution.shards.get(id).copied()).sum();
@@ -83,7 +85,7 @@ pub(super) fn plan_moves(round: &Round<'_>) -> Vec<(ShardId, ShardChange)> {
             let unit = units.swap_remove(index);
             planner.distribution.move_weight(unit.weight, source, target);
             for node in [source, target] {
-                *planner.move_counts.entry(node).or_default() += 1;
+                *planner.move_counts.entry(node).or_default() += unit.shards.len();
             }
             let change = ShardChange::StartMove(ReplicaMove { source, target });
             changes.extend(unit.shards.iter().map(|id| (*id, change)));
@@ -93,23 +95,24 @@ pub(super) fn plan_moves(round: &Round<'_>) -> Vec<(ShardId, ShardChange)> {
 }
 
 impl Planner<'_> {
-    fn can_start_move(&self, node: NodeId) -> bool {
+    fn can_start_moves(&self, node: NodeId, count: usize) -> bool {
+        let running_count = self.move_counts.get(&node).copied().unwrap_or(0);
         self.round.is_available(node)
-            && self.move_counts.get(&node).copied().unwrap_or(0) < self.round.max_moves_per_node
+            && is_within_move_limit(running_count, count, self.round.max_moves_per_node)
     }
 
     /// Moving only from above the mean to below it takes each replica to its final node at once.
     fn can_leave(&self, unit: &Unit, source: NodeId) -> bool {
         let Distribution { nodes, mean, .. } = &self.distribution;
         (unit.zone_excess > 0 || unit.weight.dot(nodes[&source] - *mean) > 0.0)
-            && self.can_start_move(source)
+            && self.can_start_moves(source, unit.shards.len())
     }
 
     /// The lightest nodes first.
     fn list_targets(&self) -> Vec<NodeId> {
         let weights = &self.distribution.nodes;
         let mut targets: Vec<NodeId> =
-            weights.keys().copied().filter(|node| self.can_start_move(*node)).collect();
+            weights.keys().copied().filter(|node| self.can_start_moves(*node, 1)).collect();
         targets.sort_by(|a, b| weights[a].get_total().total_cmp(&weights[b].get_total()));
         let mut zone_counts = BTreeMap::<&str, usize>::new();
         targets.retain(|node| {
@@ -122,12 +125,12 @@ impl Planner<'_> {
 
     /// Returns the index of the best unit to move to `target`, and the node that it leaves.
     fn select_move(&self, units: &[Unit], target: NodeId) -> Option<(usize, NodeId)> {
-        if !self.can_start_move(target) {
+        if !self.can_start_moves(target, 1) {
             return None;
         }
         let mut best = None;
         for (index, unit) in units.iter().enumerate() {
-            if unit.replicas.contains(&target) {
+            if unit.replicas.contains(&target) || !self.can_start_moves(target, unit.shards.len()) {
                 continue;
             }
             for &source in unit.replicas.iter().filter(|node| self.can_leave(unit, **node)) {

@@ -371,3 +371,25 @@ fn nodes_get_replicas_and_leaderships_in_proportion_to_their_capacity() {
         }
     }
 }
+
+#[test]
+fn joining_node_receives_at_most_its_limit_of_replicas() {
+    check_move_limit(72);
+}
+
+fn check_move_limit(shard_count: u32) {
+    let mut model = Model::new(6, shard_count, 1);
+    model.add_nodes(1);
+    while model.run_round(true) {
+        let move_count: usize = model.map.data_shards().map(|(_, shard)| shard.moves.len()).sum();
+        assert!(move_count <= OPTIONS.max_moves_per_node, "move_count={move_count}");
+    }
+    assert!(model.moved_replica_count > 40, "moved={}", model.moved_replica_count);
+}
+
+/// ZONE-6. With over 16 shards for each node, one move unit exceeds the limit.
+#[test]
+#[should_panic(expected = "move_count=")]
+fn joining_node_receives_at_most_its_limit_of_very_many_replicas() {
+    check_move_limit(240);
+}
