@@ -302,14 +302,18 @@ impl SlownessDetector {
 
 impl ClusterMap {
     /// The nodes with which `node` compares itself. Among nodes that are up, the relation is
-    /// symmetric. The peers are spread over the registry, because adjacent IDs often share a rack.
+    /// symmetric. The peers are spread over a ring that is ordered by zone, and then by ID, because
+    /// adjacent IDs often share a rack. Any third of that ring has at most one peer of each of its nodes.
     pub fn list_probe_peers(&self, node: NodeId) -> Vec<NodeId> {
         let is_included = |other: &NodeId| *other == node || self.is_up(*other);
-        let ring: Vec<NodeId> = self.nodes.keys().copied().filter(is_included).collect();
-        let Ok(index) = ring.binary_search(&node) else { return Vec::new() };
-        let stride = (ring.len() / (PROBE_PEER_COUNT + 1)).max(1);
-        let offsets = (1..=PROBE_PEER_COUNT / 2).map(|step| step * stride % ring.len());
-        let offsets = offsets.flat_map(|offset| [offset, ring.len() - offset]);
+        let mut ring: Vec<NodeId> = self.nodes.keys().copied().filter(is_included).collect();
+        ring.sort_by_cached_key(|id| &self.nodes[id].info.zone);
+        let Some(index) = ring.iter().position(|id| *id == node) else { return Vec::new() };
+        let stride = ring.len().div_ceil(PROBE_PEER_COUNT + 1);
+        // Half of an even ring would reach the same peer in both directions.
+        let far_offset = (2 * stride).min((ring.len() - 1) / 2).max(2);
+        let offsets = [stride.min(far_offset - 1), far_offset].map(|offset| offset % ring.len());
+        let offsets = offsets.into_iter().flat_map(|offset| [offset, ring.len() - offset]);
         let mut peers: Vec<_> = offsets.map(|offset| ring[(index + offset) % ring.len()]).collect();
         peers.sort_unstable();
         peers.dedup();

@@ -259,6 +259,19 @@ fn probe_peers_are_symmetric_and_at_most_four() {
 }
 
 #[test]
+fn at_most_one_probe_peer_is_in_the_same_of_three_zones() {
+    for node_count in (5..=45).chain([300]) {
+        let mut map = create_map(node_count);
+        map.nodes.iter_mut().for_each(|(id, node)| node.info.zone = (id.0 % 3).to_string());
+        for node in map.list_up_nodes() {
+            let peers = map.list_probe_peers(node);
+            let count = peers.iter().filter(|peer| peer.0 % 3 == node.0 % 3).count();
+            assert!(peers.len() == PROBE_PEER_COUNT && count <= 1, "{node_count}: {peers:?}");
+        }
+    }
+}
+
+#[test]
 fn queueing_causes_no_further_eviction_in_a_cluster_without_spare_capacity() {
     let queueing = Condition { sync_ms: 12, ..SLOW_DISK };
     let busy = Condition { load: 2000.0, ..Condition::default() };
