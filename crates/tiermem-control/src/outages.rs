@@ -29,6 +29,9 @@ pub struct Outages {
     /// The nodes that an operator is about to stop, each with the cluster time until which it is
     /// awaited and keeps all its replicas.
     pub planned_stops: BTreeMap<NodeId, u64>,
+    /// The cluster time of the last heartbeat of each awaited node that is down.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub start_times_us: BTreeMap<NodeId, u64>,
 }
 
 /// A change of [`Outages`]. It needs [`Feature::PLANNED_REPAIRS`].
@@ -53,6 +56,8 @@ pub enum OutageCommand {
         /// The cluster time.
         time_us: u64,
     },
+    /// Adds to [`Outages::start_times_us`]. It needs [`Feature::OUTAGE_START_TIMES`].
+    RecordStartTimes(BTreeMap<NodeId, u64>),
 }
 
 impl ClusterMap {
@@ -109,11 +114,15 @@ impl ClusterMap {
             OutageCommand::ExpireStops { time_us } => {
                 outages.planned_stops.retain(|_, end_time_us| *end_time_us > time_us);
             }
+            OutageCommand::RecordStartTimes(times_us) => outages.start_times_us.extend(times_us),
         }
     }
 
     /// Restores the invariant of this module after any command.
     pub(crate) fn prune_awaited_nodes(&mut self) {
+        let mut times_us = std::mem::take(&mut self.extension.outages.start_times_us);
+        times_us.retain(|node, _| self.is_down(*node) && self.is_awaited(*node));
+        self.extension.outages.start_times_us = times_us;
         let mut nodes = self.extension.outages.awaited_nodes.clone();
         if nodes.iter().all(|node| self.is_down(*node)) {
             return;

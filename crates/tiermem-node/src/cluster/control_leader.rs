@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{
     Balancer, BalancerOptions, Command, NodeInfo, NodeState, OutageCommand, OutageDetector,
-    SHARDS_PER_NODE, ShardReport,
+    Outages, SHARDS_PER_NODE, ShardReport,
 };
 use tiermem_member::MAX_STORED_TIME_LEAD;
 use tiermem_proto::codec::version::Feature;
@@ -157,9 +157,29 @@ impl ControlLeader {
             return Vec::new();
         }
         let (member, now) = (&self.node.member, self.now);
-        let measure_inactivity = |id| now - *self.contact_times.get(&id).unwrap_or(&now);
+        let (map, time_us) = (member.get_map(), member.get_confirmed_time_us());
+        let Outages { awaited_nodes, start_times_us, .. } = &map.extension.outages;
+        let measure_inactivity = |id| {
+            // An outage may have begun under another leader.
+            let times_us = time_us.zip(start_times_us.get(&id));
+            let outage_us =
+                times_us.map_or(0, |(now_us, start_us)| now_us.saturating_sub(*start_us));
+            Duration::from_micros(outage_us).max(now - *self.contact_times.get(&id).unwrap_or(&now))
+        };
         let timeout = member.policy.get_config().cluster.failure_timeout;
-        self.outage_detector.plan_commands(&member.get_map(), measure_inactivity, timeout, now)
+        let mut commands =
+            self.outage_detector.plan_commands(&map, measure_inactivity, timeout, now);
+        let unrecorded =
+            awaited_nodes.iter().filter(|id| map.is_down(**id) && !start_times_us.contains_key(id));
+        let new_times_us = BTreeMap::from_iter(unrecorded.filter_map(|id| {
+            Some((*id, time_us?.saturating_sub(measure_inactivity(*id).as_micros() as u64)))
+        }));
+        if !new_times_us.is_empty()
+            && map.extension.cluster_version.supports(Feature::OUTAGE_START_TIMES)
+        {
+            commands.push(Command::Outage(OutageCommand::RecordStartTimes(new_times_us)));
+        }
+        commands
     }
 
     /// Compares the map with the heartbeats of one round, the declarations and the configuration.

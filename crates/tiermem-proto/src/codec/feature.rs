@@ -192,6 +192,12 @@ impl Feature {
     /// Map: the leaders serve the peer calls `CompactForErasure` and `FindDeadPayload`.
     pub const FORMER_MEMBER_ERASURE: Self = Self(ClusterVersion::V7);
 
+    /// Map: it stores since when each awaited node has been down.
+    pub const OUTAGE_START_TIMES: Self = Self(ClusterVersion::V7);
+
+    /// Map: the coordinator of an accepted loss writes an abort marker to the archive.
+    pub const ABORT_MARKERS: Self = Self(ClusterVersion::V7);
+
     /// Map: a Raft group keeps its core while it replaces a voter.
     pub const JOINT_CORES: Self = Self(ClusterVersion::V7);
 
