@@ -39,6 +39,7 @@ pub struct Node {
     pub(crate) declarations: RunningDeclarations,
     pub(crate) failure_detector: FailureDetector,
     pub(crate) peer_contact: crate::cluster::PeerContact,
+    pub(crate) peer_port_checks: crate::cluster::PeerPortChecks,
     pub(crate) policy_votes: PolicyVotes,
     /// The sender of the latest heartbeat that this node has refused.
     pub(crate) refused_sender: tokio::sync::watch::Sender<tiermem_control::NodeInfo>,
@@ -79,6 +80,7 @@ impl Node {
             declarations: RunningDeclarations::default(),
             failure_detector: FailureDetector::default(),
             peer_contact: Default::default(),
+            peer_port_checks: Default::default(),
             policy_votes: PolicyVotes::default(),
             refused_sender: Default::default(),
         }))

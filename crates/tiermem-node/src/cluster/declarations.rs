@@ -94,7 +94,7 @@ impl PeerCall for GetDeclarations {
 
 /// Asks a node whether the control leader or an operator has confirmed the floors of its boot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct GetFloorConfirmation;
+pub(super) struct GetFloorConfirmation;
 
 impl PeerCall for GetFloorConfirmation {
     const NAME: &str = "GetFloorConfirmation";
@@ -391,6 +391,7 @@ async fn execute_declaration(
             require_complete_listing(node, &earlier_map, listing.as_ref())?;
         }
     } else if !assume_no_other_quorum {
+        require_complete_listing(node, &earlier_map, listing.as_ref())?;
         let is_accounted_for = |id: &NodeId| named.contains(id) || first_reports.contains_key(id);
         require_no_other_quorum(&earlier_map, listing, is_accounted_for)?;
     }

@@ -136,7 +136,7 @@ fn answer_heartbeat(node: &Arc<Node>, heartbeat: Heartbeat) -> HeartbeatReply {
     }
     node.failure_detector.record_reports(reports);
     if is_working {
-        node.failure_detector.record_heartbeat(from, info, node_report);
+        super::peer_ports::record_heartbeat(node, from, info, node_report);
     } else {
         // After a partition or a pause, no other node may be calling it.
         let caller = node.clone();

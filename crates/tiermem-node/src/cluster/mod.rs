@@ -10,6 +10,7 @@ mod endpoints;
 mod foreign_directory;
 mod heartbeat;
 mod join;
+mod peer_ports;
 mod policy;
 mod prepared_losses;
 mod refresh;
@@ -37,6 +38,7 @@ pub(crate) use heartbeat::PeerContact;
 pub(crate) use join::{
     ADMISSION_TIMEOUT, Describe, Description, create_membership_error, describe_founders,
 };
+pub(crate) use peer_ports::PeerPortChecks;
 pub(crate) use policy::PolicyVotes;
 pub use refresh::refresh_map;
 pub use stored_files::can_catch_up;
