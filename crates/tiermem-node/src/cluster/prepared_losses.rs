@@ -12,6 +12,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tiermem_control::ClusterMap;
 use tiermem_member::{PreparedLoss, Warning};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, ErrorKind, NodeId, Result};
 use tiermem_transport::PeerCall;
@@ -24,6 +25,8 @@ const PROBLEM_CODE: &str = "loss_undecided";
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Follows a [`PREPARE_TIMEOUT`], within the default timeout of the operator's call.
 const ABORT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Limits a request for an abort marker.
+const MARKER_TIMEOUT: Duration = Duration::from_secs(1);
 const BROADCAST_INTERVAL: Duration = Duration::from_millis(500);
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -148,6 +151,13 @@ async fn abort_loss(node: &Node, loss: &PreparedLoss, cause: &str) -> Error {
     let abort_on = |id: &NodeId| node.member.call(*id, call.clone(), ABORT_TIMEOUT);
     let replies = join_all(Vec::from_iter(loss.participants.iter().map(abort_on))).await;
     if replies.iter().any(Result::is_err) {
+        // This node may fail before it reaches another one. Without the marker, its return is needed.
+        let map = node.member.get_map();
+        if map.extension.cluster_version.supports(Feature::ABORT_MARKERS) {
+            let write =
+                node.store.packs.write_abort_marker(map.compute_identity(), loss.request_id);
+            let _ = tokio::time::timeout(MARKER_TIMEOUT, write).await;
+        }
         return create_unknown_outcome_error(cause);
     }
     Error::invalid_argument(format!(
@@ -226,6 +236,7 @@ async fn resolve_loss(node: &Node, loss: &PreparedLoss) {
         }
     } else if find_peer(LossState::Aborted).is_some()
         || required.is_subset(&replies.iter().map(|(peer, _)| *peer).collect())
+        || has_abort_marker(node, loss).await
     {
         node.declarations.requests.lock().remove(&loss.request_id);
         cluster.abort_loss(loss.request_id, loss.coordinator);
@@ -235,6 +246,12 @@ async fn resolve_loss(node: &Node, loss: &PreparedLoss) {
             call_peers(node, &(&nodes - &participants), &PrepareLoss(loss.clone())).await;
         }
     }
+}
+
+async fn has_abort_marker(node: &Node, loss: &PreparedLoss) -> bool {
+    let identity = node.member.get_map().compute_identity();
+    let read = node.store.packs.read_abort_marker(identity, loss.request_id);
+    matches!(tokio::time::timeout(MARKER_TIMEOUT, read).await, Ok(Ok(())))
 }
 
 fn report_undecided_loss(node: &Node, loss: &PreparedLoss) {

@@ -5,9 +5,9 @@
 //!
 //! Invariant: a durable archive has the join marker of a node before the map has that node.
 //!
-//! If the archive may lack markers, an accepted loss needs `--assume-no-other-quorum`. If that assumption
-//! is wrong, the survivors stop once such a node calls them, because clients follow the map from one
-//! quorum to the other.
+//! If the archive may lack markers, a declaration without a control leader needs
+//! `--assume-no-other-quorum`. If that assumption is wrong, the survivors of an accepted loss stop once such
+//! a node calls them, because clients follow the map from one quorum to the other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -112,12 +112,15 @@ pub(super) async fn delete_join_markers(node: Arc<Node>, lost_names: Vec<String>
 }
 
 /// The result of [`fetch_node_names`].
+#[derive(Default)]
 pub(super) struct NodeListing {
     pub names: BTreeSet<String>,
     /// The claims of this cluster. It is empty if the control leader has answered.
     pub claim_ids: BTreeSet<u64>,
     /// Whether the control leader has answered. This node then has all committed floors.
     pub is_from_leader: bool,
+    /// The archive has the latest sequence markers that this node knows.
+    is_archive_current: bool,
 }
 
 /// Asks the control leader, or else the archive, for the names of all nodes.
@@ -125,20 +128,26 @@ pub(super) async fn fetch_node_names(node: &Node) -> Option<NodeListing> {
     if let Some(map) = read_committed_map(node).await {
         let names = map.nodes.values().map(|node| node.info.name.clone()).collect();
         node.member.cluster.adopt_map(map);
-        return Some(NodeListing { names, claim_ids: BTreeSet::new(), is_from_leader: true });
+        return Some(NodeListing { names, is_from_leader: true, ..Default::default() });
     }
     let claims = node.migrator.ownership.list_claimed_nodes();
     // The other nodes may have activated the markers after the last map of this one.
     let markers = node.store.packs.list_join_markers(node.member.get_map().compute_identity());
     let listing = futures::future::try_join(claims, markers);
-    let (claims, mut names) = tokio::time::timeout(ARCHIVE_TIMEOUT, listing).await.ok()?.ok()?;
+    let (listing, sequence_check) = futures::join!(
+        tokio::time::timeout(ARCHIVE_TIMEOUT, listing),
+        tokio::time::timeout(ARCHIVE_TIMEOUT, node.store.packs.check_sequence())
+    );
+    let (claims, mut names) = listing.ok()?.ok()?;
+    let is_archive_current = matches!(sequence_check, Ok(Ok(())));
     let claim_ids = claims.keys().copied().collect();
     names.extend(claims.into_values().flatten());
-    Some(NodeListing { names, claim_ids, is_from_leader: false })
+    Some(NodeListing { names, claim_ids, is_from_leader: false, is_archive_current })
 }
 
 /// Fails if the reachable nodes may be former voters, to which a declaration would give a quorum.
 /// `is_accounted_for` selects the nodes that are named in the command or have sent a report.
+/// `listing` must have passed [`require_complete_listing`].
 ///
 /// The control leader has the floor of each configuration that has been healthy. Without it, one
 /// voter of the last such configuration must report its state. At most two of the five have lost
@@ -148,18 +157,7 @@ pub(super) fn require_no_other_quorum(
     listing: Option<NodeListing>,
     is_accounted_for: impl Fn(&NodeId) -> bool,
 ) -> Result<()> {
-    let mut names = match listing {
-        Some(listing) if listing.is_from_leader => return Ok(()),
-        // An archive without a claim was emptied or is the wrong one, so it lacks the join markers too.
-        Some(listing) if !listing.claim_ids.is_empty() => listing.names,
-        _ => {
-            let cause = listing.map_or("does not answer", |_| "has no claim of this cluster");
-            return Err(Error::invalid_argument(format!(
-                "the control group has no leader and the archive {cause}, so nodes that have joined \
-                 later may have a quorum; restore access to the archive; or, {OVERRIDE}"
-            )));
-        }
-    };
+    let Some(NodeListing { mut names, is_from_leader: false, .. }) = listing else { return Ok(()) };
     names.retain(|name| {
         map.find_node(name).is_none() && !map.extension.commit_floors.has_lost_name(name)
     });
@@ -192,11 +190,13 @@ pub(super) fn require_complete_listing(
         None => "does not answer",
         Some(listing) if listing.claim_ids.is_empty() => "has no claim of this cluster",
         Some(_) if !node.member.policy.get_config().archive.is_durable() => "is not durable",
+        Some(listing) if !listing.is_archive_current => "is an outdated copy or fails requests",
         Some(_) => return Ok(()),
     };
     Err(Error::invalid_argument(format!(
         "the control group has no leader and the archive {cause}, so nodes that have joined later may \
-         have a quorum; send the command to such a node; or, {OVERRIDE}"
+         have a quorum; send the command to such a node, or restore access to the current archive; or, \
+         {OVERRIDE}"
     )))
 }
 

@@ -6,6 +6,7 @@
 //! - Every returned payload has passed its checksum.
 //! - Every request ends: an archive that sends nothing for five seconds is `Unavailable`.
 
+mod abort_markers;
 mod backups;
 mod checksum_proof;
 mod claims;
