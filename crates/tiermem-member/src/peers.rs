@@ -99,7 +99,9 @@ impl Member {
             available_bytes: self.segments.available_bytes(),
             leader_load: replica_load.leader_load,
             is_slow: self.slowness.is_slow(),
-            has_caught_up: replica_load.has_caught_up && !self.client_port.is_unreachable(),
+            has_caught_up: replica_load.has_caught_up
+                && !self.client_port.is_unreachable()
+                && !self.slowness.has_slow_writes(),
         }
     }
 

@@ -14,6 +14,10 @@ use crate::{Member, Warning};
 const WARNING_CODE: &str = "node_slow";
 /// Up to this size, the latency of an operation hardly depends on its bytes.
 const CHUNK_BYTES: u64 = 64 << 10;
+/// A leader passes its role on if an entry waits for two such log writes.
+const SLOW_WRITE_DURATION: Duration = Duration::from_secs(1);
+/// It covers two syncs of an idle node.
+const SLOW_WRITE_LIFETIME: Duration = Duration::from_secs(15);
 
 /// What the replicas of a node do, as of their latest measurement.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +37,8 @@ pub struct SlownessMonitor {
     is_slow: AtomicBool,
     /// The start of each running sync of the Raft log. One that hangs would leave no sample.
     log_sync_starts: Mutex<Vec<Instant>>,
+    /// The end of the latest slow log write, and whether it has followed another one.
+    slow_write: Mutex<Option<(Instant, bool)>>,
     /// The event loop of the replicas updates it.
     pub replica_load: Mutex<ReplicaLoad>,
 }
@@ -58,6 +64,27 @@ impl SlownessMonitor {
     /// Whether this node is slow.
     pub fn is_slow(&self) -> bool {
         self.is_slow.load(Ordering::Relaxed)
+    }
+
+    /// Records the end of a log write that has started at `start_time`.
+    pub fn record_log_write(&self, start_time: Instant) {
+        if start_time.elapsed() < SLOW_WRITE_DURATION {
+            return;
+        }
+        let mut slow_write = self.slow_write.lock();
+        // Concurrent writes wait for the same stall.
+        let is_repeated = slow_write.is_some_and(|(end_time, is_repeated)| {
+            start_time < end_time + SLOW_WRITE_LIFETIME && (is_repeated || start_time >= end_time)
+        });
+        *slow_write = Some((Instant::now(), is_repeated));
+    }
+
+    /// Whether recent log writes have been so slow that this node would pass on each leadership again.
+    /// Unlike [`Self::is_slow`], it needs no comparison with peers, and no load.
+    pub(crate) fn has_slow_writes(&self) -> bool {
+        self.slow_write.lock().is_some_and(|(end_time, is_repeated)| {
+            is_repeated && end_time.elapsed() < SLOW_WRITE_LIFETIME
+        })
     }
 
     /// Adds the latency of an operation with `peer`.

@@ -103,7 +103,12 @@ async fn retry_while_full<F: Future<Output = Result<()>>>(operation: impl Fn() -
 /// Awaits `write`, and reports a problem while it is overdue. The node still answers heartbeats, so
 /// the leaders of idle shards count it as active.
 pub(crate) async fn report_stall<T>(host: &ReplicaHost, write: impl Future<Output = T>) -> T {
-    let mut write = std::pin::pin!(write);
+    let mut write = std::pin::pin!(async {
+        let start_time = tokio::time::Instant::now();
+        let result = write.await;
+        host.member.slowness.record_log_write(start_time);
+        result
+    });
     if let Ok(result) = tokio::time::timeout(STALL_THRESHOLD, &mut write).await {
         return result;
     }
