@@ -65,6 +65,8 @@ pub(crate) struct Peer {
     pub attachments: AttachmentsInFlight,
     /// The index of the latest `Rejoin` entry that this leader has proposed for it in this term.
     pub rejoin_index: u64,
+    /// While it lacks more entries than the log retains: the size in bytes up to which they stay.
+    pub max_backlog_bytes: Option<u64>,
 }
 
 impl Peer {
@@ -81,6 +83,7 @@ impl Peer {
             vote: Report::default(),
             attachments: AttachmentsInFlight::default(),
             rejoin_index: 0,
+            max_backlog_bytes: None,
         }
     }
 

@@ -78,6 +78,11 @@ impl Replica {
         self.list_cores().any(|core| core.is_some())
     }
 
+    /// The latest core that is applied or in the log.
+    pub fn get_latest_core(&self) -> Option<Core> {
+        self.list_cores().flatten().last()
+    }
+
     /// Runs in each tick.
     pub(super) fn update_core_state(&mut self) {
         self.core.changes.retain(|position, _| position.index > self.applied.index);
@@ -110,10 +115,18 @@ impl Replica {
         let has_quorum_under = |core: Option<Core>| {
             let tick =
                 self.compute_quorum_under([core], self.tick_count, |peer| peer.heartbeat_tick);
-            self.tick_count - tick < ELECTION_TICKS.start as u64
+            // A voter with a stalled log answers heartbeats too.
+            let index = self.compute_quorum_under([core], u64::MAX, |peer| peer.acknowledged);
+            self.tick_count - tick < ELECTION_TICKS.start as u64 && index >= self.applied.index
         };
         let blocks_swap = is_swap && !self.core.is_allowed_while_joint;
-        let is_obsolete = is_core_obsolete(membership, core, |node| self.is_member_active(node));
+        // A new leader counts a voter with a stalled log as active for some seconds.
+        let has_entry_of_term = |node| {
+            node == self.options.node
+                || self.raw.raft.raft_log.match_term(self.get_acknowledged_index(node), self.term())
+        };
+        let is_spare = |node| self.is_member_active(node) && has_entry_of_term(node);
+        let is_obsolete = is_core_obsolete(membership, core, is_spare);
         if (blocks_swap || is_obsolete) && has_quorum_under(None) {
             return propose_core(None);
         }

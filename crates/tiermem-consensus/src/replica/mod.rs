@@ -2,6 +2,7 @@
 
 mod active_voters;
 mod attachments;
+mod backlogs;
 mod copy_budget;
 mod core_quorum;
 mod floor;
@@ -360,13 +361,15 @@ impl Replica {
     }
 
     /// Discards old entries, but none above `flushed_index`, the applied index that the index
-    /// files hold. `retained_bytes` of them stay for a member that lacks them.
+    /// files hold. `retained_bytes` of them stay for a member that lacks them. Unless that is 0,
+    /// a leader keeps more for a member that is catching up.
     /// Returns the new first index if it changed.
     pub fn truncate_log(&mut self, flushed_index: u64, retained_bytes: u64) -> Option<u64> {
         let previous_index = self.first_index();
         let logged_index = self.attachments.get_first_unlogged_index().map_or(u64::MAX, |i| i - 1);
         let max_index = flushed_index.min(self.raw.raft.raft_log.persisted).min(logged_index);
-        self.raw.mut_store().truncate(max_index, retained_bytes);
+        let backlog_start = self.retain_backlogs(retained_bytes).unwrap_or(u64::MAX);
+        self.raw.mut_store().truncate(max_index.min(backlog_start), retained_bytes);
         let replicated_index = max_index.min(self.compute_replicated_index());
         self.raw.mut_store().truncate(replicated_index, MAX_REPLICATED_BYTES);
         Some(self.first_index()).filter(|index| *index != previous_index)
@@ -376,7 +379,9 @@ impl Replica {
     fn observe_role(&mut self) {
         let role = (self.term(), self.raw.raft.state);
         if role != self.observed_role {
-            self.timeouts.election_count += u32::from(role.0 != self.observed_role.0);
+            if role.0 != self.observed_role.0 {
+                self.timeouts.record_new_term();
+            }
             self.timeouts.quorum_tick = self.tick_count;
             self.observed_role = role;
             self.wake_replica();

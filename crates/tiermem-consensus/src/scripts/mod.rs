@@ -87,3 +87,39 @@ fn scripts_have_their_golden_output() {
         goldenscript::run(&mut Group::new(), &path).unwrap();
     }
 }
+
+#[test]
+fn leader_keeps_the_backlog_of_a_responsive_member_until_it_has_doubled() {
+    const RETAINED_BYTES: u64 = 1000;
+    let (leader, lagging) = (NODES[0], NODES[4]);
+    let propose_commands = |group: &mut Group, count| {
+        for _ in 0..count {
+            group.propose_command(leader, b"");
+            group.deliver_messages();
+        }
+    };
+    // (name, further entries, ticks without a response, retained bytes, keeps the backlog)
+    let cases = [
+        ("it catches up", 50, 0, RETAINED_BYTES, true),
+        ("it falls behind", 101, 0, RETAINED_BYTES, false),
+        ("it has failed", 0, 101, RETAINED_BYTES, false),
+        ("an erasure needs the truncation", 0, 0, 0, false),
+    ];
+    for (case_name, entry_count, tick_count, retained_bytes, expected) in cases {
+        let mut group = Group::new();
+        group.get_replica(leader).campaign();
+        group.deliver_messages();
+        group.cut_nodes.push(lagging);
+        let next_index = group.get_replica(leader).get_acknowledged_index(lagging) + 1;
+        propose_commands(&mut group, 100);
+        group.get_replica(leader).truncate_log(u64::MAX, RETAINED_BYTES);
+        propose_commands(&mut group, entry_count);
+        for _ in 0..tick_count {
+            group.get_replica(leader).tick(&[], &|_| 0);
+            group.deliver_messages();
+        }
+        let replica = group.get_replica(leader);
+        replica.truncate_log(u64::MAX, retained_bytes);
+        assert_eq!(replica.first_index() <= next_index, expected, "case: {case_name}");
+    }
+}

@@ -7,10 +7,11 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use tiermem_consensus::Replica;
+use tiermem_consensus::{Replica, TICK_INTERVAL};
 use tiermem_control::ClusterMap;
 use tiermem_proto::{NodeId, ShardId};
 use tiermem_storage::log::StoredLog;
+use tokio::time::Instant;
 
 use super::ReplicaSet;
 use crate::input::LifecycleRequest;
@@ -26,6 +27,7 @@ pub(super) struct TickClock {
     map_version: u64,
     /// The last tick in which `map_version` changed, or a led group other than a sentinel was awake.
     change_tick: u64,
+    first_tick_time: Option<Instant>,
 }
 
 /// The peers for which one tick has found a sentinel so far.
@@ -91,6 +93,8 @@ impl ReplicaSet {
         let ticks_leaders = is_new_map || member.is_stopping.load(Ordering::Relaxed);
         let may_be_dropped =
             (is_slow_tick || is_new_map || has_demand) && map.extension.resume_term > 0;
+        let elapsed = self.clock.first_tick_time.get_or_insert_with(Instant::now).elapsed();
+        let interval_index = elapsed.div_duration_f64(TICK_INTERVAL).round() as u64;
         let mut monitored_peers = MonitoredPeers::default();
         for (id, hosted) in &mut self.replicas {
             if may_be_dropped && hosted.is_dropped(&map) {
@@ -118,7 +122,7 @@ impl ReplicaSet {
             if avoids_leading {
                 hosted.replica.delay_campaign();
             }
-            hosted.replica.set_timeout_factor(member.activity.get_timeout_factor());
+            hosted.replica.set_timeout_factor(member.activity.get_timeout_factor(), interval_index);
             hosted.tick(&self.host, &map);
             let is_awake = !hosted.replica.is_idle();
             // The start hold drops the messages of the data shards, but not those of the control group.
