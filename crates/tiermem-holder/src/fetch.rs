@@ -1,7 +1,7 @@
 //! Fetches payloads from their fastest durable copies, hedging slow ones.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use crate::hedging::{HEDGE_RETRY_INTERVAL, Transfer};
 use crate::store::PayloadStore;
 use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
 
+const SEGMENT_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A responsive holder almost always answers before the archive would, so a read from it is hedged
 /// to the archive only after this time; see `journal/design/recall.md`.
@@ -108,6 +109,18 @@ impl PayloadStore {
             true => self.fetch_unlocated_payloads(payloads, priority).await,
             false => self.fetch_located_payloads(payloads, priority).await,
         }
+    }
+
+    /// Asks `holder` which of `segments` it lacks. It reads no bytes.
+    pub async fn find_missing_segments(
+        &self,
+        holder: NodeId,
+        segments: BTreeSet<SegmentId>,
+    ) -> tiermem_proto::Result<BTreeSet<SegmentId>> {
+        let reads = segments.iter().map(|segment| (*segment, Vec::new())).collect();
+        let call = ReadPayloads { reads, priority: Priority::Repair };
+        let results = self.member.call(holder, call, SEGMENT_CHECK_TIMEOUT).await?;
+        Ok(segments.into_iter().zip(results).filter_map(|(id, r)| r.err().map(|_| id)).collect())
     }
 
     /// Whether the holder of the copy of `payload` at `location` answers that it cannot read it now.

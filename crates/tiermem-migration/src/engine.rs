@@ -91,6 +91,7 @@ pub(crate) struct Engine {
     pub last_inherited_epoch: u64,
     pub trigger: Arc<TaskTrigger>,
     pub inactivity_times: InactivityTimes,
+    pub former_holders: crate::former_holders::FormerHolders,
     /// The latest repair has found a file that is damaged or on a failed node.
     pub is_restoring_redundancy: AtomicBool,
     /// The damaged files with live payloads, as of the last view.
@@ -130,6 +131,7 @@ impl Engine {
             last_inherited_epoch,
             trigger,
             inactivity_times: InactivityTimes::default(),
+            former_holders: Default::default(),
             is_restoring_redundancy: AtomicBool::new(true),
             damaged_files: Mutex::default(),
             refusing_holders: ExpiringSet::new(REFUSAL_TTL),

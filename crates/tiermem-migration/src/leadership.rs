@@ -132,6 +132,11 @@ impl Leadership {
         Ok(self.components.repairer.count_min_copies()? as u32)
     }
 
+    /// Whether the latest check has found the copies on `node`, which is no member any more.
+    pub fn is_former_holder_confirmed(&self, node: tiermem_proto::NodeId) -> bool {
+        self.components.engine.former_holders.is_confirmed(node)
+    }
+
     /// The nodes with a segment that the shard refers to.
     pub fn list_holders(&self) -> Result<Vec<tiermem_proto::NodeId>> {
         let repairer = &self.components.repairer;

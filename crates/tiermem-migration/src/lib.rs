@@ -47,6 +47,7 @@ mod eviction;
 mod expiring_set;
 mod expiry;
 mod explain;
+mod former_holders;
 mod housekeeping;
 mod job_limits;
 mod latency_probes;

@@ -1,8 +1,10 @@
 //! Handles the payloads without a usable copy: it drops index pages, and reports the groups of others.
 
+use std::collections::BTreeSet;
+
 use tiermem_placement::planner::Topology;
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{GroupKey, Location, Result};
+use tiermem_proto::{FileId, GroupKey, Location, Result};
 use tiermem_shard::search::list_stored_pages;
 use tiermem_shard::{Command, PayloadRecord, Slot, query};
 
@@ -63,7 +65,7 @@ impl Repairer {
     pub(crate) async fn report_lost_payloads(&self, groups: &[GroupKey]) -> Result<()> {
         let (topology, mut lost_groups) = (self.engine.take_view()?.topology, Vec::new());
         for group in groups {
-            if self.has_lost_payload(group, &topology).await? {
+            if self.has_payload(group, |payload| is_lost(payload, &topology)).await? {
                 lost_groups.push(group);
             }
         }
@@ -80,7 +82,32 @@ impl Repairer {
         Ok(())
     }
 
-    async fn has_lost_payload(&self, group: &GroupKey, topology: &Topology) -> Result<bool> {
+    /// Returns the packs among `damaged_files`, unless a payload in them has a local copy. Without one, no
+    /// failure of a node can affect them. `groups` must include all groups with such a payload.
+    pub(crate) async fn find_packs_without_local_copies(
+        &self,
+        damaged_files: &BTreeSet<FileId>,
+        groups: &[GroupKey],
+    ) -> Result<BTreeSet<FileId>> {
+        let mut packs = damaged_files.clone();
+        packs.retain(|file| matches!(file, FileId::Pack(_)));
+        let has_local_copy = |payload: &PayloadRecord| {
+            payload.locations.iter().any(|copy| packs.contains(&copy.file))
+                && payload.locations.iter().any(|copy| copy.holder().is_some())
+        };
+        for group in groups {
+            if packs.is_empty() || self.has_payload(group, has_local_copy).await? {
+                return Ok(BTreeSet::new());
+            }
+        }
+        Ok(packs)
+    }
+
+    async fn has_payload(
+        &self,
+        group: &GroupKey,
+        is_match: impl Fn(&PayloadRecord) -> bool,
+    ) -> Result<bool> {
         let mut start = Slot::default();
         loop {
             tokio::task::coop::consume_budget().await;
@@ -94,7 +121,7 @@ impl Repairer {
             );
             let rows = self.engine.member.check_index(page)?;
             match rows.get(PAGE_LENGTH - 1) {
-                _ if rows.iter().any(|(_, payload)| is_lost(payload, topology)) => return Ok(true),
+                _ if rows.iter().any(|(_, payload)| is_match(payload)) => return Ok(true),
                 Some((slot, _)) => start = Slot { ordinal: slot.ordinal + 1, ..*slot },
                 None => return Ok(false),
             }

@@ -66,6 +66,8 @@ pub(crate) struct Repairer {
     referenced_holders: Mutex<Option<(u64, BTreeSet<NodeId>)>>,
     /// Describes the groups in which the latest repair has found a payload without a usable copy.
     pub loss_report: Mutex<Option<String>>,
+    /// The damaged packs in which the latest repair has left no payload with a local copy.
+    pub packs_without_local_copies: Mutex<BTreeSet<FileId>>,
     /// The applied index and the map version at which a status last found nothing to repair.
     repaired_position: Mutex<Option<(u64, u64)>>,
     /// Groups whose warm copy a repair may have dropped.
@@ -86,6 +88,7 @@ impl Repairer {
             compensated_holders: Default::default(),
             referenced_holders: Default::default(),
             loss_report: Default::default(),
+            packs_without_local_copies: Default::default(),
             repaired_position: Default::default(),
             repaired_groups: Default::default(),
             has_located_earlier_payloads: Default::default(),
@@ -234,6 +237,9 @@ impl Repairer {
         }
         let (files, report) = self.assess_files()?;
         self.report_lost_payloads(if files.is_empty() { &[] } else { &state.groups }).await?;
+        let packs =
+            self.find_packs_without_local_copies(&state.damaged_files, &state.groups).await?;
+        *self.packs_without_local_copies.lock() = packs;
         Ok(report)
     }
 

@@ -85,11 +85,12 @@ impl Repairer {
         let (membership, record) =
             (self.engine.shard.get_membership(), self.engine.get_shard_record()?);
         let is_unconfirmed = |node: &NodeId| {
-            membership.members.get(node).is_some_and(|member| {
-                !self.engine.member.get_peer_health(*node).is_responsive
-                    || member.boot.is_none()
-                    || record.checked_boots.get(node) != member.boot.as_ref()
-            })
+            let Some(member) = membership.members.get(node) else {
+                return !self.engine.former_holders.is_confirmed(*node);
+            };
+            !self.engine.member.get_peer_health(*node).is_responsive
+                || member.boot.is_none()
+                || record.checked_boots.get(node) != member.boot.as_ref()
         };
         if !membership.members.keys().any(is_unconfirmed) && self.count_pending_repairs()? == 0 {
             return Ok(LOCAL_COPY_COUNT);
@@ -104,7 +105,9 @@ impl Repairer {
         }
         let mut count = self.count_copies_without(&holders)?;
         // The payloads of a missing pack have only their warm copies until the repair.
-        let has_damaged_pack = view.topology.damaged.iter().any(|f| matches!(f, FileId::Pack(_)));
+        let has_damaged_pack = (view.topology.damaged)
+            .difference(&self.packs_without_local_copies.lock())
+            .any(|file| matches!(file, FileId::Pack(_)));
         if has_damaged_pack && record.usage.warm_bytes > 0 {
             count = count.min(view.topology.get_warm_copy_count().saturating_sub(holders.len()));
         }

@@ -123,10 +123,14 @@ impl Engine {
             if (topology.unresponsive.contains(id) || nodes.map.is_down(*id))
                 && !get_health(id).is_responsive
             {
-                topology.unresponsive.insert(*id);
                 topology.unreachable.insert(*id);
+                if !nodes.map.has_planned_stop(*id) {
+                    topology.unresponsive.insert(*id);
+                }
             }
         }
+        let failed = self.former_holders.list_failed_nodes();
+        topology.unreachable.extend(failed.difference(&nodes.members));
     }
 
     /// The report of a task that has left `work` undone. Unless the archive fails, a retry is expected

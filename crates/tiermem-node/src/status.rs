@@ -188,7 +188,8 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
         term: view.term,
         active: view.recovery_state == RecoveryState::Active,
         is_halted: shard.get_halt_cause().is_some(),
-        has_core: view.has_core,
+        has_core: view.core.is_some(),
+        core_ids: convert_ids(view.core.into_iter().flatten()),
         applied_index: view.applied.index,
         first_log_index: view.first_log_index,
         voter_ids: convert_ids(membership.voters.union(&membership.outgoing_voters).copied()),
@@ -221,11 +222,20 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
     status.pending_repair_count +=
         unchecked_count as u64 + repair_count.max(record.damaged_file_count);
     if let Ok(leadership) = node.migrator.get_leadership(shard) {
-        status.min_copy_count = leadership.count_min_copies().ok();
-        if record.usage.fresh_bytes > 0 && repair_count > 0 {
-            let holders = leadership.list_holders().unwrap_or_default();
-            status.holder_ids = holders.into_iter().map(|node| node.0).collect();
+        if status.pending_repair_count > 0
+            && let Ok(mut holders) = leadership.list_holders()
+        {
+            let nodes = BTreeSet::from_iter(holders.iter().chain(membership.members.keys()));
+            status.possible_holder_ids = convert_ids(nodes.into_iter().copied());
+            if record.usage.fresh_bytes > 0 && repair_count > 0 {
+                holders.retain(|id| {
+                    membership.members.contains_key(id)
+                        || leadership.is_former_holder_confirmed(*id)
+                });
+                status.holder_ids = convert_ids(holders);
+            }
         }
+        status.min_copy_count = leadership.count_min_copies().ok();
         status.lacks_repair_space = leadership.get_repair_progress() == RepairProgress::LacksSpace;
     }
     status.group_count = record.group_count;

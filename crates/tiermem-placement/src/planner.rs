@@ -22,7 +22,7 @@ pub struct Topology {
     /// Retained nodes that have been slow or unresponsive for so long that their warm copies are
     /// rebuilt.
     pub unresponsive: BTreeSet<NodeId>,
-    /// The part of `unresponsive` that is not just slow, so that its copies cannot be read.
+    /// The holders that are not lost, and whose copies have not been readable for a while.
     pub unreachable: BTreeSet<NodeId>,
     /// Nodes that have reached [`MAX_REPAIR_UTILIZATION`](crate::space::MAX_REPAIR_UTILIZATION).
     pub exhausted: BTreeSet<NodeId>,

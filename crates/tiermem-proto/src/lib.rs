@@ -18,6 +18,7 @@ mod membership;
 pub mod redundancy;
 pub mod search_limits;
 mod shard_table;
+pub mod stop_obstacles;
 pub mod tags;
 mod time;
 mod time_bounds;

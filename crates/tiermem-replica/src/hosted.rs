@@ -356,7 +356,7 @@ fn create_view(replica: &Replica, row: &ReplicaRow, is_leading: bool) -> ShardVi
         recovery_state: replica.recovery_state(),
         active_voter_count: if replica.is_leader() { replica.count_active_voters() } else { 0 },
         inactive_voters: replica.list_inactive_voters(),
-        has_core: replica.has_core(),
+        core: replica.get_latest_core(),
         first_log_index: replica.first_index(),
         is_leading,
     }
@@ -366,8 +366,12 @@ fn create_view(replica: &Replica, row: &ReplicaRow, is_leading: bool) -> ShardVi
 /// replica. It keeps its role while the preferred leader, the first of them, should not lead.
 fn order_desired_voters<'a>(member: &Member, voters: &'a [NodeId]) -> Cow<'a, [NodeId]> {
     let mut voters = Cow::Borrowed(voters);
-    let is_suitable =
-        |node: &NodeId| *node == member.id || member.get_peer_health(*node).can_lead();
+    // If no client port is reachable, all leaderships would stay on the node that has noticed it last.
+    let is_unreachable = member.client_port.is_unreachable();
+    let is_suitable = |node: &NodeId| {
+        let health = member.get_peer_health(*node);
+        *node == member.id || health.can_lead() || is_unreachable && health.is_fast()
+    };
     if voters.first().is_some_and(|preferred| !is_suitable(preferred)) {
         let own_index = voters.iter().position(|node| *node == member.id);
         if let Some(index) = own_index.or_else(|| voters.iter().position(is_suitable)) {

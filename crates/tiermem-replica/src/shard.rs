@@ -39,8 +39,8 @@ pub struct ShardView {
     pub active_voter_count: usize,
     /// The voters of both halves that a leader does not count as active; empty on a follower.
     pub inactive_voters: Vec<NodeId>,
-    /// Whether the applied state, or an unapplied entry, has a core.
-    pub has_core: bool,
+    /// The latest core of the applied state and the unapplied entries.
+    pub core: Option<tiermem_proto::Core>,
     /// The index of the oldest entry in the log.
     pub first_log_index: u64,
     pub(crate) is_leading: bool,

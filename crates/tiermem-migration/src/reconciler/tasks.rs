@@ -16,6 +16,7 @@ impl Components {
         let immediate_tasks = [
             Task::UrgentRepair,
             Task::Repair,
+            Task::FormerHolderCheck,
             Task::Housekeeping,
             Task::WarmRebuild,
             Task::Eviction,
@@ -56,6 +57,7 @@ impl Components {
         let run = match task {
             Task::UrgentRepair => self.repairer.repair_single_copies(blocked_fingerprint).boxed(),
             Task::Repair => self.repairer.repair_files(blocked_fingerprint).boxed(),
+            Task::FormerHolderCheck => self.repairer.check_former_holders().boxed(),
             Task::Touches => self.touch_recorder.persist_touches().boxed(),
             Task::NvmePromotion => self.promoter.promote_touched_groups().boxed(),
             Task::DramPromotion => self.promoter.load_touched_groups().boxed(),

@@ -25,6 +25,8 @@ pub enum Task {
     UrgentRepair,
     /// Replaces the copies in damaged files and on nodes that have failed or left.
     Repair,
+    /// Asks the former members with copies whether they still have them.
+    FormerHolderCheck,
     /// Persists touches, and queues their promotions.
     Touches,
     /// Promotes touched groups from the archive.
@@ -89,6 +91,7 @@ impl Task {
             Self::Eviction => &[Apply, Cluster, Holders],
             Self::PackCollection => &[Apply, Cluster, Archive],
             Self::Housekeeping
+            | Self::FormerHolderCheck
             | Self::DramTargets
             | Self::TtlStamps
             | Self::Expiry
@@ -104,7 +107,7 @@ impl Task {
         match self {
             _ if self.list_triggers().is_empty() => Duration::ZERO,
             Self::TimeRepair | Self::RemovalCheck => Duration::from_secs(5),
-            Self::PackErasure | Self::OverrideCopies | Self::WriteTimeCorrection => {
+            Self::PackErasure | Self::OverrideCopies | Self::WriteTimeCorrection | Self::FormerHolderCheck => {
                 Duration::from_secs(1)
             }
             _ => Duration::from_millis(200),

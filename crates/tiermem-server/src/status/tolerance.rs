@@ -78,7 +78,8 @@ impl<'a> Redundancy<'a> {
     fn tolerates_zone(&self, zone: &str) -> bool {
         self.active_zones.len() >= QUORUM_SIZE
             && count_in_zone(&self.active_zones, zone) <= self.count_tolerated_failures()
-            && count_in_zone(&self.holder_zones, zone) < LOCAL_COPY_COUNT
+            && count_in_zone(&self.holder_zones, zone)
+                < self.copy_count.unwrap_or(LOCAL_COPY_COUNT).max(1)
     }
 
     fn has_zone_majority(&self) -> bool {
@@ -273,6 +274,11 @@ mod tests {
         assert_eq!(
             ["a", "b", "c"].map(|zone| redundancy.tolerates_zone(zone)),
             [false, true, true]
+        );
+        // A former member in the zone of a single voter has one of two readable copies.
+        let holder_zones = vec!["a", "b", "c", "c"];
+        assert!(
+            !Redundancy { holder_zones, copy_count: Some(2), ..redundancy }.tolerates_zone("c")
         );
     }
 }

@@ -1,7 +1,6 @@
 //! `node can-stop` and `node restart`. They decide from `ClusterStatus`, so they also work while the
 //! nodes run the previous release.
 
-mod obstacles;
 mod restart;
 
 use std::time::{Duration, Instant};
@@ -11,8 +10,8 @@ use clap::Args;
 use tiermem_client::Client;
 use tiermem_client::api::{ClusterStatus, NodeStatus, PlanStopRequest};
 use tiermem_proto::round_up_to_microseconds;
+use tiermem_proto::stop_obstacles::list_obstacles;
 
-use self::obstacles::list_obstacles;
 pub use self::restart::RestartArguments;
 use crate::connection::Connection;
 use crate::output::print_line;

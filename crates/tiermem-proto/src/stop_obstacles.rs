@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tiermem_client::api::{ClusterStatus, NodeStatus, ReplicaStatus};
-use tiermem_proto::redundancy::{
+use crate::api::{ClusterStatus, NodeStatus, ReplicaStatus};
+use crate::redundancy::{
     Replicas, count_absent_voters, count_readable_copies, is_archive_failure, is_member_working,
     list_undetected_failures,
 };
-use tiermem_proto::{ShardId, VOTER_COUNT};
+use crate::{ShardId, VOTER_COUNT};
 
 /// Three of five voters are a quorum, and one of three copies keeps a payload readable.
 const MAX_ABSENT_COUNT: usize = VOTER_COUNT / 2;
 
 /// Lists the reasons why `nodes` must not stop together.
-pub(super) fn list_obstacles(status: &ClusterStatus, nodes: &[&NodeStatus]) -> Vec<String> {
+pub fn list_obstacles(status: &ClusterStatus, nodes: &[&NodeStatus]) -> Vec<String> {
     let stopped_ids = BTreeSet::from_iter(nodes.iter().map(|node| node.node_id));
     let mut shards = BTreeMap::<u32, Replicas>::new();
     for node in &status.nodes {
@@ -67,23 +67,28 @@ fn find_obstacle(
         return None;
     }
     let inactive_learner_count = leader.learner_ids.iter().filter(|id| !is_active(id)).count();
+    // Former members hold copies until the repair ends. A leader of cluster version 6 does not name them.
+    let may_hold_copies = |id: &&u32| {
+        leader.pending_repair_count > 0
+            && (leader.possible_holder_ids.is_empty() || leader.possible_holder_ids.contains(id))
+    };
+    let stopped_holder_count = stopped_ids.iter().filter(may_hold_copies).count();
     let may_lack_copies = match leader.pending_repair_count {
         0 => inactive_count + inactive_learner_count + stopped_count > MAX_ABSENT_COUNT,
-        // Former members hold copies until the repair ends, so any node may.
-        _ => count_readable_copies(leader, failed_ids).unwrap_or(0) <= stopped_ids.len(),
+        _ => count_readable_copies(leader, failed_ids).unwrap_or(0) <= stopped_holder_count,
     };
     if may_lack_copies {
         return Some("may have payloads without a readable copy until a repair or move ends");
     }
     // A member that does not work may still serve its copies.
     let stops_member = members().any(|id| stopped_ids.contains(id) && replicas.contains_key(id));
-    (is_archive_failing && leader.warm_bytes > 0 && stops_member)
+    (is_archive_failing && leader.warm_bytes > 0 && (stops_member || stopped_holder_count > 0))
         .then_some("may have payloads whose only other copy is in the failing archive")
 }
 
 #[cfg(test)]
 mod tests {
-    use tiermem_client::api::HealthCondition;
+    use crate::api::HealthCondition;
 
     use super::*;
 
