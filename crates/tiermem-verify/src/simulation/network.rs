@@ -39,6 +39,8 @@ pub struct NetworkFaults {
     pub fails_lookups: bool,
     /// The machines and the addresses that they have resolved under `lookup_delay`.
     resolved_addresses: BTreeSet<(usize, String)>,
+    /// Machines with blocked ports reach each other, as those of one zone behind a firewall.
+    pub shares_firewall: bool,
     /// The next call with this name is lost, which resets the field.
     pub lost_call_name: Option<&'static str>,
     /// The share of messages that are lost.
@@ -135,7 +137,14 @@ impl SimulatedNetwork {
     fn connect(&self, address: &str) -> Option<(Arc<Cluster>, usize)> {
         self.boot.upgrade().filter(|boot| boot.is_powered.load(Ordering::Relaxed))?;
         let target = self.cluster.upgrade()?.resolve_address(address);
-        target.filter(|(cluster, to)| !cluster.network.lock().blocked_peer_ports.contains(to))
+        target.filter(|(cluster, to)| {
+            let faults = cluster.network.lock();
+            !self.is_blocked(&faults, &faults.blocked_peer_ports, *to)
+        })
+    }
+
+    fn is_blocked(&self, faults: &NetworkFaults, machines: &BTreeSet<usize>, to: usize) -> bool {
+        machines.contains(&to) && !(faults.shares_firewall && machines.contains(&self.index))
     }
 }
 
@@ -210,7 +219,9 @@ impl Network for SimulatedNetwork {
     }
 
     async fn is_port_unreachable(&self, endpoint: &str, _timeout: Duration) -> bool {
-        self.connect(endpoint)
-            .is_some_and(|(cluster, to)| cluster.network.lock().blocked_client_ports.contains(&to))
+        self.connect(endpoint).is_some_and(|(cluster, to)| {
+            let faults = cluster.network.lock();
+            self.is_blocked(&faults, &faults.blocked_client_ports, to)
+        })
     }
 }

@@ -18,13 +18,13 @@ use tiermem_verify::workload::Workload;
 
 use crate::cluster_copies::list_problems;
 use crate::fixture::{
-    DATA_SHARD, GROUP_COUNT, Scenario, run_script, run_script_with_options, sleep_seconds,
-    wait_until,
+    DATA_SHARD, GROUP_COUNT, Scenario, run_script, run_script_once, run_script_with_options,
+    sleep_seconds, wait_until,
 };
 use crate::placement::create_options;
 
 /// Makes the archive have exactly the objects of `volume`.
-async fn replace_volume(scenario: &Scenario, volume: &dyn ObjectStore) -> Result<()> {
+pub async fn replace_volume(scenario: &Scenario, volume: &dyn ObjectStore) -> Result<()> {
     replace_objects(scenario.cluster.archive.objects(), volume).await
 }
 
@@ -585,6 +585,41 @@ fn missing_pack_counts_as_no_copy() -> Result<()> {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         anyhow::bail!("no repair is pending after 30 s")
+    })
+}
+
+#[test]
+fn lost_cold_pack_prevents_no_stop() -> Result<()> {
+    let mut options = ClusterOptions { node_count: 7, ..create_options(3600) };
+    options.config.backup.enabled = false;
+    run_script_once(options, async |scenario| {
+        scenario.write_turn(1).await?;
+        scenario.move_group(1, Tier::Archive).await?;
+        let cold_packs = scenario.list_referenced_packs();
+        write_warm_group(scenario, 0).await?;
+        scenario.cluster.excuse_packs_of(&scenario.cluster);
+        for path in cold_packs {
+            scenario.cluster.archive.objects().delete(&path.into()).await?;
+        }
+        ensure!(scenario.read(1).await.is_err(), "the cold group is readable");
+        sleep_seconds(10).await;
+        let status = crate::zone_outages::get_status(scenario)?;
+        let leader = scenario.get_replica_status(scenario.find_leader()?, DATA_SHARD);
+        let leader = leader.context("the leader has stopped")?;
+        ensure!(leader.pending_repair_count > 0, "leader={leader:?}");
+        ensure!(status.tolerance.as_ref().is_some_and(|t| t.node_count == 2), "leader={leader:?}");
+        let (voters, mut nodes): (Vec<_>, Vec<_>) =
+            status.nodes.iter().partition(|node| leader.voter_ids.contains(&node.node_id));
+        nodes.truncate(1);
+        let mut replicas = status.nodes.iter().flat_map(|node| &node.replicas);
+        let control = replicas.find(|replica| replica.shard_id == 0);
+        let control = control.context("the control group has no replica")?;
+        // Three nodes, of which at most two are in the same group.
+        nodes.extend(voters.iter().filter(|n| !control.voter_ids.contains(&n.node_id)).take(1));
+        nodes.extend(voters.iter().filter(|n| control.voter_ids.contains(&n.node_id)).take(1));
+        let obstacles = tiermem_proto::stop_obstacles::list_obstacles(&status, &nodes);
+        ensure!(nodes.len() == 3 && obstacles.is_empty(), "obstacles={obstacles:?}");
+        scenario.delete_group(1).await
     })
 }
 

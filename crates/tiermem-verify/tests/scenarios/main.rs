@@ -47,6 +47,7 @@ mod space_pressure;
 mod splits;
 mod stalled_streams;
 mod target_changes;
+mod stop_advice;
 mod tenant_isolation;
 mod tenants;
 mod token_limits;

@@ -203,10 +203,9 @@ fn nodes_that_lack_cpu_time_replace_only_failed_leaders() -> Result<()> {
     })
 }
 
-/// QUORUM-83. Each node misses eleven of twelve ticks, and has the highest timeout factor.
+/// Each node misses eleven of twelve ticks, and has the highest timeout factor.
 #[test]
-#[should_panic(expected = "groups have no leader after")]
-fn failover_time_of_nodes_that_lack_cpu_time_is_bounded() {
+fn failover_time_of_nodes_that_lack_cpu_time_is_bounded() -> Result<()> {
     const PAUSE_MS: u64 = 590;
     const TIMEOUT: Duration = Duration::from_secs(40);
     run_on_idle_shards(SHARD_COUNT, async |scenario| {
@@ -225,5 +224,4 @@ fn failover_time_of_nodes_that_lack_cpu_time_is_bounded() {
         }
         Ok(())
     })
-    .unwrap();
 }

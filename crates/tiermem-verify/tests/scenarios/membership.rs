@@ -48,6 +48,14 @@ pub async fn force_accepted_loss(
     Ok(scenario.get_service(via)?.declare_lost(&request).await?)
 }
 
+/// Declares `machines` lost without accepting a loss, also if the archive may lack joins.
+pub async fn force_declaration(scenario: &Scenario, via: usize, machines: &[usize]) -> Result<()> {
+    let names = machines.iter().map(|index| scenario.cluster.get_machine(*index).name()).collect();
+    let request =
+        api::DeclareLostRequest { names, accept_data_loss: false, assume_no_other_quorum: true };
+    Ok(scenario.get_service(via)?.declare_lost(&request).await?)
+}
+
 /// Checks for `seconds` that none of `machines` answers a read. An answer enters the history.
 async fn ensure_unavailable(scenario: &Scenario, machines: &[usize], seconds: u64) -> Result<()> {
     for _ in 0..seconds {

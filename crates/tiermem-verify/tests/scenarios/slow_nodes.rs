@@ -236,3 +236,25 @@ fn queue_on_all_disks_does_not_multiply_the_copies() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn all_nodes_of_a_slow_zone_are_detected() -> Result<()> {
+    let cases = [(9, 0, vec![0, 1, 2]), (9, 3, vec![0, 3, 6]), (15, 3, vec![0, 3, 6, 9, 12])];
+    for (node_count, zone_count, expected) in cases {
+        let mut options = ClusterOptions { node_count, zone_count, ..ClusterOptions::new(0) };
+        (options.shard_count, options.config) = (node_count as u32, Default::default());
+        crate::fixture::run_script_once(options, async |scenario| {
+            let turns = OpenLoop::start(scenario)?;
+            sleep_seconds(5).await;
+            for machine in &expected {
+                let slowdown = Slowdown::Disk(Duration::from_millis(200));
+                scenario.cluster.slow_down_machine(*machine, slowdown);
+            }
+            sleep_seconds(15).await;
+            let actual = Vec::from_iter(list_slow_machines(scenario));
+            ensure!(actual == expected, "slow_machines={actual:?}, expected {expected:?}");
+            turns.stop().await
+        })?;
+    }
+    Ok(())
+}

@@ -38,14 +38,14 @@ fn stop_zone(scenario: &Scenario, zone_index: usize) {
     list_zone_machines(zone_index).for_each(|index| scenario.cluster.power_off(index));
 }
 
-fn get_map(scenario: &Scenario) -> Result<ClusterMap> {
+pub fn get_map(scenario: &Scenario) -> Result<ClusterMap> {
     let services = scenario.cluster.list_machines().into_iter().filter_map(|m| m.get_service());
     let maps = services.filter_map(|service| service.get_map().ok());
     maps.max_by_key(|map| map.version).context("no node is running")
 }
 
 /// The result of `tiermem status`.
-fn get_status(scenario: &Scenario) -> Result<api::ClusterStatus> {
+pub fn get_status(scenario: &Scenario) -> Result<api::ClusterStatus> {
     let (map, statuses) = (get_map(scenario)?, scenario.cluster.collect_statuses());
     let nodes = map.nodes.iter().map(|(id, record)| {
         let reported = statuses.iter().find(|status| status.node_id == id.0);
@@ -263,5 +263,72 @@ fn warm_copies_of_recent_groups_and_active_namespaces_are_rebuilt_first() -> Res
         ensure!(list_rebuilt_namespaces() == ["old-1", "recent-0", "recent-1"]);
         drop(hit);
         wait_until("all copies are rebuilt", 5, async || list_rebuilt_namespaces().len() == 4).await
+    })
+}
+
+#[test]
+fn zone_that_accepts_no_connection_from_other_zones_stays_down() -> Result<()> {
+    run_script_once(create_options(), async |scenario| {
+        let cluster = &scenario.cluster;
+        cluster.network.lock().blocked_peer_ports.extend(list_zone_machines(0));
+        cluster.network.lock().shares_firewall = true;
+        let list_down_nodes = || {
+            let nodes = get_map(scenario).map(|map| {
+                Vec::from_iter(map.nodes.keys().filter(|id| map.is_down(**id)).map(|id| id.0))
+            });
+            nodes.unwrap_or_default()
+        };
+        wait_until("the zone is down", 40, async || list_down_nodes() == [1, 4, 7]).await?;
+        let has_four_voters = |status: &_| matches!(count_tolerated_failures(status), Some((1, _)));
+        wait_for_status(scenario, "it survives a further failure", has_four_voters).await?;
+        let leader = cluster.find_leader(0).context("the control group has no leader")?;
+        cluster.power_off(leader);
+        cluster.power_on(leader);
+        for _ in 0..20 {
+            sleep_seconds(1).await;
+            ensure!(list_down_nodes() == [1, 4, 7], "down_nodes={:?}", list_down_nodes());
+        }
+        cluster.heal();
+        wait_until("the zone is up", 5, async || list_down_nodes().is_empty()).await
+    })
+}
+
+#[test]
+fn control_election_does_not_extend_the_wait_for_a_zone() -> Result<()> {
+    run_script_once(create_options(), async |scenario| {
+        let cluster = &scenario.cluster;
+        let count_awaited_nodes =
+            || get_map(scenario).map(|map| map.extension.outages.awaited_nodes.len()).ok();
+        stop_zone(scenario, 0);
+        sleep_seconds(100).await;
+        let leader = cluster.find_leader(0).context("the control group has no leader")?;
+        cluster.power_off(leader);
+        cluster.power_on(leader);
+        sleep_seconds(15).await;
+        ensure!(count_awaited_nodes() == Some(3), "count={:?}", count_awaited_nodes());
+        // 31 times `failure_timeout` are 124 s.
+        wait_until("no node is awaited", 20, async || count_awaited_nodes() == Some(0)).await
+    })
+}
+
+#[test]
+fn planned_stop_defers_the_rebuild_of_warm_copies() -> Result<()> {
+    let mut options = ClusterOptions { shard_count: 1, ..create_options() };
+    options.config.archive.durable = Some(true);
+    run_script_once(options, async |scenario| {
+        write_files(scenario, "old", 4, Duration::from_secs(12 * 3600)).await?;
+        let is_warm = async || list_holder_sets(scenario).iter().all(|set| set.len() == 1);
+        wait_until("all files are warm", 60, is_warm).await?;
+        let (leader, expected) = (scenario.find_leader()?, list_holder_sets(scenario));
+        let service = scenario.get_service(scenario.list_followers()?[0])?;
+        let names = vec![scenario.cluster.get_machine(leader).name()];
+        let request = api::PlanStopRequest { names, duration_us: 60_000_000 };
+        service.plan_stop(&request).await?;
+        scenario.cluster.power_off(leader);
+        sleep_seconds(40).await;
+        let actual = list_holder_sets(scenario);
+        ensure!(actual == expected, "holders={actual:?}, expected {expected:?}");
+        let is_rebuilt = async || list_holder_sets(scenario).iter().all(|s| !expected.contains(s));
+        wait_until("the copies are rebuilt after the planned stop", 60, is_rebuilt).await
     })
 }

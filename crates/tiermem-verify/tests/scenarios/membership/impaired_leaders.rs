@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use tiermem_verify::simulation::ClusterOptions;
+use anyhow::{Context, Result, ensure};
+use tiermem_verify::simulation::{ClusterOptions, Slowdown};
 
 use crate::fixture::{
     DATA_SHARD, Scenario, run_script_once, run_script_with_options, sleep_seconds, wait_until,
@@ -50,5 +50,72 @@ fn leader_with_a_blocked_client_port_passes_its_role_until_the_port_opens() -> R
         scenario.cluster.heal();
         scenario.wait_for_no_conditions().await?;
         scenario.wait_for_preferred_leader().await
+    })
+}
+
+#[test]
+fn leaderships_stay_balanced_if_all_client_ports_are_blocked() -> Result<()> {
+    let options = ClusterOptions { shard_count: 10, ..ClusterOptions::new(0) };
+    run_script_once(options, async |scenario| {
+        let cluster = &scenario.cluster;
+        let list_leaders = || Vec::from_iter((0..=10).map(|id| cluster.find_leader(id)));
+        sleep_seconds(10).await;
+        let expected = list_leaders();
+        cluster.network.lock().blocked_client_ports.extend(0..4);
+        wait_until("one node leads", 30, async || list_leaders() == [Some(4); 11]).await?;
+        cluster.network.lock().blocked_client_ports.insert(4);
+        wait_until("the preferred nodes lead", 30, async || list_leaders() == expected).await?;
+        ensure_stable_leader(scenario, scenario.find_leader()?).await
+    })
+}
+
+#[test]
+fn zone_with_blocked_client_ports_leads_no_shard() -> Result<()> {
+    let options =
+        ClusterOptions { node_count: 15, zone_count: 3, shard_count: 6, ..ClusterOptions::new(0) };
+    run_script_once(options, async |scenario| {
+        let cluster = &scenario.cluster;
+        cluster.network.lock().blocked_client_ports.extend((0..15).step_by(3));
+        cluster.network.lock().shares_firewall = true;
+        let have_moved =
+            async || (0..=6).all(|id| cluster.find_leader(id).is_some_and(|l| l % 3 != 0));
+        wait_until("only reachable nodes lead", 20, have_moved).await
+    })
+}
+
+#[test]
+fn leader_with_slow_fsyncs_gets_its_role_back_only_after_they_end() -> Result<()> {
+    let mut options = ClusterOptions::new(0);
+    options.config.cluster.slow_node_margin = Duration::from_secs(3600);
+    run_script_once(options, async |scenario| {
+        let slow = scenario.find_leader()?;
+        scenario.cluster.slow_down_machine(slow, Slowdown::Disk(Duration::from_millis(2500)));
+        scenario.write_turns().await?;
+        sleep_seconds(20).await;
+        ensure!(scenario.find_leader()? != slow, "the slow machine {slow} leads");
+        ensure_stable_leader(scenario, scenario.find_leader()?).await?;
+        scenario.cluster.heal();
+        let has_returned = async || scenario.find_leader().is_ok_and(|leader| leader == slow);
+        wait_until("the preferred node leads", 30, has_returned).await
+    })
+}
+
+#[test]
+fn voter_of_a_core_restarts_beside_two_stalled_logs() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let cluster = &scenario.cluster;
+        (3..5).for_each(|machine| cluster.get_machine(machine).get_storage().set_full(true));
+        scenario.spawn_load();
+        sleep_seconds(12).await;
+        for restart_count in 1..=6 {
+            let leader = scenario.find_leader()?;
+            cluster.power_off(leader);
+            cluster.power_on(leader);
+            scenario.write_turn(0).await.with_context(|| format!("restarts={restart_count}"))?;
+            sleep_seconds(2).await;
+            let status = scenario.get_replica_status(scenario.find_leader()?, DATA_SHARD);
+            ensure!(status.as_ref().is_some_and(|status| status.has_core), "status={status:?}");
+        }
+        Ok(())
     })
 }

@@ -9,13 +9,13 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tiermem_control::Command;
 use tiermem_proto::codec::version::ClusterVersion;
-use tiermem_proto::{ShardId, api};
+use tiermem_proto::{ShardId, Tier, api};
 use tiermem_storage::pack::{Claim, PackStore};
 use tiermem_verify::simulation::{ArchiveFaults, Cluster, ClusterOptions, CopyKind, ObjectFaults};
 
 use super::declarations::run_with_spares;
-use super::{declare_lost, force_accepted_loss};
-use crate::archive_verification::list_claims;
+use super::{declare_lost, force_accepted_loss, force_declaration};
+use crate::archive_verification::{list_claims, replace_volume};
 use crate::fixture::{
     DATA_SHARD, Scenario, run_script, run_script_once, run_script_with_options, sleep_seconds,
     wait_until,
@@ -128,6 +128,63 @@ fn accepted_loss_needs_an_explicit_option_if_the_archive_may_lack_joins() -> Res
         .with_context(|| format!("expected={expected:?}"))?;
     }
     Ok(())
+}
+
+#[test]
+fn declaration_needs_an_explicit_option_if_the_archive_may_lack_joins() -> Result<()> {
+    let options = ClusterOptions::new(0);
+    let mut not_durable = options.clone();
+    not_durable.config.archive.durable = Some(false);
+    let old = ClusterOptions { initial_version: ClusterVersion::V5, ..options.clone() };
+    let cases =
+        [("is an outdated copy", options), ("is not durable", not_durable), ("finalize", old)];
+    for (expected, options) in cases {
+        run_script_once(options, async |scenario| {
+            let cluster = &scenario.cluster;
+            sleep_seconds(10).await;
+            let outdated_volume = cluster.archive.objects().fork();
+            scenario.write_turn(0).await?;
+            if expected == "is an outdated copy" {
+                scenario.move_group(0, Tier::Archive).await?;
+            }
+            sleep_seconds(10).await;
+            cluster.power_off_all();
+            let volume = cluster.archive.objects().fork();
+            (3..5).for_each(|machine| cluster.destroy(machine));
+            if expected == "is an outdated copy" {
+                cluster.excuse_packs_of(cluster);
+                replace_volume(scenario, &outdated_volume).await?;
+            }
+            cluster.heal();
+            sleep_seconds(5).await;
+            for accept_data_loss in [false, true] {
+                let result = declare_lost(scenario, 0, &[3, 4], accept_data_loss).await;
+                ensure!(format!("{result:?}").contains(expected), "result={result:?}");
+            }
+            replace_volume(scenario, &volume).await?;
+            force_declaration(scenario, 0, &[3, 4]).await?;
+            (0..2).for_each(|_| drop(cluster.add_machine()));
+            Ok(())
+        })
+        .with_context(|| format!("expected={expected:?}"))?;
+    }
+    Ok(())
+}
+
+/// QUORUM-36. The copy has all that the survivors know, so their inputs are those of a real loss.
+#[test]
+#[should_panic(expected = "the loss was accepted")]
+fn accepted_loss_is_refused_if_the_archive_is_rolled_back_to_before_the_joins() {
+    run_without_failure_detection(async |scenario| {
+        sleep_seconds(10).await;
+        let outdated_volume = scenario.cluster.archive.objects().fork();
+        replace_majority(&scenario.cluster).await?;
+        // The new nodes would write another claim.
+        (5..8).for_each(|machine| scenario.cluster.get_machine(machine).set_paused(true));
+        replace_volume(scenario, &outdated_volume).await?;
+        ensure_refusal(&scenario.cluster, "--assume-no-other-quorum").await
+    })
+    .unwrap();
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tiermem_proto::ErrorKind;
 
 use super::outdated_survivors::{add_drained_machine, run_without_failure_detection};
@@ -193,6 +195,17 @@ fn get_error_kind(error: &anyhow::Error) -> Option<ErrorKind> {
     error.downcast_ref().map(tiermem_proto::Error::kind)
 }
 
+/// Leaves the coordinator as the only source of the outcome.
+async fn delete_abort_markers(scenario: &Scenario) -> Result<()> {
+    let objects = scenario.cluster.archive.objects();
+    for object in objects.list(None).try_collect::<Vec<_>>().await? {
+        if object.location.as_ref().contains("/aborts/") {
+            objects.delete(&object.location).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes machine 5 abort a loss that machine 1 has prepared. The machines 0 and 1 stay off.
 async fn abort_prepared_loss(scenario: &Scenario) -> Result<()> {
     let cluster = &scenario.cluster;
@@ -224,6 +237,7 @@ fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;
         abort_prepared_loss(scenario).await?;
+        delete_abort_markers(scenario).await?;
         cluster.partition(&[]);
         sleep_seconds(10).await;
         cluster.power_off(5);
@@ -233,11 +247,41 @@ fn late_participant_learns_of_an_abort_without_the_coordinator() -> Result<()> {
     })
 }
 
+/// The named nodes resume without the coordinator, and a prepared participant returns.
+fn check_late_participant(has_marker: bool) -> Result<()> {
+    run_without_failure_detection(async |scenario| {
+        let cluster = &scenario.cluster;
+        abort_prepared_loss(scenario).await?;
+        if !has_marker {
+            delete_abort_markers(scenario).await?;
+        }
+        cluster.power_off(5);
+        cluster.partition(&[]);
+        scenario.write_turn(0).await?;
+        cluster.power_on(1);
+        sleep_seconds(15).await;
+        scenario.write_turn(0).await.context("the shard is suspended")
+    })
+}
+
+#[test]
+fn late_participant_learns_of_an_abort_from_the_archive() -> Result<()> {
+    check_late_participant(true)
+}
+
+/// QUORUM-68. The participant has the same inputs as after a commit.
+#[test]
+#[should_panic(expected = "the shard is suspended")]
+fn abort_that_only_its_coordinator_knows_suspends_no_shard() {
+    check_late_participant(false).unwrap();
+}
+
 #[test]
 fn repeated_command_resolves_an_abort_that_only_its_coordinator_knows() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;
         abort_prepared_loss(scenario).await?;
+        delete_abort_markers(scenario).await?;
         (2..6).for_each(|machine| cluster.destroy(machine));
         cluster.heal();
         scenario.wait_for_condition("loss_undecided").await?;
@@ -253,6 +297,7 @@ fn returning_coordinator_resolves_an_abort_that_only_it_knows() -> Result<()> {
     run_without_failure_detection(async |scenario| {
         let cluster = &scenario.cluster;
         abort_prepared_loss(scenario).await?;
+        delete_abort_markers(scenario).await?;
         cluster.power_off(5);
         cluster.partition(&[]);
         scenario.write_turn(0).await?;
