@@ -20,7 +20,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time for which an answer shows that a peer port is open.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(15);
 
-/// When each node has last answered a call of this node as the control leader.
+/// When each node has last answered this node as the control leader.
 #[derive(Default)]
 pub(crate) struct PeerPortChecks(Mutex<BTreeMap<NodeId, Instant>>);
 
@@ -32,7 +32,12 @@ pub(super) fn record_heartbeat(node: &Arc<Node>, from: NodeId, info: NodeInfo, r
     if !is_leader || map.nodes.get(&from).is_none_or(|record| record.info != info) {
         return node.failure_detector.record_heartbeat(from, info, report);
     }
-    let answer_times = node.peer_port_checks.0.lock();
+    // Its Raft responses show the same as a call would.
+    let is_responsive = node.member.get_peer_health(from).is_responsive;
+    let mut answer_times = node.peer_port_checks.0.lock();
+    if is_responsive {
+        answer_times.insert(from, Instant::now());
+    }
     let age = answer_times.get(&from).map_or(Duration::MAX, Instant::elapsed);
     // If half of the nodes do not answer, the leader is new, or cannot open connections itself.
     let has_few_answers = || {

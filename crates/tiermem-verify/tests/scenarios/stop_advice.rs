@@ -224,7 +224,8 @@ fn check_permitted_stop(seed: u64) -> Result<bool> {
         let _breakpoints = random.random_bool(0.8).then(|| suspend_repairs(scenario));
         let faults = inject_faults(scenario, &mut random).await?;
         let expected = list_readable_groups(scenario).await;
-        let mut sets = list_permitted_stops(&get_status(scenario)?, seed.is_multiple_of(2));
+        let status = get_status(scenario)?;
+        let mut sets = list_permitted_stops(&status, seed.is_multiple_of(2));
         sets.shuffle(&mut random);
         let Some(stopped) =
             sets.iter().min_by_key(|s| count_remaining_holders(scenario, s, &faults))
@@ -235,7 +236,10 @@ fn check_permitted_stop(seed: u64) -> Result<bool> {
         stopped.iter().for_each(|machine| cluster.power_off(*machine));
         let context = || format!("faults={faults:?}, stopped={stopped:?}");
         let unreadable = &expected - &list_readable_groups(scenario).await;
-        ensure!(unreadable.is_empty(), "unreadable={unreadable:?}, {}", context());
+        let holders = Vec::from_iter(unreadable.iter().map(|g| (g, scenario.list_holders(*g))));
+        let replicas = status.nodes.iter().flat_map(|node| &node.replicas);
+        let leaders = Vec::from_iter(replicas.filter(|replica| replica.active_voter_count > 0));
+        ensure!(holders.is_empty(), "unreadable={holders:?}, {}, leaders={leaders:?}", context());
         let commits = (0..GROUP_COUNT).map(|group| scenario.write_turn(group));
         try_join_all(commits).await.with_context(context)?;
         let has_leader = async || cluster.find_leader(0).is_some();
@@ -246,9 +250,10 @@ fn check_permitted_stop(seed: u64) -> Result<bool> {
 
 #[test]
 fn cluster_serves_after_each_stop_that_its_status_permits() -> Result<()> {
-    let seed_count = std::env::var("TIERMEM_SEED_COUNT").map_or(Ok(16), |count| count.parse())?;
-    let mut stop_count = 0;
-    for seed in 0..seed_count {
+    let parse_variable = |name, default| std::env::var(name).map_or(Ok(default), |v| v.parse());
+    let first_seed: u64 = parse_variable("TIERMEM_FIRST_SEED", 0)?;
+    let (seed_count, mut stop_count) = (parse_variable("TIERMEM_SEED_COUNT", 24)?, 0);
+    for seed in first_seed..first_seed + seed_count {
         stop_count +=
             u64::from(check_permitted_stop(seed).with_context(|| format!("seed={seed}"))?);
     }
