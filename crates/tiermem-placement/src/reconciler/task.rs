@@ -107,9 +107,10 @@ impl Task {
         match self {
             _ if self.list_triggers().is_empty() => Duration::ZERO,
             Self::TimeRepair | Self::RemovalCheck => Duration::from_secs(5),
-            Self::PackErasure | Self::OverrideCopies | Self::WriteTimeCorrection | Self::FormerHolderCheck => {
-                Duration::from_secs(1)
-            }
+            Self::PackErasure
+            | Self::OverrideCopies
+            | Self::WriteTimeCorrection
+            | Self::FormerHolderCheck => Duration::from_secs(1),
             _ => Duration::from_millis(200),
         }
     }

@@ -103,6 +103,8 @@ impl SimulatedClient {
     {
         let (start, mut timeout, mut is_unknown) =
             (Instant::now(), self.first_attempt_timeout, false);
+        // At the timeout, it explains more than the redirection of the node that happens to be asked last.
+        let mut refusal = None;
         loop {
             // The network may deliver a request twice, and the other copy may succeed.
             is_unknown |= self.cluster.network.lock().duplication_rate > 0.0;
@@ -121,9 +123,13 @@ impl SimulatedClient {
             is_unknown |= matches!(error.kind(), OutcomeUnknown | Internal);
             let is_retryable = matches!(error.kind(), OutcomeUnknown | NotLeader | Unavailable);
             if !is_retryable || start.elapsed() > CALL_TIMEOUT {
-                return (Err(error), is_unknown);
+                let refusal = refusal.filter(|_| error.kind() == NotLeader);
+                return (Err(refusal.unwrap_or(error)), is_unknown);
             }
             let hinted = error.leader().and_then(|leader| self.cluster.find_machine(leader));
+            if error.kind() == Unavailable {
+                refusal = Some(error);
+            }
             let next = hinted.map_or(target + 1, |machine| machine.index);
             self.target.store(next % self.cluster.list_machines().len(), Ordering::Relaxed);
             if next == target + 1 || next == target {
