@@ -233,10 +233,15 @@ fn list_local_copies(
     };
     let mut copies = Vec::from_iter(payload.locations.iter().filter_map(describe_copy));
     // One replacement ends the danger. The other unreachable copy stays, because its node may return.
+    let is_unreachable = |copy: &(Condition, NodeId, Location)| {
+        copy.0 == Condition::Intact && topology.unreachable.contains(&copy.1)
+    };
+    // The replacement of a readable copy that is leaving does not end it.
     if !topology.unreachable.is_empty()
-        && copies.iter().all(|copy| copy.0 == Condition::Intact)
+        && (copies.iter().all(|copy| copy.0 == Condition::Intact)
+            || copies.iter().filter(|copy| is_unreachable(copy)).count() > 1)
         && topology.is_endangered(payload)
-        && let Some(copy) = copies.iter_mut().find(|copy| topology.unreachable.contains(&copy.1))
+        && let Some(copy) = copies.iter_mut().find(|copy| is_unreachable(copy))
     {
         copy.0 = Condition::Leaving;
     }

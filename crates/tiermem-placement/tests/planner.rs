@@ -115,6 +115,17 @@ fn planner_reaches_expected_copies() {
         old_holders.len() == 2 && old_holders.contains(&3) && new_holders == [4],
         "a single copy ignores the space limit"
     );
+    let outage_during_drain = Topology {
+        eligible: [4, 5].map(NodeId).into(),
+        unreachable: [1, 2].map(NodeId).into(),
+        running: std::sync::Arc::new([NodeId(3)].into()),
+        ..build_topology(&[1, 2, 4, 5])
+    };
+    let [old_holders, new_holders] = apply_plan("group", fresh, &keep, &outage_during_drain);
+    assert!(
+        old_holders.len() == 1 && new_holders == [4, 5],
+        "a single copy on a draining node: old={old_holders:?}, new={new_holders:?}"
+    );
     let cases: [(_, &[u32], _, _, [&[u32]; 2]); 24] = [
         ("two readable copies wait for the third", &[2, 3, 4], keep, &outage, [&[2, 3, 4], &[]]),
         ("third copy waits for space", fresh, keep, &exhausted, [fresh, &[]]),
