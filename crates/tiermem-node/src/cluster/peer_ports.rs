@@ -32,8 +32,8 @@ pub(super) fn record_heartbeat(node: &Arc<Node>, from: NodeId, info: NodeInfo, r
     if !is_leader || map.nodes.get(&from).is_none_or(|record| record.info != info) {
         return node.failure_detector.record_heartbeat(from, info, report);
     }
-    // Its Raft responses show the same as a call would.
-    let is_responsive = node.member.get_peer_health(from).is_responsive;
+    // Its Raft responses show the same as a call would. Other messages count too, so a down node needs a call.
+    let is_responsive = !map.is_down(from) && node.member.get_peer_health(from).is_responsive;
     let mut answer_times = node.peer_port_checks.0.lock();
     if is_responsive {
         answer_times.insert(from, Instant::now());
