@@ -9,7 +9,7 @@ These are the exact rules behind [the manual's page](../../docs/guide/langgraph-
 | Changed or restored in the source | Copies it again, even if it is now older. |
 | Deleted in the source | Deletes it, and does the same for a single checkpoint. If it has changed in tiermem, it stays and fails. A refreshed TTL counts as a change only once the item would have expired in the source. |
 | Changed in tiermem | Leaves it alone. |
-| Changed on both sides | Fails, except for an item with the same value on both sides. Without a digest, and after a restore or an accepted loss, different values count as such a change, unless the item is marked as an unchanged copy from this source. |
+| Changed on both sides | Fails, except for an item with the same value on both sides. Without a digest, and after a restore or an accepted loss, different values or an earlier expiry time in tiermem count as such a change, unless the item is marked as an unchanged copy from this source. |
 | Deleted in tiermem | Leaves it deleted, and fails if the source has changed or the copy of a thread was incomplete. An item whose first copy was interrupted is copied again. To copy the others again, delete the digests. |
 
 An emptied or replaced database deletes nothing. A rerun deletes data, or replaces an item with an older one, only if the source has the same location and still has an item of the earlier run.

@@ -16,6 +16,7 @@ from test_langgraph_migration_reruns import list_values, only_sqlite, saver, sto
 from test_langgraph_recovery import read_objects, restore_objects
 
 from tiermem import NameRange, _group
+from tiermem.langgraph import TiermemStore
 from tiermem.langgraph.migration.__main__ import main
 
 __all__ = ["backend", "saver", "store"]
@@ -167,3 +168,28 @@ def test_oversized_item_stops_no_other_item(backend, store, capsys):
     for _ in range(2):
         assert (main(backend.arguments), list_values(store)) == (1, {"a": 1, "c": 1})
         assert keys[1] in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("ttl", [None, 60])
+@pytest.mark.parametrize("fault", ["no entry", "restore"])
+def test_put_with_an_equal_value_stays_without_a_valid_entry(
+    backend, client, namespace, capsys, fault, ttl
+):
+    index = {"dims": 2, "embed": lambda texts: [[1.0, 0.0] for _ in texts]}
+    indexed_store = TiermemStore(client, namespace=f"{namespace}-store", index=index)
+    group = client.group(f"{namespace}-store", "user.")
+    put_old_item(backend.store, 1)
+    backend.store.put(("user",), "other", {"n": 1})
+    assert main(backend.arguments) == 0
+    indexed_store.put(("user",), "key", {"n": 1}, ttl=ttl)
+    expected = group.get("i/key")
+    if fault == "no entry":
+        delete_ledgers(client, namespace)
+    with raise_versions(0 if fault == "no entry" else RESTORE_STEP, ""):
+        for _ in range(2):
+            # With `ttl`, the item could also be an outdated copy that expires too early.
+            assert (main(backend.arguments), group.get("i/key")) == (1 if ttl else 0, expected)
+            assert ("['key'] may have changed both" in capsys.readouterr().err) == bool(ttl)
+        backend.store.delete(("user",), "key")
+        main(backend.arguments)
+    assert group.get("i/key") == expected

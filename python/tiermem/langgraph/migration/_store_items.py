@@ -99,7 +99,7 @@ def import_items(source: Source, ledger: Ledger, prefix: str) -> bool:
         f"the items {skipped.older} are older than their copies, which may come from another "
         "source; put the valid values again on either side",
         f"the items {skipped.conflicting} may have changed both in the source and in tiermem; put "
-        "the valid value on both sides",
+        "the valid value on both sides, and in tiermem with no earlier expiry time",
         f"these items exceed a limit, so change or delete them in the source: {skipped.oversized}",
     ]
     if any(skipped):
@@ -224,14 +224,15 @@ def _import_page(
                 # The clocks of the two sides may differ, so they do not tell which change is later.
                 is_source_unchanged = bool(old_entry and old_entry.content == version.content)
                 is_own_copy = found[name].metadata.get(_SOURCE_KEY) == ledger.location
+                is_entry_valid = bool(old_entry) and not ledger.may_have_lost_copy(
+                    entry_names[name], group.name, found[name].version
+                )
                 if is_own_copy and (is_outdated or is_source_unchanged):
                     is_outdated = True
                 elif (
                     old_entry
+                    and is_entry_valid
                     and old_entry.content == version.content != old_entry.pending
-                    and not ledger.may_have_lost_copy(
-                        entry_names[name], group.name, found[name].version
-                    )
                 ):
                     if is_outdated:
                         sys.stderr.write(
@@ -240,13 +241,19 @@ def _import_page(
                             "the source\n"
                         )
                     is_outdated = False
-                elif _have_equal_values(puts[name], found[name]):
+                elif not _have_equal_values(puts[name], found[name]):
+                    skipped.conflicting.append(key)
+                    continue
+                elif is_entry_valid and version.content not in copied:
                     # The stored item counts as a copy, and stays unless it would expire earlier.
                     is_outdated = version.expires > stored.expires
                     entry = entry._replace(pending=stored.content)
-                else:
+                elif version.expires > stored.expires:
+                    # Either the application has set a TTL, or the source has extended one.
                     skipped.conflicting.append(key)
                     continue
+                else:
+                    is_outdated = False
             elif is_older and stored.content in copied and old_entry:
                 # Either the source was restored, or another source has the same key.
                 is_outdated = is_linked and ledger.is_same_source(old_entry)
