@@ -57,18 +57,23 @@ def test_retry_after_an_unknown_outcome_duplicates_no_entry(
             yield from commits.pop()
         raise error_type("injected fault")
 
+    def append_with_retry(batch: Any) -> None:
+        with monkeypatch.context() as patch:
+            patch.setattr(_group, "commit", fail_commit)
+            with pytest.raises(error_type):
+                asyncio.run(store.append(KEY, batch))
+        asyncio.run(store.append(KEY, batch))
+        while commits:
+            with pytest.raises(ConflictError):
+                run_blocking(commits.pop())
+
     entries = [create_entry("first"), create_entry("second"), {"type": "last-prompt"}]
-    with monkeypatch.context() as patch:
-        patch.setattr(_group, "commit", fail_commit)
-        with pytest.raises(error_type):
-            asyncio.run(store.append(KEY, entries))
-    asyncio.run(store.append(KEY, entries))
-    for delayed_commit in commits:
-        with pytest.raises(ConflictError):
-            run_blocking(delayed_commit)
+    append_with_retry(entries)
     assert asyncio.run(store.load(KEY)) == entries
-    for _ in range(2):
-        asyncio.run(store.append(KEY, entries[-1:]))
+    append_with_retry(entries[-1:])
+    assert asyncio.run(store.load(KEY)) == [*entries, entries[-1]]
+    # The retry has resolved the append, so an equal batch without a `uuid` is a new one.
+    asyncio.run(store.append(KEY, entries[-1:]))
     assert asyncio.run(store.load(KEY)) == [*entries, entries[-1], entries[-1]]
 
 
