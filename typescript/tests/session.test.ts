@@ -319,7 +319,7 @@ describe.each([
   ["serialized", true],
 ])("the compaction item of a run that resumes a %s state (stream: %s)", (kind, stream) => {
   /** The model calls two tools, which are approved one by one, and then compacts. */
-  async function runApprovedTurn({ duringFirstCall, duringApproval }) {
+  async function runApprovedTurn({ duringFirstCall, duringApproval, isWrapped }) {
     async function getResponse({ input }) {
       if (input.at(-1).type === "function_call_result") {
         const { output, usage } = await model.getResponse({ input });
@@ -356,9 +356,10 @@ describe.each([
       tools: [book],
     });
     async function runTurn(input) {
+      if (kind !== "live" && isWrapped) session = new TiermemSession("chat", client, { namespace });
       const target = kind === "live" ? session : new TiermemSession("chat", client, { namespace });
       const result = await new Runner({ tracingDisabled: true }).run(agent, input, {
-        session: target,
+        session: isWrapped ? createWrapper() : target,
         stream,
       });
       await result.completed;
@@ -382,6 +383,26 @@ describe.each([
   test("is stored without another writer", async () => {
     await runApprovedTurn({});
     expect(await readModelInput()).toEqual(["compaction", "message"]);
+  });
+
+  test("is stored through a wrapper without another writer", async () => {
+    await runApprovedTurn({ isWrapped: true });
+    expect(listTexts(await session.getItems())).toEqual(["compaction", "message"]);
+  });
+
+  test.each([
+    ["addItems", "duringFirstCall"],
+    ["addItems", "duringApproval"],
+    ["clearSession", "duringFirstCall"],
+    ["clearSession", "duringApproval"],
+  ])("is refused through a wrapper after %s %s", async (method, time) => {
+    const change = () => session[method](createItems("concurrent"));
+    await expect
+      .soft(runApprovedTurn({ isWrapped: true, [time]: change }))
+      .rejects.toThrow(ConflictError);
+    const texts = listTexts(await session.getItems());
+    expect(texts).not.toContain("compaction");
+    expect(texts.includes("concurrent")).toBe(method === "addItems");
   });
 
   test.each(["duringFirstCall", "duringApproval"])(
@@ -613,4 +634,41 @@ test("a reset after a concurrent append stays in effect", async () => {
     await session.addItems(items);
     expect(await session.getItems()).toEqual(items);
   }
+});
+
+test.each([
+  ["getItems", () => session.getItems()],
+  ["getItems of a run", () => session.getItems(undefined, new RunContext({}))],
+  ["getSnapshot", () => session.getSnapshot()],
+  ["replaceItems", (ifVersion) => session.replaceItems(createItems("new"), { ifVersion })],
+  [
+    "applyHistoryTransaction",
+    () =>
+      session.applyHistoryTransaction({
+        operationId: "id",
+        transaction: { type: "append_items", items: createItems("newer") },
+      }),
+  ],
+])("a compaction item does not undo a reset that precedes %s", async (_, callSession) => {
+  const otherSession = new TiermemSession("chat", client, { namespace });
+  await session.getItems();
+  await session.addItems(createItems("secret"));
+  await session.clearSession();
+  await otherSession.addItems(createItems("new"));
+  await callSession((await otherSession.getSnapshot()).version);
+  const expected = [...(await otherSession.getItems()), SUMMARY];
+  await session.addItems([SUMMARY]);
+  expect(await otherSession.getItems()).toEqual(expected);
+});
+
+test("a streamed run stores a compaction item through a wrapper", async () => {
+  async function* getStreamedResponse(request) {
+    const { output, usage } = await model.getResponse(request);
+    yield { type: "response_done", response: { id: "id", usage, output: [SUMMARY, ...output] } };
+  }
+  const agent = new Agent({ name: "agent", model: { ...model, getStreamedResponse } });
+  await session.addItems(createItems("a"));
+  const options = { session: createWrapper(), stream: true };
+  await (await new Runner({ tracingDisabled: true }).run(agent, "question", options)).completed;
+  expect(listTexts(await session.getItems())).toEqual(["compaction", "message"]);
 });

@@ -5,7 +5,7 @@ import {
   type OpenAIResponsesCompactionResult,
   type Session,
 } from "@openai/agents-core";
-import { readRange, retryConflicts } from "../adapter.js";
+import { readRange } from "../adapter.js";
 import { createTypeError } from "../arguments.js";
 import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
@@ -16,7 +16,6 @@ import {
   ITEM_PREFIX,
   type ItemVersion,
   planReplacement,
-  readTail,
 } from "./history.js";
 import { getRunContext } from "./run-context.js";
 import { TiermemSession, type TiermemSessionOptions } from "./session.js";
@@ -46,7 +45,7 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
   async getItemsWithCompactionOwnership(
     runContext = getRunContext(this, "getItemsWithCompactionOwnership"),
   ): Promise<{ items: AgentInputItem[]; ownership: object }> {
-    const { objects } = await retryConflicts(this.group, () => readTail(this.group));
+    const { objects } = await this.readHistory();
     this.views.recordRead(runContext, objects);
     const ownership = {};
     this.#seenItems.set(ownership, objects.slice(-1));
@@ -70,7 +69,7 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
   async runCompaction(
     ...[options, runContext, ownership, modelExchange]: Parameters<Compactor["runCompaction"]>
   ): Promise<OpenAIResponsesCompactionResult | null> {
-    const { objects } = await retryConflicts(this.group, () => readTail(this.group));
+    const { objects } = await this.readHistory();
     // The provider summarizes what the model has seen, which would restore removed items.
     const isPresent = (item: ItemVersion) =>
       objects.some(({ name, version }) => name === item.name && version === item.version);

@@ -38,6 +38,24 @@ function isCallOf(item: EncodedItem, ids: Set<string>): boolean {
   return call?.isResult === false && ids.has(call.id);
 }
 
+/** Marks the pending calls of a run that has no view, and may not have seen all earlier items. */
+export function markOutdatedCalls(items: EncodedItem[], pendingIds: Set<string>): EncodedItem[] {
+  return items.map((item) =>
+    isCallOf(item, pendingIds)
+      ? { data: item.data, metadata: { ...item.metadata, outdated: "true" } }
+      : item,
+  );
+}
+
+/** Returns whether the calls `resumedIds` are stored unmarked, and only results follow their batch. */
+export function endsWithCurrentCalls({ objects }: Tail, resumedIds: Set<string>): boolean {
+  const call = objects.findLast((object) => isCallOf(object, resumedIds));
+  if (!call || call.metadata.outdated) return false;
+  return objects
+    .slice(objects.indexOf(call))
+    .every((object) => object.version === call.version || getCall(decodeItem(object))?.isResult);
+}
+
 /** Adds the view to the pending calls of `items`, which are stored from the index `start` on. */
 export function attachView(
   items: EncodedItem[],

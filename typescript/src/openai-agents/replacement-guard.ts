@@ -40,13 +40,28 @@ export class ReplacementGuard {
 
   recordCommit(previousVersion: number, version: number): void {
     if (this.#version !== undefined) this.#recordVersion(previousVersion, version);
-    this.#clear = undefined;
     this.#rollback = undefined;
+  }
+
+  /** A resumed run appends the results of its calls after its read, and its summary covers them. */
+  recordResumption(previousVersion: number, version: number): void {
+    this.#readVersions = this.#readVersions.map((other) =>
+      other === previousVersion ? version : other,
+    );
+  }
+
+  /** The SDK makes no call between its clear and its append, so any other call confirms a reset. */
+  confirmClear(): void {
+    this.#clear = undefined;
   }
 
   /** Returns whether a summary that follows a clear at `version` may be outdated. */
   isOutdated(version: number): boolean {
     return this.#readVersions.some((other) => this.#hasForeignChange || other !== version);
+  }
+
+  hasChangedSinceRead(version: number): boolean {
+    return this.#readVersions.at(-1) !== version;
   }
 
   recordClear(
@@ -74,7 +89,6 @@ export class ReplacementGuard {
 
   /** `restoredVersion` is the group version, if it has the items that the SDK read before the clear. */
   recordRefusal(restoredVersion: number | undefined): void {
-    this.#clear = undefined;
     this.#hasForeignChange = false;
     this.#rollback = { restoredVersion };
   }

@@ -34,8 +34,15 @@ import {
   type ItemVersion,
   planReplacement,
   readTail,
+  type Tail,
 } from "./history.js";
-import { attachView, findUnpairedIds, restoreView } from "./pending-calls.js";
+import {
+  attachView,
+  endsWithCurrentCalls,
+  findUnpairedIds,
+  markOutdatedCalls,
+  restoreView,
+} from "./pending-calls.js";
 import { type Clear, ReplacementGuard } from "./replacement-guard.js";
 import { captureRunContexts, getRunContext } from "./run-context.js";
 import { listUnseenItems, planInsertion, RunViews } from "./run-views.js";
@@ -94,9 +101,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   ): Promise<AgentInputItem[]> {
     if (typeof limit === "number" && limit <= 0) return [];
     if (limit !== Infinity) checkPositiveInteger("limit", limit);
-    const { version, objects } = await retryConflicts(this.group, () =>
-      readTail(this.group, limit),
-    );
+    const { version, objects } = await this.readHistory(limit);
     if (!runContext) this.#guard.recordRead(version);
     this.views.recordRead(runContext, objects);
     return objects.map(decodeItem);
@@ -104,7 +109,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
 
   /** Returns all items, and the version for `replaceItems`. */
   async getSnapshot(): Promise<{ items: AgentInputItem[]; version: number }> {
-    const { version, objects } = await retryConflicts(this.group, () => readTail(this.group));
+    const { version, objects } = await this.readHistory();
     return { items: objects.map(decodeItem), version };
   }
 
@@ -155,6 +160,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       Infinity,
       encodeItems("items", items),
     );
+    this.#guard.confirmClear();
     return (await this.group.commit(commit)).version;
   }
 
@@ -218,21 +224,27 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const clear = runContext ? undefined : this.#guard.findClear(items);
     if (clear) return await this.#completeReplacement(clear, encoded);
     const needsView = runContext && pendingIds.size + resumedIds.size > 0;
+    const needsHistory = needsView || resumedIds.size > 0;
     const stored = await this.runMutation(async () => {
-      const tail = await (needsView ? readTail(this.group) : readTail(this.group, 1, true));
+      const tail = await (needsHistory ? readTail(this.group) : readTail(this.group, 1, true));
       if (resumedIds.size > 0)
         this.views.setCurrentView(runContext, runContext && restoreView(tail, resumedIds));
       const view = needsView && this.views.getCurrentView(runContext);
       const unseenItems = view && listUnseenItems(tail, view);
-      const batch = unseenItems
+      let batch = unseenItems
         ? attachView(encoded, pendingIds, {
             version: tail.version,
             start: tail.objects.length,
             unseenItems,
           })
         : encoded;
+      if (!runContext && pendingIds.size > 0 && this.#guard.hasChangedSinceRead(tail.version))
+        batch = markOutdatedCalls(batch, pendingIds);
       const appended = await commitItems(this.group, planReplacement(tail, 0, batch));
-      this.#guard.recordCommit(tail.version, appended[0]?.version ?? tail.version);
+      const version = appended[0]?.version ?? tail.version;
+      this.#guard.recordCommit(tail.version, version);
+      if (!runContext && resumedIds.size > 0 && endsWithCurrentCalls(tail, resumedIds))
+        this.#guard.recordResumption(tail.version, version);
       return appended;
     });
     this.views.recordCommit(runContext, stored);
@@ -300,10 +312,16 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     return seen;
   }
 
+  protected readHistory(limit?: number): Promise<Tail> {
+    this.#guard.confirmClear();
+    return retryConflicts(this.group, () => readTail(this.group, limit));
+  }
+
   protected runMutation<Result>(attempt: () => Promise<Result>): Promise<Result> {
-    return runInOrder(this.#client, [this.group.namespace, this.group.name], () =>
-      retryConflicts(this.group, attempt),
-    );
+    return runInOrder(this.#client, [this.group.namespace, this.group.name], () => {
+      this.#guard.confirmClear();
+      return retryConflicts(this.group, attempt);
+    });
   }
 }
 

@@ -1,0 +1,20 @@
+"""Through a wrapper class, a run that compacts after a tool approval fails without another writer.
+
+The approved tool has run, but the reply is not stored. In the control, the tool needs no approval.
+"""
+
+from _node import run_node_file
+
+from harness import run_main, start_cluster
+
+
+def reproduce_bug(is_control: bool) -> bool:
+    mode = "control" if is_control else "test"
+    with start_cluster(shard_count=1) as cluster:
+        result = run_node_file(cluster, "_approved_compaction.mjs", mode)
+    expected = {"outcomes": ["ok"], "bookingCount": 1, "stored": ["summary", "done"]}
+    print(f"expected: {expected}\nactual:   {result}")
+    return result != expected
+
+
+run_main(reproduce_bug)
