@@ -6,6 +6,6 @@
 
 **Fix.** A checkpoint with the source `update` inherits no channel.
 
-**Test.** "an update inherits no channel that it has emptied" in `saver.test.ts`.
+**Test.** "the source update inherits no emptied channel" in `saver.test.ts`.
 
 **Cost.** None. Delta channels are replayed from the snapshot of an ancestor.

@@ -691,6 +691,23 @@ describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
     },
   );
 
+  test("overlapping runs both finish a subgraph at the third level", async () => {
+    const inner = createGraph(LastLog, createGraph(LastLog, addReply, true), true);
+    const outer = new StateGraph(LastLog)
+      .addSequence({ plan: () => ({}), review: () => ({}), inner })
+      .addEdge(START, "plan")
+      .compile();
+    const graph = createGraph(LastLog, outer);
+    const waitForCalls = trackCalls();
+    const pause = pauseCallback("a");
+    const firstRun = runTurn(graph, "a");
+    const resume = await pause;
+    await waitForCalls();
+    expect(await runTurn(graph, "b")).toEqual({ log: ["B"] });
+    resume();
+    expect(await firstRun).toEqual({ log: ["A"] });
+  });
+
   test.each([
     ["has ended", "before"],
     ["is in an overlapped delta run", "before"],

@@ -240,10 +240,10 @@ test("an update stores a changed value whose version is old", async () => {
   expect(await readValues(createOtherSaver())).toEqual({ a: "new" });
 });
 
-test("an update inherits no channel that it has emptied without a new version", async () => {
+test.each(["update", "fork"])("the source %s inherits no emptied channel", async (source) => {
   const parent = await putValues(saver, config, { a: "old" });
   const update = { ...emptyCheckpoint(), channel_versions: { a: 1 } };
-  await saver.put(parent, update, { ...metadata, source: "update" }, {});
+  await saver.put(parent, update, { ...metadata, source }, {});
   expect(await readValues(createOtherSaver())).toEqual({});
 });
 

@@ -31,6 +31,11 @@ function isRunConfig(config: RunConfig): config is RunConfig & { metadata: objec
   );
 }
 
+/** A segment that is only a number counts the subgraph calls of one task, and is no level. */
+function computeDepth(namespace: string): number {
+  return namespace.split("|").filter((segment) => /\D/.test(segment)).length;
+}
+
 function getRootSignal(config: RunConfig): AbortSignal | undefined {
   return config.configurable?.__pregel_abort_signals?.externalAbortSignal;
 }
@@ -95,7 +100,8 @@ export class RunRegistry {
     }
     for (const { run } of roots) run.checkpointIds.add(parentIds.get(run.namespace) ?? "");
     const signals = [config.signal, getRootSignal(config)];
-    const [parentNamespace = ""] = [...parentIds.keys()].sort((a, b) => b.length - a.length);
+    const parentNamespace =
+      [...parentIds.keys()].sort((a, b) => computeDepth(a) - computeDepth(b)).at(-1) ?? "";
     const run = new Run(group, namespace, thread, signals, {
       possibleParents: roots.flatMap((root) => root.runsByNamespace.get(parentNamespace) ?? []),
       possibleRoots: roots.map((root) => root.run),

@@ -71,8 +71,9 @@ export class ScopeWriter {
     const versions = new Map(Object.entries(checkpoint.channel_versions ?? {}));
     const isNew = (channel: string) => Object.hasOwn(newVersions, channel);
     // Old versions of `updateState` apply the writes of finished tasks without new versions, and
-    // empty their triggers in the same way.
-    const isUpdate = metadata?.source === "update" && parentId !== undefined;
+    // empty their triggers in the same way. Its copy of a checkpoint has the parent of the original.
+    const isCopy = metadata?.source === "fork" && !this.#run;
+    const isUpdate = (metadata?.source === "update" || isCopy) && parentId !== undefined;
     const isChanged = (channel: string) => isUpdate || isNew(channel);
     const splitChannels = (channels: string[]) =>
       Promise.all(

@@ -1,0 +1,39 @@
+// Two turns overlap in a plain thread: root > team > agent > memory. The last two have `checkpointer: true`.
+import { Annotation, START, StateGraph } from "@langchain/langgraph";
+import { Client } from "tiermem";
+import { TiermemSaver } from "tiermem/langgraph";
+
+const [mode, durability = "async"] = process.argv.slice(2);
+const State = Annotation.Root({ text: Annotation() });
+const config = { configurable: { thread_id: `${mode}-${durability}` }, durability };
+let signalStart, endModelCall;
+const start = new Promise((resolve) => (signalStart = resolve));
+const modelCall = new Promise((resolve) => (endModelCall = resolve));
+
+async function callModel({ text }) {
+  if (text === "first") {
+    signalStart();
+    await modelCall;
+  }
+  return { text: `${text}: done` };
+}
+
+function createSequence(nodes, checkpointer) {
+  return new StateGraph(State).addSequence(nodes).addEdge(START, Object.keys(nodes)[0]).compile({ checkpointer });
+}
+
+function createGraph() {
+  const memory = createSequence({ callModel }, true);
+  const agent = createSequence({ memory }, true);
+  const preparation = mode === "control" ? {} : { plan: () => ({}), review: () => ({}) };
+  const team = createSequence({ ...preparation, agent });
+  return createSequence({ team }, new TiermemSaver(new Client()));
+}
+
+const runTurn = (text) => createGraph().invoke({ text }, config).then((state) => state.text, String);
+const firstTurn = runTurn("first");
+await start;
+await new Promise((resolve) => setTimeout(resolve, 1000));
+const second = await runTurn("second");
+endModelCall();
+console.log(JSON.stringify([await firstTurn, second]));
