@@ -26,4 +26,4 @@ A proxy that merges the pipelines of over 8,192 clients of one node into few con
 ## Connections
 
 A connection with its first pipeline takes about 100 KB, and only the limit of 65,536 connections bounded that. `compute_connection_capacity` now derives a further limit of each port
-from the memory budget: 2,048 connections on a node of 2 GiB. Beyond it, idle connections are closed, and their clients reconnect. The test is `connections_are_limited_by_the_memory_budget`.
+from the memory budget: 4,096 connections on a node of 2 GiB. Beyond it, idle connections are closed, and their clients reconnect. The test is `connections_are_limited_by_the_memory_budget`.

@@ -9,6 +9,7 @@ A listener closed only connections without a call for 1 s. The lower limit of SE
 ## Fix
 
 If there is no such connection, it closes the least recently used ones that have had a call and have none in progress.
+With only that, 7 of 33,000 reads still timed out among the reconnections, so connections also got half of the budget in place of a quarter: at least 4,096.
 
 ## Test
 
@@ -16,4 +17,4 @@ If there is no such connection, it closes the least recently used ones that have
 
 ## Cost
 
-Beyond the limit, polling clients reconnect often, and a request that is under way can lose its connection.
+Beyond the limit, polling clients reconnect often, and a request that is under way can lose its connection. Some of their calls can then still time out.

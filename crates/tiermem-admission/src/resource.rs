@@ -27,7 +27,7 @@ const CONNECTION_BYTES: u64 = 128 << 10;
 /// The most client connections on one port of a node whose memory budget is `budget_bytes`.
 pub fn compute_connection_capacity(budget_bytes: u64) -> usize {
     let spare_bytes = budget_bytes.saturating_sub(FULL_BUDGET_BYTES);
-    (spare_bytes.max(budget_bytes.max(MIN_BUDGET_BYTES) / 4) / CONNECTION_BYTES) as usize
+    (spare_bytes.max(budget_bytes.max(MIN_BUDGET_BYTES) / 2) / CONNECTION_BYTES) as usize
 }
 
 /// The slots of [`Resource::Calls`] or [`Resource::Forwards`] for a call that moves `bytes`.

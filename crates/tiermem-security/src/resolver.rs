@@ -76,15 +76,23 @@ impl Resolver {
         }
     }
 
-    /// Makes this handle use previous addresses of any age while lookups fail.
-    pub fn without_age_limit(self) -> Self {
-        Self { max_address_age: Duration::MAX, ..self }
+    /// Records that another resolver has just resolved `host` to `ip`, unless this one knows the host.
+    pub fn record_address(&self, host: &str, ip: IpAddr) {
+        let (_, result) = watch::channel(Some(Ok(vec![(ip, 0).into()])));
+        let latest = Lookup { start_time: Instant::now(), result };
+        let mut hosts = self.hosts.lock().unwrap_or_else(PoisonError::into_inner);
+        hosts.entry(host.to_owned()).or_insert(HostLookups { latest, previous: None });
+    }
+
+    /// Makes this handle use previous addresses of up to `max_address_age` while lookups fail.
+    pub fn with_max_address_age(self, max_address_age: Duration) -> Self {
+        Self { max_address_age, ..self }
     }
 
     /// Resolves `address`, and returns a resolver that yields the result at once. The timeout of a probe then
     /// covers only its node. Previous addresses of any age count, so the probe must check which node answers.
     pub async fn resolve_in_advance(&self, address: &str) -> io::Result<Self> {
-        let resolver = self.clone().without_age_limit();
+        let resolver = self.clone().with_max_address_age(Duration::MAX);
         let addresses =
             timeout(ADVANCE_LOOKUP_TIMEOUT, resolver.resolve_address(address)).await??;
         Ok(Self::new(move |_| Ok(addresses.clone())))
@@ -200,7 +208,7 @@ mod tests {
         let (resolver, answers) = create_resolver();
         answers.send(1).unwrap();
         let expected = resolver.resolve_address("node:7400").await.unwrap();
-        let resolver = Resolver { max_address_age: Duration::ZERO, ..resolver };
+        let resolver = resolver.with_max_address_age(Duration::ZERO);
         let probe_resolver = resolver.resolve_in_advance("node:7400").await.unwrap();
         assert_eq!(probe_resolver.resolve_address("node:7400").await.unwrap(), expected);
         drop(answers);

@@ -110,8 +110,9 @@ impl ServerOptions {
         let url = archive.url.as_deref();
         let url =
             url.ok_or_else(|| ServerError::InvalidOptions("archive.url is not set".into()))?;
-        let find_host = |address| {
+        let find_host = |address: SocketAddr| {
             let name = self.archive_host_names.get(&address)?.clone();
+            resolver.record_address(&name, address.ip());
             Some(ServiceHost { name, resolver: resolver.clone() })
         };
         let connect = |address: Option<&SocketAddr>| match (address.copied(), &self.credentials) {

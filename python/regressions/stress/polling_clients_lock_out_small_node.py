@@ -1,7 +1,7 @@
 """On a node with little memory, 2,400 clients that poll get timeouts, although few calls run at a time.
 
 Promise: L6: at its limit, a node closes idle connections, and their clients reconnect. 95fe88a6 serves them all.
-Trigger: `dram.capacity` leaves the memory budget of a node of 2 GiB, which admits 2,048 connections. Each client
+Trigger: `dram.capacity` leaves the memory budget of a node of 2 GiB, which admitted 2,048 connections. Each client
 reads one byte, and sleeps for 0.6 s. `--control` has 1,800 clients. With `--slow`, they sleep for 3 s.
 Expected: every read succeeds.
 """

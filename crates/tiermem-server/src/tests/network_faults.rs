@@ -230,7 +230,19 @@ async fn archive_name_is_resolved_for_each_connection() {
         let resolver = tiermem_security::Resolver::new(move |name| {
             Ok(Vec::from_iter((name == "archive").then(|| SocketAddr::new(address.ip(), 0))))
         });
-        options.connect_archive(&resolver).unwrap().list_with_delimiter(None).await.unwrap();
+        let (store, deadline) =
+            (options.connect_archive(&resolver).unwrap(), Instant::now() + TIMEOUT);
+        // A lookup that is slow yields the previous address.
+        while let Err(error) = store.list_with_delimiter(None).await {
+            assert!(Instant::now() < deadline, "{error}");
+        }
+        // Without a name server, the address from the start serves, however old it is.
+        options.archive_addresses = vec![address];
+        options.archive_host_names = [(address, "archive".into())].into();
+        let resolver =
+            tiermem_security::Resolver::new(|_| Err(std::io::ErrorKind::TimedOut.into()));
+        let store = options.connect_archive(&resolver.with_max_address_age(Duration::ZERO));
+        store.unwrap().list_with_delimiter(None).await.unwrap();
     }
 }
 

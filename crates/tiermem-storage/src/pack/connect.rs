@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpClient, HttpConnector};
@@ -60,7 +61,10 @@ pub struct ServiceHost {
 
 impl From<ServiceHost> for ArchiveResolver {
     fn from(host: ServiceHost) -> Self {
-        Self { resolver: host.resolver.without_age_limit(), service_host: Some(host.name) }
+        Self {
+            resolver: host.resolver.with_max_address_age(Duration::MAX),
+            service_host: Some(host.name),
+        }
     }
 }
 
