@@ -103,7 +103,12 @@ fn erasure_ends_while_a_drain_waits_for_space() -> Result<()> {
 /// SPACE-23
 #[test]
 fn repair_above_eighty_percent_avoids_the_node_without_space() -> Result<()> {
-    let mut options = create_cluster_options(5);
+    // With most other seeds, even a ranking by hash alone ends the repair.
+    [1, 4].into_iter().try_for_each(check_repair_beside_full_node)
+}
+
+fn check_repair_beside_full_node(seed: u64) -> Result<()> {
+    let mut options = ClusterOptions { seed, ..create_cluster_options(5) };
     options.config.nvme.scrub_interval = Duration::from_secs(30);
     run_script_once(options, async |scenario| {
         let cluster = &scenario.cluster;
