@@ -17,4 +17,4 @@ With only that, 7 of 33,000 reads still timed out among the reconnections, so co
 
 ## Cost
 
-Beyond the limit, polling clients reconnect often, and a request that is under way can lose its connection. Some of their calls can then still time out.
+Beyond the limit, polling clients reconnect often, and a request that is under way can lose its connection. Some of their calls can then still time out (`stress/polling_clients_beyond_limit_time_out`).

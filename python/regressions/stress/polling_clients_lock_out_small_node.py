@@ -55,11 +55,13 @@ def show_bug(is_control):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     config = f'[dram]\ncapacity = "{get_memory_limit_mib() - SPARE_MIB}MiB"\n'
+    client_count = 1800 if is_control else 2400
+    if "--beyond-limit" in sys.argv:
+        client_count, config = 4800, "" if is_control else config
     with start_cluster(config=config, shard_count=1) as cluster:
         cluster.wait_until_settled()
         cluster.client.group("n", "g").commit({"o": b"1"})
         leader = cluster.nodes[find_leader(cluster, "n", "g")]
-        client_count = 1800 if is_control else 2400
         results, duration_s = asyncio.run(run_clients(leader.endpoint, client_count))
         print(f"expected: all reads of {client_count} clients succeed")
         print(f"actual: {dict(results)}, in up to {duration_s:.1f} s")
