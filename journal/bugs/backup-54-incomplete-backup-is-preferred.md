@@ -6,7 +6,7 @@ The restore said nothing, and the restored cluster deleted that backup an hour l
 **Cause.** The selection reads no rows, and with that option the load skipped its check of the packs.
 
 **Fix.** The load always checks the packs, and reports the incomplete shards. If one of them has an earlier backup, the restore fails before any node starts, and names the shards and both choices.
-`--incomplete-backups keep` continues with the loaded replicas. `skip` excludes the incomplete manifests and loads again, until each shard has a complete backup or none remains; then it takes its newest one.
+`--incomplete-backups keep` takes the newest backups. `skip` excludes the incomplete manifests and loads again, until each shard has a complete backup or none remains; then it takes its newest one.
 The command names the shards that it has rolled back, and those that stay incomplete. A clone deletes nothing, so it keeps the newest backups by default.
 
 **Failed attempts.** Always taking the newest complete backup: with a long retention, one missing pack would roll a whole shard back by days. Taking it if that harms fewer groups: the script of BACKUP-59 then lost 7 more writes than the survivors had.

@@ -24,7 +24,7 @@ use tiermem_storage::pack::{Claim, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::damaged_rows::DamagedRows;
-pub use self::load::{LoadError, load_replica};
+pub use self::load::{LoadError, MarkedPacks, load_replica};
 use self::selection::{Selection, select_backups};
 pub use self::selection::{find_source_cluster, read_source_version};
 

@@ -204,9 +204,19 @@ impl NodeService {
             let plan =
                 plan.ok_or_else(|| Error::unavailable("another command has discarded the plan"))?;
             let policy = request.incomplete_backups();
-            if !self.is_plan_current(&plan, &founders, is_resumed).await?
-                || !self.accept_backups(&plan, &founders, policy, &incomplete_shards).await?
-            {
+            // The loads of an earlier command may have another policy, an older build, or an archive that
+            // has been repaired since.
+            let is_outdated = !self.is_plan_current(&plan, &founders, is_resumed).await?
+                || is_resumed && options.accepts_data_loss;
+            let result = match is_outdated {
+                true => Ok(false),
+                false => self.accept_backups(&plan, &founders, policy, &incomplete_shards).await,
+            };
+            if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidArgument) {
+                self.open_packs(first_report.cluster_id).delete_claim(claim_id).await?;
+                self.call_addresses(addresses, SetPlan(None)).await?;
+            }
+            if !result? {
                 self.call_addresses(addresses, SetPlan(None)).await?;
                 return Ok(describe_restore(&plan.map));
             }

@@ -84,6 +84,13 @@ impl EraseArguments {
                 response.retaining_shard_ids
             ));
             return print_line("removed, except for names in shard boundaries");
+        } else if !response.unchecked_shard_ids.is_empty() {
+            print_diagnostic(format_args!(
+                "warning: cannot check the lower boundaries of the shards {:?}, because their nodes \
+                 are not upgraded or did not answer; repeat the command later",
+                response.unchecked_shard_ids
+            ));
+            return print_line("removed; the shard boundaries were not checked");
         }
         print_line("erased")
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tiermem_proto::{Error, KeyRange, Membership, PackId, ShardId};
 use tiermem_shard::backup::export::{PAYLOAD_KEYS, get_absent_pack};
 use tiermem_shard::backup::import::{
@@ -53,6 +54,11 @@ impl From<StorageError> for RowError {
     }
 }
 
+/// The packs that any backup loaded on this node marks as damaged. An earlier backup may need them without
+/// that mark.
+#[derive(Default)]
+pub struct MarkedPacks(Mutex<BTreeSet<PackId>>);
+
 /// The keyspace of the replica.
 struct Replica<'a> {
     index: &'a dyn Index,
@@ -60,7 +66,7 @@ struct Replica<'a> {
     unflushed_bytes: usize,
 }
 
-/// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `checks_packs`, it fails
+/// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `marked_packs`, it fails
 /// unless the archive has the packs to which they refer, or `plan` accepts data loss. Returns whether it
 /// has found missing payloads. `InvalidArgument` means that `plan` is unusable.
 pub async fn load_replica(
@@ -69,7 +75,7 @@ pub async fn load_replica(
     prefix: Bytes,
     plan: &RestorePlan,
     shard: ShardId,
-    checks_packs: bool,
+    marked_packs: Option<&MarkedPacks>,
 ) -> Result<bool, LoadError> {
     let mut replica = Replica { index, prefix, unflushed_bytes: 0 };
     replica.load_shard(packs, plan, shard).await.map_err(
@@ -78,9 +84,10 @@ pub async fn load_replica(
             damaged_object,
         },
     )?;
-    if checks_packs {
-        let missing =
-            list_missing_packs(packs, &replica.take_snapshot()).await.map_err(Error::from)?;
+    if let Some(marked_packs) = marked_packs {
+        let missing = list_missing_packs(packs, &replica.take_snapshot(), marked_packs)
+            .await
+            .map_err(Error::from)?;
         if plan.options.accepts_data_loss {
             return Ok(!missing.is_empty());
         }
@@ -103,11 +110,18 @@ pub async fn load_replica(
 }
 
 /// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and still are.
-async fn list_missing_packs(packs: &PackStore, rows: &Keyspace) -> Result<BTreeSet<PackId>> {
+async fn list_missing_packs(
+    packs: &PackStore,
+    rows: &Keyspace,
+    marked_packs: &MarkedPacks,
+) -> Result<BTreeSet<PackId>> {
     let files = read_required_packs(rows).await?;
     let mut missing = select_missing_packs(packs, &files).await?;
-    for (pack, file) in files {
-        if file.is_damaged && missing.is_empty() {
+    let damaged = files.iter().filter(|(_, file)| file.is_damaged);
+    marked_packs.0.lock().extend(damaged.map(|(pack, _)| *pack));
+    for pack in files.into_keys() {
+        let is_marked = marked_packs.0.lock().contains(&pack);
+        if is_marked && missing.is_empty() {
             match packs.verify_in_one_request(pack, packs.fetch_size(pack).await?).await {
                 Err(StorageError::Corrupt(_) | StorageError::NotFound(_)) => {
                     missing.insert(pack);

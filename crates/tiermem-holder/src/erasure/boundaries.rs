@@ -1,13 +1,13 @@
 //! Finds the shard boundaries that may keep the start of an erased group name. No pass can remove it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_control::{ClusterMap, NodeState};
 use tiermem_proto::boundary::{decode_group_name, get_divided_scope};
-use tiermem_proto::{Result, ShardId};
+use tiermem_proto::{NodeId, Result, ShardId};
 use tiermem_shard::erasure::has_group_with_prefix;
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
@@ -58,17 +58,75 @@ async fn list_used_boundaries(store: &PayloadStore) -> Result<BTreeSet<ShardId>>
     Ok(used)
 }
 
-/// Lists the shards of `map` whose lower boundary begins like no remaining group. One replica of that group
-/// suffices, so a node that does not answer is skipped.
-pub(super) async fn list_retaining_shards(store: &PayloadStore, map: &ClusterMap) -> Vec<u32> {
-    let mut shards = BTreeSet::from_iter(list_named_boundaries(map).into_iter().map(|(id, ..)| id));
-    if !shards.is_empty() {
-        let nodes =
-            map.nodes.iter().filter(|(_, node)| !matches!(node.state, NodeState::Lost { .. }));
-        let calls = nodes.map(|(id, _)| store.member.call(*id, ListUsedBoundaries, CALL_TIMEOUT));
-        for id in join_all(Vec::from_iter(calls)).await.into_iter().flatten().flatten() {
-            shards.remove(&id);
+/// Lists the shards of `map` whose lower boundary begins like no remaining group, and those for which
+/// that is unknown.
+pub(super) async fn list_retaining_shards(
+    store: &PayloadStore,
+    map: &ClusterMap,
+) -> (Vec<u32>, Vec<u32>) {
+    if list_named_boundaries(map).is_empty() {
+        return Default::default();
+    }
+    let nodes = map.nodes.iter().filter(|(_, node)| !matches!(node.state, NodeState::Lost { .. }));
+    let calls = nodes.map(|(id, _)| async move {
+        Some((*id, store.member.call(*id, ListUsedBoundaries, CALL_TIMEOUT).await.ok()?))
+    });
+    classify_boundaries(map, &join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect())
+}
+
+/// As [`list_retaining_shards`], from the `replies` of the nodes that have answered.
+fn classify_boundaries(
+    map: &ClusterMap,
+    replies: &BTreeMap<NodeId, BTreeSet<ShardId>>,
+) -> (Vec<u32>, Vec<u32>) {
+    let mut unchecked_scopes = BTreeSet::new();
+    for (_, shard) in map.data_shards() {
+        if !shard.replicas.iter().any(|node| replies.contains_key(node)) {
+            let bounds = [&shard.range.start, &shard.range.end];
+            unchecked_scopes
+                .extend(bounds.into_iter().filter_map(|bound| get_divided_scope(bound)));
         }
     }
-    shards.into_iter().map(|id| id.0).collect()
+    let (mut retaining, mut unchecked) = (Vec::new(), Vec::new());
+    for (id, scope, _) in list_named_boundaries(map) {
+        match replies.values().any(|used| used.contains(&id)) {
+            true => {}
+            false if unchecked_scopes.contains(scope) => unchecked.push(id.0),
+            false => retaining.push(id.0),
+        }
+    }
+    (retaining, unchecked)
+}
+
+#[cfg(test)]
+mod tests {
+    use tiermem_control::{Founder, NodeInfo};
+    use tiermem_proto::boundary::encode_after_group;
+    use tiermem_proto::{BootId, GroupKey};
+
+    use super::*;
+
+    /// ERASE-50
+    #[test]
+    fn boundary_is_unchecked_unless_a_replica_has_answered() {
+        let create_founder = |index: u32| Founder {
+            info: NodeInfo {
+                name: index.to_string(),
+                endpoint: index.to_string(),
+                peer_address: index.to_string(),
+                ..NodeInfo::default()
+            },
+            boot: BootId::default(),
+        };
+        let founders = Vec::from_iter((0..5).map(create_founder));
+        let mut map = ClusterMap::create(BootId::default(), &founders, 2, 0, 1.0).unwrap();
+        let boundary = encode_after_group(&GroupKey::new("tenant", "users", "carol"));
+        map.shards.get_mut(&ShardId(2)).unwrap().range.start = boundary;
+        let classify = |node, used: &[ShardId]| {
+            classify_boundaries(&map, &[(NodeId(node), used.iter().copied().collect())].into())
+        };
+        assert_eq!(classify(1, &[ShardId(2)]), (vec![], vec![]));
+        assert_eq!(classify(1, &[]), (vec![2], vec![]));
+        assert_eq!(classify(6, &[]), (vec![], vec![2]));
+    }
 }

@@ -461,9 +461,9 @@ pub async fn poll_erasure(store: &PayloadStore, token: u64) -> api::EraseRespons
         is_extension
     });
     let lost_nodes = lost.into_iter().map(|(_, peer)| peer.info.name.clone()).collect();
-    let retaining_shard_ids = match pending.is_empty() {
+    let (retaining_shard_ids, unchecked_shard_ids) = match pending.is_empty() {
         true => boundaries::list_retaining_shards(store, &map).await,
-        false => Vec::new(),
+        false => Default::default(),
     };
-    api::EraseResponse { pending, lost_nodes, retaining_shard_ids }
+    api::EraseResponse { pending, lost_nodes, retaining_shard_ids, unchecked_shard_ids }
 }

@@ -14,14 +14,18 @@ use crate::NodeService;
 
 /// Fails unless `founders` can apply the `incomplete_backups` of `request`.
 pub(super) fn validate_policy(request: &RestoreRequest, founders: &Founders) -> Result<()> {
+    let has_reports = founders.cluster_version.supports(Feature::INCOMPLETE_BACKUP_REPORTS);
     let cause = match IncompleteBackupPolicy::try_from(request.incomplete_backups) {
-        Ok(IncompleteBackupPolicy::Unspecified) => return Ok(()),
         Err(_) => "has an unknown value",
-        Ok(_) if !request.accept_data_loss => "needs accept_data_loss",
-        Ok(IncompleteBackupPolicy::Skip)
-            if !founders.cluster_version.supports(Feature::INCOMPLETE_BACKUP_REPORTS) =>
+        Ok(IncompleteBackupPolicy::Unspecified)
+            if !request.accept_data_loss || request.is_clone =>
         {
-            "cannot be `skip` until all nodes are upgraded"
+            return Ok(());
+        }
+        Ok(_) if !request.accept_data_loss => "needs accept_data_loss",
+        Ok(policy) if policy != IncompleteBackupPolicy::Keep && !has_reports => {
+            "must be `keep` until all nodes are upgraded, because an older one does not check its \
+             backups; upgrade them, or add `--incomplete-backups keep`"
         }
         Ok(_) => return Ok(()),
     };

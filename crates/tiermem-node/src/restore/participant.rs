@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tiermem_backup::restore::{DamagedRows, LoadError, RestoreOptions, RestorePlan, load_replica};
+use tiermem_backup::restore::{
+    DamagedRows, LoadError, MarkedPacks, RestoreOptions, RestorePlan, load_replica,
+};
 use tiermem_control::{ClusterMap, RestoreOrigin};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{RESTORE_KEY, encode_row, load_row};
@@ -125,6 +127,8 @@ pub(crate) struct RestoreState {
     pub(super) coordination: Mutex<()>,
     /// What the loads of the coordinated command have reported.
     pub(super) damaged_rows: DamagedRows,
+    /// Each plan has the same node check a shard, so its earlier loads have filled this.
+    marked_packs: MarkedPacks,
     /// Locked while the row changes.
     load: Mutex<Load>,
     /// A load holds it until it has ended or been dropped, so two never write at once.
@@ -310,8 +314,9 @@ impl NodeService {
         let index = &*self.environment.index;
         delete_keyspace(index, keyspace).await.map_err(Error::from)?;
         let checks_packs = plan.map.shards[&shard].replicas[0] == node;
+        let marked_packs = checks_packs.then_some(&self.restore_state.marked_packs);
         let is_incomplete = shard != ShardId::CONTROL
-            && load_replica(packs, index, keyspace.encode_prefix(), plan, shard, checks_packs)
+            && load_replica(packs, index, keyspace.encode_prefix(), plan, shard, marked_packs)
                 .await?;
         Ok((shard, is_incomplete))
     }

@@ -27,6 +27,21 @@ async fn expect_incomplete_backup(scenario: &Scenario) -> Result<()> {
     scenario.wait_for_condition("backup_incomplete").await.map(drop)
 }
 
+/// Polls a restore until it is complete, without a wait for health. Returns the shards that it has rolled back.
+async fn finish_restore(target: &Cluster, mut request: api::RestoreRequest) -> Result<Vec<u32>> {
+    let mut rolled_back_ids = Vec::new();
+    for _ in 0..240 {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        let Ok(response) = target.poll_restore(&request).await else { continue };
+        rolled_back_ids.extend(response.rolled_back_shard_ids);
+        request.restore_id = response.restore_id;
+        if response.is_complete {
+            return Ok(rolled_back_ids);
+        }
+    }
+    anyhow::bail!("the restore is not complete after 60 s")
+}
+
 async fn delete_objects(cluster: &Cluster, is_selected: impl Fn(&str) -> bool) -> Result<()> {
     for object in cluster.archive.list_objects() {
         if is_selected(object.location.as_ref()) {
@@ -48,10 +63,7 @@ fn payload_without_a_readable_copy_is_reported_and_stops_no_backup() -> Result<(
         target.accept_payload_loss();
         target.excuse_absent_packs();
         expect_refusal(&target, CLONE, "lacks payloads").await?;
-        let request = api::RestoreRequest { accept_data_loss: true, ..CLONE };
-        let is_complete =
-            async || target.poll_restore(&request).await.is_ok_and(|response| response.is_complete);
-        wait_until("the restore is complete", 60, is_complete).await?;
+        finish_restore(&target, api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
         check_groups(scenario, &target, &read_groups(scenario, cluster).await?).await?;
         let reader = Workload::new(scenario.workload.options.clone());
         let result =
@@ -78,10 +90,7 @@ fn bad_sectors_in_all_copies_of_a_payload_stop_no_backup() -> Result<()> {
         let target = create_isolated_nodes(scenario);
         target.accept_payload_loss();
         target.excuse_absent_packs();
-        let request = api::RestoreRequest { accept_data_loss: true, ..CLONE };
-        let is_complete =
-            async || target.poll_restore(&request).await.is_ok_and(|response| response.is_complete);
-        wait_until("the restore is complete", 60, is_complete).await?;
+        finish_restore(&target, api::RestoreRequest { accept_data_loss: true, ..CLONE }).await?;
         check_groups(scenario, &target, &read_groups(scenario, cluster).await?).await?;
         target.power_off_all();
         scenario.delete_group(lost_group).await
@@ -406,4 +415,96 @@ fn restore_completes_on_a_service_that_ignores_preconditions() -> Result<()> {
         target.power_off_all();
         scenario.wait_until_healthy().await
     })
+}
+
+/// BACKUP-63. Only the newest backup marks the pack as damaged, but both need it.
+#[test]
+fn skip_selects_no_earlier_backup_with_the_same_damaged_pack() -> Result<()> {
+    run_script_once(create_options(900, 3600), async |scenario| {
+        let (source, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
+        scenario.write_turn(lost_group).await?;
+        scenario.move_group(lost_group, Tier::Archive).await?;
+        source.create_backup().await?;
+        source.accept_payload_loss();
+        source.skip_deletion_audits();
+        let path = scenario.list_referenced_packs().pop_first().context("no pack")?.into();
+        let objects = source.archive.objects();
+        let mut content = objects.get(&path).await?.bytes().await?.to_vec();
+        content.iter_mut().for_each(|byte| *byte ^= 1);
+        objects.put(&path, content.into()).await?;
+        let (reader, client) = (
+            Workload::new(scenario.workload.options.clone()),
+            SimulatedClient::new(source.clone()),
+        );
+        ensure!(reader.read(&client, lost_group, None, false).await.is_err(), "the pack is intact");
+        scenario.write_turns().await?;
+        expect_incomplete_backup(scenario).await?;
+
+        let target = create_isolated_nodes(scenario);
+        target.accept_payload_loss();
+        target.skip_deletion_audits();
+        let mut request = api::RestoreRequest { accept_data_loss: true, ..CLONE };
+        request.set_incomplete_backups(api::IncompleteBackupPolicy::Skip);
+        let rolled_back_ids = finish_restore(&target, request).await?;
+        ensure!(rolled_back_ids.is_empty(), "rolled_back_ids={rolled_back_ids:?}");
+        ensure!(read_groups(scenario, &target).await? == read_groups(scenario, source).await?);
+        target.power_off_all();
+        scenario.delete_group(lost_group).await?;
+        source.create_backup().await
+    })
+}
+
+/// BACKUP-64 and BACKUP-66 (the first command is refused), and BACKUP-67 (it is interrupted).
+#[test]
+fn repeated_restore_keeps_no_result_of_the_earlier_command() -> Result<()> {
+    use api::IncompleteBackupPolicy::{Keep, Skip};
+    for is_refused in [true, false] {
+        run_script_once(create_options(900, 3600), async |scenario| {
+            let (source, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
+            source.create_backup().await?;
+            scenario.write_turn(lost_group).await?;
+            scenario.move_group(lost_group, Tier::Archive).await?;
+            scenario.write_turns().await?;
+            source.create_backup().await?;
+            let (expected, packs) =
+                (read_groups(scenario, source).await?, scenario.list_referenced_packs());
+            source.power_off_all();
+
+            let target = create_isolated_nodes(scenario);
+            target.accept_payload_loss();
+            target.skip_deletion_audits();
+            delete_objects(&target, |path| packs.contains(path)).await?;
+            let mut request =
+                api::RestoreRequest { accept_data_loss: true, is_clone: !is_refused, ..CLONE };
+            if is_refused {
+                let store =
+                    PackStore::new(Arc::new(target.archive.clone()), source.get_cluster_id());
+                let claims = store.list_claims().await?;
+                expect_refusal(&target, request.clone(), "--incomplete-backups").await?;
+                ensure!(store.list_claims().await? == claims, "the refusal has left a claim");
+                for path in packs.iter().map(|path| path.as_str().into()) {
+                    let content = source.archive.objects().get(&path).await?.bytes().await?;
+                    target.archive.objects().put(&path, content.into()).await?;
+                }
+            } else {
+                // The second plan has the earlier backup.
+                let (mut interrupted, mut times) =
+                    (request.clone(), std::collections::BTreeSet::new());
+                interrupted.set_incomplete_backups(Skip);
+                while times.len() < 2 {
+                    sleep_seconds(1).await;
+                    let Ok(response) = target.poll_restore(&interrupted).await else { continue };
+                    ensure!(!response.is_complete, "the restore had one plan");
+                    interrupted.restore_id = response.restore_id;
+                    times.insert(response.backup_time_us);
+                }
+            }
+            request.set_incomplete_backups(if is_refused { Skip } else { Keep });
+            finish_restore(&target, request).await?;
+            ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
+            target.power_off_all();
+            scenario.wait_until_healthy().await
+        })?;
+    }
+    Ok(())
 }

@@ -1,0 +1,42 @@
+"""During an upgrade, `erase` claims that no group begins like a boundary, although all of them do.
+
+Promises: E2 and U1.
+
+Trigger: a namespace spans two shards, and nothing is deleted. `erase` is sent to the only upgraded
+node, which has a replica of neither shard. The others run 95fe88a6.
+--control  All nodes run this build.
+
+Expected: the command prints `erased`.
+"""
+
+import os
+import signal
+
+from harness import BINARY, SetupError, run_main, select_binary, start_cluster
+
+
+def check_erasure(is_control: bool) -> bool:
+    select_binary(BINARY if is_control else os.environ["TIERMEM_RELEASED_BINARY"])
+    with start_cluster(12, shard_count=1) as cluster:
+        for index in range(40):
+            cluster.client.group("users", f"user-{index:02}").commit({"state": b"1"})
+        shard_id = cluster.run_checked_command("shard", "split", "--at", "users").strip()
+        cluster.run_checked_command("shard", "split", shard_id)
+        cluster.wait_until_settled()
+        shards = [shard for shard in cluster.list_shards() if shard["shard_id"] >= int(shard_id)]
+        member_names = {name for shard in shards for name in shard["replicas"]}
+        node = next(node for node in cluster.nodes if node.name not in member_names)
+        select_binary(BINARY)
+        node.stop(signal.SIGTERM)
+        node.start().wait_until_started()
+        cluster.wait_until_healthy()
+
+        result = cluster.run_command("erase", "--max-wait=50s", endpoints=node.endpoint)
+        if result.returncode != 0:
+            raise SetupError(f"erase has failed: {result.stderr}")
+        print(f"expected: 'erased', or unchecked boundaries\nactual:   {result.stdout.strip()!r}")
+        print(*(line for line in result.stderr.splitlines() if line.startswith("warning")))
+        return result.stdout != "erased\n" and (is_control or "not checked" not in result.stdout)
+
+
+run_main(check_erasure)
