@@ -65,6 +65,10 @@ impl NodeService {
             // The operator may have repaired the archive since the previous command.
             self.restore_state.damaged_rows.clear();
         }
+        // Another node may have coordinated the first call of this command.
+        if request.incomplete_backups() != api::IncompleteBackupPolicy::Skip {
+            self.restore_state.damaged_rows.clear_incomplete_backups();
+        }
         let options = RestoreOptions {
             is_clone: request.is_clone,
             max_time_us: Some(request.max_time_us).filter(|time_us| *time_us > 0),

@@ -24,6 +24,11 @@ impl DamagedRows {
     /// Removes all objects.
     pub fn clear(&self) {
         self.objects.lock().clear();
+        self.clear_incomplete_backups();
+    }
+
+    /// Removes only the incomplete backups.
+    pub fn clear_incomplete_backups(&self) {
         self.incomplete_backups.lock().clear();
     }
 
