@@ -388,6 +388,25 @@ fn commit_and_read_that_began_before_a_split_succeed() -> Result<()> {
 }
 
 #[test]
+fn read_that_is_confirmed_before_a_split_does_not_use_the_rows_after_it() -> Result<()> {
+    run_script_with_options(ClusterOptions::new(0), async |scenario| {
+        scenario.write_turns().await?;
+        let breakpoint = scenario.breakpoints.set("Read.before_early_snapshot");
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        // The history check requires that the read finds the group.
+        let read = async { Ok(scenario.workload.read(&client, UPPER_GROUP, None, true).await?) };
+        let split = async {
+            let _hit = breakpoint.wait_for_hit().await?;
+            sleep_seconds(1).await;
+            scenario.split(&scenario.build_split()).await?;
+            sleep_seconds(1).await;
+            anyhow::Ok(())
+        };
+        tokio::try_join!(read, split).map(drop)
+    })
+}
+
+#[test]
 fn migration_that_is_open_across_a_split_is_abandoned_or_completes() -> Result<()> {
     for step in MIGRATION_STEPS {
         for group in [LOWER_GROUP, UPPER_GROUP] {

@@ -1,11 +1,12 @@
 //! Fetches the payloads of a small read while the leadership is being confirmed.
 //!
-//! Invariant: the result is used only if the confirmed snapshot has the same state of the group.
+//! Invariant: the result is used only if the confirmed snapshot has the same state of the group, or if
+//! it is from a later state that still owns the group.
 
 use std::task::Poll;
 
 use bytes::Bytes;
-use tiermem_proto::fault::{Bug, is_planted};
+use tiermem_proto::fault::{Bug, is_planted, reach_failpoint};
 use tiermem_proto::{Result, api};
 use tiermem_replica::ShardSnapshot;
 use tiermem_shard::query::{self, ReadPlan, ReadPlanner};
@@ -68,8 +69,13 @@ impl Reader {
     ) -> Result<Option<EarlyFetch>> {
         let Self { node, group, .. } = self;
         yield_to_woken_tasks().await;
+        reach_failpoint(node.member.id, "Read.before_early_snapshot").await;
         let (inline_source, plan, applied_index) = {
             let snapshot = self.shard.take_snapshot();
+            // The confirmation may be complete already, and a split may have followed it.
+            if !self.shard.owns(group.as_bytes()) {
+                return Ok(None);
+            }
             let first_step =
                 catch_violation(|| ReadPlanner::new(&snapshot.rows, group, request)?.advance());
             let Some(Ok(plan)) = node.member.check_index(first_step)? else { return Ok(None) };
