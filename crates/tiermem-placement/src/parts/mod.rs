@@ -51,10 +51,13 @@ fn returns_whole(record: &GroupRecord) -> bool {
 /// Whether a large group that leaves the archive after a touch leaves its unread payloads there.
 ///
 /// Those that eviction has demoted may be within their recall window, and so may those of a group
-/// that returns without a touch, because the policy has changed.
+/// that returns without a touch, because the policy has changed. The request for a restoration that
+/// an archive pin leaves is served by the job after the return.
 fn returns_selectively(record: &GroupRecord, history: &History) -> bool {
-    record.extension.parts.restoration_request_count == 0
-        && history.get_demotion_cause() != Some(DemotionCause::Eviction)
+    let cause = history.get_demotion_cause();
+    (record.extension.parts.restoration_request_count == 0
+        || cause == Some(DemotionCause::Explicit))
+        && cause != Some(DemotionCause::Eviction)
         && is_touched_since_demotion(record, history)
 }
 

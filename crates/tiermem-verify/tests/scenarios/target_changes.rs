@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tiermem_proto::api::Target;
+use tiermem_proto::api::commit_request::Imported;
 use tiermem_proto::limits::MAX_OBJECT_TARGET_COUNT;
 use tiermem_proto::{DEFAULT_TENANT, ErrorKind, Tier, api};
 use tiermem_verify::workload::Store;
@@ -63,6 +64,31 @@ fn large_group_returns_with_the_commits_under_its_archive_pin() -> Result<()> {
         wait_for_cold_bytes(scenario, "a", 1000 + FILE_COUNT * 1_000_000).await?;
         set_target(scenario, &[], Target::default()).await?;
         wait_for_cold_bytes(scenario, "a", 1000).await
+    })
+}
+
+#[test]
+fn large_group_with_a_former_archive_pin_returns_with_its_working_set() -> Result<()> {
+    const FILE_COUNT: u64 = 17;
+    let mut options = create_options(RECALL_SECONDS);
+    options.config.nvme.capacity = bytesize::ByteSize::mb(200);
+    run_script_once(options, async |scenario| {
+        set_target(scenario, &[], Target::from_pin(Tier::Archive)).await?;
+        let imported = Some(Imported::IdleTimeUs(2 * RECALL_SECONDS * 1_000_000));
+        for index in 0..FILE_COUNT {
+            let mut request = build_put("a", &index.to_string(), 1_000_000);
+            request.puts[0].set_kind(api::Kind::Blob);
+            scenario.client.commit(api::CommitRequest { imported, ..request }).await?;
+        }
+        import_group(scenario, "a", 1000, 2 * RECALL_SECONDS).await?;
+        wait_for_cold_bytes(scenario, "a", 1000 + FILE_COUNT * 1_000_000).await?;
+        set_target(scenario, &[], Target::default()).await?;
+        sleep_seconds(5).await;
+        let objects = vec![api::ObjectRead { name: "0".into(), ..Default::default() }];
+        let (namespace, group) = (NAMESPACE.into(), "a".into());
+        let request = api::ReadRequest { namespace, group, objects, ..Default::default() };
+        scenario.client.read(request).await?;
+        wait_for_cold_bytes(scenario, "a", (FILE_COUNT - 1) * 1_000_000).await
     })
 }
 
