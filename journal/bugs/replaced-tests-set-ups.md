@@ -6,3 +6,6 @@ A run of all scripts of fixed bugs found these. No check, limit or workload has 
 |---|---|---|
 | `quorums/finalize_ends_accepted_loss`, `quorums/rolled_back_survivors_repeat_accepted_loss` | Since the fix of QUORUM-36, their accepted loss is refused: one precedes `upgrade finalize`, and the other the first claim of its cluster. | They pass `--assume-no-other-quorum`, which is true in both. |
 | `storage/restart_after_failed_fsync_trusts_page_cache` | It shrinks a tmpfs to its usage, which fails if a node has written in between. | It measures and shrinks again. |
+
+`scrub_replaces_a_truncated_segment` failed once in CI under load, because the segment that it had chosen before a restart no longer existed. The likely cause is a surplus copy on a slow
+disk (ATTACHMENTS-2), which the node then deletes. The test now chooses its segment after the restart. Its checks are unchanged.

@@ -164,17 +164,18 @@ async fn scrub_replaces_a_truncated_segment() {
         TestCluster::start_with(|config| config.nvme.scrub_interval = scrub_interval).await;
     let (group, data) = (cluster.client.group("user", "idle"), generate_data(1, 100_000));
     group.commit().put("state", data.clone()).await.unwrap();
+    let directories = cluster.nodes().iter().map(|node| node.data_directory().join("segments"));
+    let directories = Vec::from_iter(directories);
     let find_segment = |data: &[u8]| {
-        let directories = cluster.nodes().iter().map(|node| node.data_directory().join("segments"));
         let mut paths = directories
+            .iter()
             .flat_map(|directory| std::fs::read_dir(directory).unwrap())
             .map(|entry| entry.unwrap().path());
         paths.find(|path| {
             std::fs::read(path).is_ok_and(|file| file.windows(data.len()).any(|w| w == data))
         })
     };
-    let path =
-        wait_until("the write-back", async || find_segment(&data), Option::is_some).await.unwrap();
+    wait_until("the write-back", async || find_segment(&data), Option::is_some).await;
     // The next write-back starts after the locations of the first one are committed.
     let marker = generate_data(2, 1000);
     group.commit().put("marker", marker.clone()).await.unwrap();
@@ -183,7 +184,13 @@ async fn scrub_replaces_a_truncated_segment() {
     cluster.kill_all();
     cluster.launch_healthy().await;
 
-    std::fs::File::options().write(true).open(&path).unwrap().set_len(50_000).unwrap();
+    // A slow disk causes a surplus copy, whose segment can be deleted at any time.
+    let truncate_segment = async || {
+        let path = find_segment(&data)?;
+        std::fs::File::options().write(true).open(&path).ok()?.set_len(50_000).unwrap();
+        Some(path)
+    };
+    let path = wait_until("the truncation", truncate_segment, Option::is_some).await.unwrap();
     wait_until("the segment is replaced", async || path.exists(), |exists| !exists).await;
     assert_eq!(group.get("state").await.unwrap(), Some(data));
 }
