@@ -51,6 +51,8 @@ membership, erasure or reads. The present model has the third design with all fi
 | `locate-before-removal` | A joint configuration ends only after the earlier payloads have their locations. | Copies: a holder is replaced, and the operator destroys it. |
 | `locate-before-split` | A shard splits only while all payloads have their locations. | Read: the replicas of the child neither pin nor find the copies. |
 | `erasure-after-writes` | An erasure pass waits for the running writes of attached payloads. | Erasure: the repetition of a failed write ends after the pass. |
+| `recovery-after-rollback` | A node that boots from an older disk is recovering. | Copies: a holder forgets the entry, and elects a leader without it. |
+| `term-check` | A voter refuses the appends of a deposed leader once it has stored a later term. | Copies: that leader commits an entry that its successor lacks. |
 
 ## Bounds
 
@@ -69,13 +71,25 @@ Each row is a complete search in which all properties hold. Together they took u
 | 0 | 0 | 1 | 0 | 0 | `--replacement` | 150,218 |
 | 0 | 0 | 0 | 1 | 0 | `--replacement` | 804,147 |
 
+The rows above have `--rollbacks 0`. In these complete searches, each loss may also be a rollback. It returns to the disk before
+the proposal, or for `--images` of them to any later state of that disk.
+
+| Elections | Power cuts | Losses | Images | Further options | States |
+|---|---|---|---|---|---|
+| 1 | 1 | 2 | 0 | | 138,570 |
+| 1 | 1 | 2 | 1 | | 441,098 |
+| 0 | 0 | 2 | 2 | | 345,931 |
+| 0 | 0 | 1 | 1 | `--erasure` | 68,915 |
+| 0 | 0 | 1 | 1 | `--full-disks 1` | 216,355 |
+| 1 | 0 | 2 | 0 | `--deposed-leader` | 381,110 |
+
 An election after the failure of a leader is not counted.
 
 ## What the model leaves out
 
-- **Pipelining and terms.** There is one attached entry, and a deposed leader stops at once. The earlier model had two competing
-  entries and deposed leaders. Which records continue a log after a conflict is checked by unit tests and the simulation.
+- **Pipelining and terms.** There is one attached entry, and at most one deposed leader. The earlier model had two competing
+  entries. Which records continue a log after a conflict is checked by unit tests and the simulation.
 - **Races inside a step.** Finding, copying and committing locations are one step, as the fences of the cutover model allow.
-- A disk that is rolled back, a log without space, and an accepted loss.
+- A log without space, an accepted loss, and the moves of located copies, which the cutover model has.
 - Convergence is the absence of a deadlock. That each background action consumes something finite is argued, not checked.
 - Apart from `compute_quorum_value`, no production code runs in the model.

@@ -217,11 +217,23 @@ fn each_removed_cutover_rule_has_a_counterexample() {
 fn commit_in_one_round_is_safe_and_converges() {
     let no_faults = one_round::Bounds::default();
     let bounds = [
-        one_round::Bounds { losses: 2, elections: 1, power_cuts: 1, ..no_faults },
+        one_round::Bounds { losses: 2, rollbacks: 2, elections: 1, power_cuts: 1, ..no_faults },
         one_round::Bounds { losses: 2, restarts: 1, ..no_faults },
         one_round::Bounds { power_cuts: 1, split: true, erasure: true, ..no_faults },
         one_round::Bounds { full_disks: 3, ..no_faults },
         one_round::Bounds { replacement: true, ..no_faults },
+    ];
+    let models = bounds.map(|bounds| OneRoundModel::new(bounds, None).unwrap());
+    assert_safe(&models.map(|model| check_model(model, SearchOrder::DepthFirst, THREAD_COUNT)));
+}
+
+#[test]
+fn commit_in_one_round_is_safe_with_older_disks_and_a_deposed_leader() {
+    let rollbacks = one_round::Bounds { losses: 2, rollbacks: 2, ..Default::default() };
+    let bounds = [
+        one_round::Bounds { images: 1, ..rollbacks },
+        one_round::Bounds { losses: 1, images: 1, erasure: true, ..rollbacks },
+        one_round::Bounds { elections: 1, deposed_leader: true, ..rollbacks },
     ];
     let models = bounds.map(|bounds| OneRoundModel::new(bounds, None).unwrap());
     assert_safe(&models.map(|model| check_model(model, SearchOrder::DepthFirst, THREAD_COUNT)));
@@ -257,6 +269,12 @@ fn each_removed_one_round_rule_has_a_counterexample() {
         ),
         (Rule::LocateBeforeSplit, Bounds { split: true, ..no_faults }, LEADER_CAN_READ),
         (Rule::ErasureAfterWrites, Bounds { erasure: true, ..full_disk }, ERASURE_IS_FINAL),
+        (Rule::RecoveryAfterRollback, Bounds { rollbacks: 1, ..loss }, WRITE_HAS_THREE_COPIES),
+        (
+            Rule::TermCheck,
+            Bounds { elections: 1, deposed_leader: true, ..no_faults },
+            WRITE_HAS_THREE_COPIES,
+        ),
     ];
     for (rule, bounds, expected) in cases {
         // With one thread, the property that is violated first does not depend on scheduling.

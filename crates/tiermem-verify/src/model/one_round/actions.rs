@@ -2,7 +2,7 @@
 
 use tiermem_shard::LOCAL_COPY_COUNT;
 
-use super::state::{CopyState, EntryState, Replica, Role, WriteState};
+use super::state::{CopyState, DiskImage, EntryState, NODE_COUNT, Replica, Role, WriteState};
 use super::{OneRoundModel, Rule, State};
 
 /// What a crash leaves of a running segment write. The record and the payload may be in two files.
@@ -30,6 +30,13 @@ pub enum Action {
     /// A committed deletion frees space.
     FreeSpace(usize),
     Elect(usize),
+    /// An election that the leader misses. Each bit of `voter_mask` is the index of a granted vote.
+    Depose {
+        candidate: usize,
+        voter_mask: u8,
+    },
+    AppendFromDeposedLeader(usize),
+    CommitByDeposedLeader,
     InstallSnapshot(usize),
     DeletePayload,
     FinishErasure(usize),
@@ -43,6 +50,24 @@ pub enum Action {
     Destroy(usize),
     /// A restart with the log, but without the segments.
     LoseSegments(usize),
+    CaptureImage(usize),
+    /// A restart with the captured disk, or else with that before the proposal.
+    RollBack(usize),
+}
+
+impl Action {
+    /// Whether it can help a deposed leader to commit an entry that its successor lacks.
+    pub(super) fn can_follow_dropped_entry(self) -> bool {
+        matches!(
+            self,
+            Self::AppendFromDeposedLeader(_)
+                | Self::FinishWrite(_)
+                | Self::CommitByDeposedLeader
+                | Self::Restart(..)
+                | Self::Destroy(_)
+                | Self::RollBack(_)
+        )
+    }
 }
 
 impl OneRoundModel {
@@ -84,7 +109,42 @@ impl OneRoundModel {
                 && self.has_quorum(state, grants_vote)
             {
                 actions.push(Action::Elect(index));
+                if self.bounds.deposed_leader
+                    && state.find_leader().is_some()
+                    && state.find_deposed_leader().is_none()
+                {
+                    let is_quorum = |voter_mask: &u8| {
+                        let mut next = *state;
+                        store_later_term(&mut next.replicas, *voter_mask);
+                        let is_valid = |voter: &Replica| {
+                            !voter.has_later_term
+                                || voter.is_running() && !voter.is_leader && grants_vote(voter)
+                        };
+                        next.replicas[index].has_later_term
+                            && next.replicas.iter().all(is_valid)
+                            && self.has_quorum(&next, |voter| voter.has_later_term)
+                    };
+                    let voter_masks = (0..1 << NODE_COUNT).filter(is_quorum);
+                    actions.extend(
+                        voter_masks
+                            .map(|voter_mask| Action::Depose { candidate: index, voter_mask }),
+                    );
+                }
             }
+        }
+    }
+
+    pub(super) fn list_deposed_leader_actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.find_deposed_leader().is_none() {
+            return;
+        }
+        let accepts_term =
+            |replica: &Replica| !replica.has_later_term || !self.has_rule(Rule::TermCheck);
+        let followers = state.list_running().filter(|(_, replica)| accepts_term(replica));
+        actions.extend(followers.map(|(index, _)| Action::AppendFromDeposedLeader(index)));
+        if self.has_quorum(state, |replica| accepts_term(replica) && self.can_acknowledge(replica))
+        {
+            actions.push(Action::CommitByDeposedLeader);
         }
     }
 
@@ -102,6 +162,7 @@ impl OneRoundModel {
             (Action::EnterJoint, has_successor && leader_stays),
             (Action::LeaveJoint, can_leave),
         ]));
+        let can_capture = counts.images < bounds.images && self.can_roll_back(state);
         let torn_writes = [TornWrite::Nothing, TornWrite::RecordOnly, TornWrite::Complete];
         if counts.power_cuts < bounds.power_cuts {
             actions.extend(torn_writes.map(Action::PowerCut));
@@ -123,6 +184,8 @@ impl OneRoundModel {
                 ),
                 (Action::Destroy(index), counts.losses < bounds.losses),
                 (Action::LoseSegments(index), counts.losses < bounds.losses),
+                (Action::CaptureImage(index), can_capture && replica.entry >= EntryState::Recorded),
+                (Action::RollBack(index), self.can_roll_back(state)),
             ]));
             if counts.restarts < bounds.restarts {
                 actions.extend(torn_writes.map(|torn_write| Action::Restart(index, torn_write)));
@@ -140,12 +203,25 @@ impl OneRoundModel {
     pub(super) fn apply_action(&self, state: &mut State, action: Action) {
         let can_rejoin = self.can_commit_later_entry(state);
         let leader = state.find_leader().copied().unwrap_or_default();
+        let deposed_leader = state.find_deposed_leader().copied().unwrap_or_default();
         let is_committed = state.is_committed();
         let State { replicas, counts, .. } = state;
         match action {
             Action::Append(index) => {
                 self.receive_append(&leader, &mut replicas[index]);
                 replicas[index].is_recovering &= !(can_rejoin && replicas[index].has_logged_commit);
+                replicas[index].has_later_term = deposed_leader.is_deposed;
+                replicas[index].is_deposed = false;
+            }
+            Action::AppendFromDeposedLeader(index) => {
+                self.receive_append(&deposed_leader, &mut replicas[index]);
+            }
+            Action::CommitByDeposedLeader => {
+                replicas.iter_mut().for_each(|replica| replica.knows_commit |= replica.is_deposed);
+                state.has_dropped_committed_entry |= state.write == WriteState::Dropped;
+                if state.write == WriteState::Proposed {
+                    state.write = WriteState::Unlocated;
+                }
             }
             Action::FinishWrite(index) => {
                 let replica = &mut replicas[index];
@@ -172,9 +248,15 @@ impl OneRoundModel {
             Action::Locate => *state = State { write: WriteState::Located, ..State::default() },
             Action::DeleteCopy(index) => replicas[index].copy = CopyState::Absent,
             Action::FreeSpace(index) => replicas[index].is_full = false,
-            Action::Elect(index) => {
+            Action::Elect(index) | Action::Depose { candidate: index, .. } => {
                 counts.elections += u8::from(leader.is_leader);
-                replicas.iter_mut().for_each(|replica| replica.is_leader = false);
+                for replica in replicas.iter_mut() {
+                    replica.is_deposed = replica.is_leader && action != Action::Elect(index);
+                    replica.is_leader = false;
+                }
+                if let Action::Depose { voter_mask, .. } = action {
+                    store_later_term(replicas, voter_mask);
+                }
                 replicas[index].is_leader = true;
                 if replicas[index].entry == EntryState::Absent {
                     state.has_dropped_committed_entry = is_committed;
@@ -183,6 +265,7 @@ impl OneRoundModel {
             }
             Action::InstallSnapshot(index) => {
                 let replica = &mut replicas[index];
+                (replica.has_later_term, replica.is_deposed) = (deposed_leader.is_deposed, false);
                 replica.entry = EntryState::Logged;
                 (replica.knows_commit, replica.has_logged_commit) = (true, true);
                 if replica.copy == CopyState::Log {
@@ -229,6 +312,32 @@ impl OneRoundModel {
                 replicas[index].copy = CopyState::Absent;
                 self.restart(&mut replicas[index], TornWrite::Nothing);
             }
+            Action::CaptureImage(index) => {
+                counts.images += 1;
+                let mut booted = replicas[index];
+                self.restart(&mut booted, TornWrite::Nothing);
+                let Replica { entry, copy, has_logged_commit, has_finished_erasure, .. } = booted;
+                replicas[index].image =
+                    DiskImage { entry, copy, has_logged_commit, has_finished_erasure };
+            }
+            Action::RollBack(index) => {
+                counts.losses += 1;
+                counts.rollbacks += 1;
+                let Replica { role, is_always_lazy, is_full, image, .. } = replicas[index];
+                replicas[index] = Replica {
+                    role,
+                    is_always_lazy,
+                    is_full,
+                    image,
+                    entry: image.entry,
+                    copy: image.copy,
+                    knows_commit: image.has_logged_commit,
+                    has_logged_commit: image.has_logged_commit,
+                    has_finished_erasure: image.has_finished_erasure,
+                    is_recovering: self.has_rule(Rule::RecoveryAfterRollback),
+                    ..Replica::default()
+                };
+            }
         }
     }
 
@@ -266,8 +375,14 @@ impl OneRoundModel {
         replica.entry =
             if has_entry && !is_truncated { EntryState::Logged } else { EntryState::Absent };
         (replica.is_leader, replica.is_rewriting, replica.is_recovering) = (false, false, true);
-        replica.knows_commit = replica.has_logged_commit;
+        (replica.is_deposed, replica.knows_commit) = (false, replica.has_logged_commit);
         was_logged && is_truncated
+    }
+}
+
+fn store_later_term(replicas: &mut [Replica], voter_mask: u8) {
+    for (index, replica) in replicas.iter_mut().enumerate() {
+        replica.has_later_term = voter_mask & (1 << index) != 0;
     }
 }
 

@@ -4,8 +4,9 @@
 //! The abstractions:
 //! - There is one attached entry. It counts as acknowledged from the moment of its commit.
 //! - Any append may be delayed for ever, which covers lazy voters and hedges at any time.
-//! - An election is one step, and ends the role of the previous leader. The production quorum rule
-//!   decides elections and commits.
+//! - An election is one step. The production quorum rule decides elections and commits.
+//! - At most one deposed leader runs, until it restarts or learns of a later term, or until the next
+//!   election. A rollback always forgets the later term.
 //! - A later entry (`Rejoin`, locations, deletion, split, release) commits in one step, while a
 //!   quorum has the attached one. The cutover model checks the fences that justify this.
 //!
@@ -20,7 +21,7 @@ pub use actions::{Action, TornWrite};
 use anyhow::{Result, ensure};
 pub use rules::Rule;
 pub use state::State;
-use state::{CopyState, EntryState, Replica, Role, WriteState};
+use state::{CopyState, DiskImage, EntryState, Replica, Role, WriteState};
 use stateright::{Model, Property};
 use tiermem_consensus::quorum::{LostNodes, MAX_MISSING_VOTERS, compute_quorum_value};
 use tiermem_consensus::{RecoveryState, VOTER_COUNT};
@@ -52,9 +53,18 @@ pub struct Bounds {
     /// The number of simultaneous restarts of all nodes.
     #[arg(long, default_value_t = 1)]
     pub power_cuts: u8,
-    /// The number of machines that are destroyed or lose their segments.
+    /// The number of machines that are destroyed, lose their segments or are rolled back.
     #[arg(long, default_value_t = 2)]
     pub losses: u8,
+    /// The number of those losses that may be a restart with an older disk.
+    #[arg(long, default_value_t = 2)]
+    pub rollbacks: u8,
+    /// The number of such disks that may be from after the proposal.
+    #[arg(long, default_value_t = 0)]
+    pub images: u8,
+    /// A leader may miss an election, and continue to append and commit.
+    #[arg(long)]
+    pub deposed_leader: bool,
     /// The number of disks on which segment writes fail until a deletion is committed.
     #[arg(long, default_value_t = 0)]
     pub full_disks: u8,
@@ -109,13 +119,36 @@ impl OneRoundModel {
         compute_quorum_value(&membership, &lost, get_report) == 1
     }
 
-    /// Whether a quorum acknowledges the entry to a leader.
-    fn is_acknowledged(&self, state: &State) -> bool {
+    fn can_acknowledge(&self, replica: &Replica) -> bool {
         let required = match self.has_rule(Rule::AcknowledgementAfterPayload) {
             true => EntryState::Recorded,
             false => EntryState::Received,
         };
-        state.find_leader().is_some() && self.has_quorum(state, |replica| replica.entry >= required)
+        replica.entry >= required
+    }
+
+    /// Whether a quorum acknowledges the entry to the leader of the latest term.
+    fn is_acknowledged(&self, state: &State) -> bool {
+        let has_one_term = state.find_deposed_leader().is_none();
+        let acknowledges = |replica: &Replica| {
+            (has_one_term || replica.has_later_term) && self.can_acknowledge(replica)
+        };
+        state.find_leader().is_some() && self.has_quorum(state, acknowledges)
+    }
+
+    fn can_roll_back(&self, state: &State) -> bool {
+        state.counts.losses < self.bounds.losses && state.counts.rollbacks < self.bounds.rollbacks
+    }
+
+    /// Resets the fields that no later action reads, which merges equivalent states.
+    fn reset_unused_fields(&self, state: &mut State) {
+        if state.find_deposed_leader().is_none() {
+            state.replicas.iter_mut().for_each(|replica| replica.has_later_term = false);
+        }
+        if !self.can_roll_back(state) {
+            (state.counts.images, state.counts.rollbacks) = (0, self.bounds.rollbacks);
+            state.replicas.iter_mut().for_each(|replica| replica.image = DiskImage::default());
+        }
     }
 
     fn can_commit_later_entry(&self, state: &State) -> bool {
@@ -155,23 +188,29 @@ impl Model for OneRoundModel {
             true => (Role::Outgoing, Role::Incoming),
             false => (Role::Voter, Role::NonMember),
         };
+        self.reset_unused_fields(&mut state);
         vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        if state.is_final() {
+        if state.is_final() && state.find_deposed_leader().is_none() {
             return;
         }
+        self.list_deposed_leader_actions(state, actions);
         self.list_background_actions(state, actions);
         self.list_external_actions(state, actions);
         if state.find_leader().is_none() || state.counts.elections < self.bounds.elections {
             self.list_elections(state, actions);
+        }
+        if state.is_final() {
+            actions.retain(|action| action.can_follow_dropped_entry());
         }
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = *state;
         self.apply_action(&mut next, action);
+        self.reset_unused_fields(&mut next);
         let has_changed = next != *state;
         next.replicas.sort_unstable();
         has_changed.then_some(next)

@@ -33,4 +33,8 @@ pub enum Rule {
     LocateBeforeSplit,
     /// An erasure pass waits for the running segment writes of attached payloads.
     ErasureAfterWrites,
+    /// A node that boots from an older disk is recovering, as after any other boot.
+    RecoveryAfterRollback,
+    /// A voter refuses the appends of a deposed leader once it has stored a later term.
+    TermCheck,
 }

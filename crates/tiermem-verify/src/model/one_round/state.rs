@@ -37,10 +37,23 @@ pub(super) enum Role {
     NonMember,
 }
 
+/// What a boot recovers from an older disk. The default is the disk before the proposal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct DiskImage {
+    pub entry: EntryState,
+    pub copy: CopyState,
+    pub has_logged_commit: bool,
+    pub has_finished_erasure: bool,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Replica {
     pub role: Role,
     pub is_leader: bool,
+    /// It still acts as the leader of the previous term.
+    pub is_deposed: bool,
+    /// It has stored a later term than that of the deposed leader. It is false without such a leader.
+    pub has_later_term: bool,
     /// It gets no uncommitted entry. Only a run without hedges has such replicas.
     pub is_always_lazy: bool,
     pub entry: EntryState,
@@ -56,6 +69,7 @@ pub(super) struct Replica {
     /// Its segment writes fail.
     pub is_full: bool,
     pub has_finished_erasure: bool,
+    pub image: DiskImage,
 }
 
 impl Replica {
@@ -86,6 +100,8 @@ pub(super) struct Counts {
     pub power_cuts: u8,
     pub losses: u8,
     pub full_disks: u8,
+    pub images: u8,
+    pub rollbacks: u8,
 }
 
 /// The replicas are sorted, which merges symmetric states. An action names one by its index.
@@ -104,6 +120,10 @@ pub struct State {
 impl State {
     pub(super) fn find_leader(&self) -> Option<&Replica> {
         self.replicas.iter().find(|replica| replica.is_leader)
+    }
+
+    pub(super) fn find_deposed_leader(&self) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.is_deposed)
     }
 
     pub(super) fn list_running(&self) -> impl Iterator<Item = (usize, &Replica)> {
