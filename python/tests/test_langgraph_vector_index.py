@@ -25,7 +25,8 @@ from tiermem import (
     _adapter,
     _group,
 )
-from tiermem.langgraph import TiermemStore, _items, _layout
+from tiermem._operation import run_call
+from tiermem.langgraph import TiermemStore, _items, _layout, _search
 
 LABELS = ("user",)
 DIMENSION_COUNT = 256
@@ -108,9 +109,23 @@ def test_random_changes_give_exact_results(store: TiermemStore, group: Group) ->
 def test_search_reads_no_vector(store: TiermemStore) -> None:
     values = {str(index): {"texts": [str(index)], "rank": 0} for index in range(2000)}
     put_values(store, values)
-    with measure_traffic() as traffic:
+    hit_sizes: list[int] = []
+
+    def record_hits(call: Any) -> Any:
+        result = yield from run_call(call)
+        hit_sizes.extend(len(_group.create_object(hit[2]).data) for hit in result[1])
+        return result
+
+    with (
+        measure_traffic() as traffic,
+        mock.patch.object(_search, "run_call", record_hits),
+        mock.patch.object(_group, "get_search_fields", side_effect=AssertionError),
+    ):
         check_search(store, values, "query")
     assert traffic.read_count == 0
+    assert len(hit_sizes) == 10
+    # A vector has four bytes for each dimension.
+    assert max(hit_sizes) < DIMENSION_COUNT
 
 
 def test_concurrent_upgrades_overwrite_no_put(
