@@ -16,6 +16,8 @@ mod scrub;
 mod store;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod torn_file_tests;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
