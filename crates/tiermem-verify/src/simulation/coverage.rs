@@ -32,6 +32,7 @@ pub enum CoveragePoint {
     AwaitedZone,
     DelayedOffloadedJob,
     ReadErrors,
+    WriteModeChange,
 }
 
 impl CoveragePoint {
@@ -55,6 +56,7 @@ impl CoveragePoint {
         (Self::InterruptedLogWrite, "sampled recoveries of the real log with unsynced batches"),
         (Self::DelayedOffloadedJob, "delayed jobs of an apply thread"),
         (Self::ReadErrors, "periods in which all reads of segments failed"),
+        (Self::WriteModeChange, "periods in which small commits wrote their payloads first"),
     ];
 }
 

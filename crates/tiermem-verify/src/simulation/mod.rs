@@ -32,6 +32,7 @@ mod splits;
 mod traffic;
 mod ttl_audit;
 mod upgrade;
+mod write_modes;
 mod zone_audit;
 
 use std::sync::Arc;

@@ -23,6 +23,7 @@ use super::overrides::audit_overrides;
 use super::read_errors::run_read_errors;
 use super::traffic::spawn_clients;
 use super::ttl_audit::run_ttl_audit;
+use super::write_modes::run_write_mode_changes;
 use super::{
     Cluster, ClusterOptions, Coverage, CoveragePoint, Disaster, RunShape, SimulatedClient,
     run_scenario,
@@ -172,6 +173,9 @@ async fn run_workload(
     }
     if shape.has_read_errors {
         tokio::spawn(run_read_errors(cluster.clone()));
+    }
+    if shape.has_write_mode_changes {
+        tokio::spawn(run_write_mode_changes(cluster.clone(), workload.clone()));
     }
     if shape.has_log_audit {
         tokio::spawn(run_log_audit(cluster.clone(), workload.clone()));

@@ -35,6 +35,8 @@ pub struct RunShape {
     pub has_slow_apply_thread: bool,
     /// Whether the reads of all segments fail for a moment, around the other faults.
     pub has_read_errors: bool,
+    /// Whether leaders alternate between attaching payloads and writing them first.
+    pub has_write_mode_changes: bool,
 }
 
 impl RunShape {
@@ -60,6 +62,7 @@ impl RunShape {
             has_zones: seed % 19 == 8,
             has_slow_apply_thread: seed % 23 >= 17,
             has_read_errors: seed % 17 >= 14,
+            has_write_mode_changes: seed % 29 >= 22,
         }
     }
 }

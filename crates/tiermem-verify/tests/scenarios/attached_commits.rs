@@ -426,6 +426,46 @@ fn unlocated_payloads_survive_the_loss_of_each_index_in_turn() -> Result<()> {
 }
 
 #[test]
+fn attached_payloads_survive_the_loss_of_each_disk_in_turn() -> Result<()> {
+    for first_machine in 0..5 {
+        run_attached_script(async |scenario| {
+            scenario.write_turns().await?;
+            ensure!(scenario.count_unlocated_payloads() > 0, "the payloads were not attached");
+            for offset in 0..5 {
+                scenario.cluster.wipe((first_machine + offset) % 5);
+                scenario.wait_until_healthy().await?;
+            }
+            let record_count = scenario.read(0).await?.records.len();
+            ensure!(record_count == 3, "record_count={record_count}");
+            Ok(())
+        })
+        .with_context(|| format!("first_machine={first_machine}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn payloads_of_both_write_modes_survive_two_lost_disks() -> Result<()> {
+    run_attached_script(async |scenario| {
+        let holders = scenario.write_unhedged_turn().await?;
+        let _locators = scenario.suspend_locators();
+        let suspension = scenario.cluster.suspend_attachments(Duration::from_millis(200));
+        tokio::join!(biased; suspension, scenario.write_turn(1)).1?;
+        ensure!(scenario.list_holders(1).len() >= 3, "the payloads of group 1 were attached");
+        scenario.write_turn(2).await?;
+        for group in [0, 2] {
+            ensure!(scenario.list_locations(group).is_empty(), "group {group} has locations");
+        }
+        holders[..2].iter().for_each(|holder| scenario.cluster.wipe(*holder));
+        scenario.cluster.heal();
+        for group in 0..3 {
+            ensure!(!scenario.read(group).await?.records.is_empty(), "group {group} is empty");
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn move_waits_for_the_locations() -> Result<()> {
     run_attached_script(inline_commits::archive_inline_payloads)
 }
