@@ -144,7 +144,7 @@ fn sweep_keeps_an_upload_that_is_not_referenced_yet() -> Result<()> {
 #[test]
 fn new_leader_does_not_refer_to_a_pack_that_the_old_leader_deleted() -> Result<()> {
     check_leader_change_after_pack_deletion(ClusterVersion::V5, 1)?;
-    // The three connected voters form a core, of which a quorum needs two.
+    check_leader_change_after_pack_deletion(ClusterVersion::V6, 1)?;
     check_leader_change_after_pack_deletion(ClusterVersion::V6, 2)
 }
 
@@ -163,11 +163,16 @@ fn check_leader_change_after_pack_deletion(
         // These two keep a state that refers to the pack.
         cluster.partition(&followers[..2]);
         let breakpoint = scenario.breakpoints.set("Pack.after_delete");
-        scenario.commit(0, scenario.build_puts(&[(0, 1000)])).await?;
+        let version = scenario.commit(0, scenario.build_puts(&[(0, 1000)])).await?;
         let hit = breakpoint.wait_for_hit().await?;
         ensure!(scenario.list_stored_packs().is_empty(), "the pack still exists");
         cluster.power_off(hit.machine);
         cluster.partition(&followers[2 + current_count..]);
+        if initial_version == ClusterVersion::V6 && current_count == 1 {
+            // The three current voters have formed a core, of which a quorum needs two.
+            check_no_stale_read(scenario, &followers, version).await?;
+            cluster.partition(&[]);
+        }
         scenario.read(0).await?;
         scenario.move_group(0, Tier::Archive).await?;
         ensure!(scenario.list_referenced_packs().is_disjoint(&deleted_packs));
@@ -179,6 +184,21 @@ fn check_leader_change_after_pack_deletion(
         };
         wait_until("the new leader forgets the deleted pack", 10, is_forgotten).await
     })
+}
+
+/// Reads the group 0 from each of `machines` for at least 10 s. Each answer must have `version`.
+async fn check_no_stale_read(scenario: &Scenario, machines: &[usize], version: u64) -> Result<()> {
+    for _ in 0..10 {
+        for &machine in machines {
+            let client = scenario.connect_directly(machine)?;
+            let read = scenario.workload.read(&client, 0, None, false);
+            if let Ok(Ok(snapshot)) = tokio::time::timeout(Duration::from_secs(1), read).await {
+                ensure!(snapshot.version == version, "machine {machine} returned {snapshot:?}");
+            }
+        }
+        sleep_seconds(1).await;
+    }
+    Ok(())
 }
 
 /// ClickHouse, issue 49098.

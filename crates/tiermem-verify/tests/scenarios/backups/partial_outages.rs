@@ -239,7 +239,7 @@ fn accepted_loss_of_an_archive_service_restores_earlier_backups() -> Result<()> 
 
 #[test]
 fn accepted_loss_of_an_archive_service_skips_backups_without_their_rows() -> Result<()> {
-    restore_without_appended_service(1, false)
+    (0..2).try_for_each(|seed| restore_without_appended_service(seed, false))
 }
 
 fn restore_without_appended_service(seed: u64, has_later_turns: bool) -> Result<()> {
