@@ -53,7 +53,11 @@ fn large_group_returns_with_the_commits_under_its_archive_pin() -> Result<()> {
     let mut options = create_options(RECALL_SECONDS);
     options.config.nvme.capacity = bytesize::ByteSize::mb(200);
     run_script_once(options, async |scenario| {
-        import_group(scenario, "a", 1000, 2 * RECALL_SECONDS).await?;
+        // Unlike a state, an old blob is not in the working set, so it stays in the archive.
+        let mut request = build_put("a", "old", 1000);
+        request.puts[0].set_kind(api::Kind::Blob);
+        request.imported = Some(Imported::IdleTimeUs(2 * RECALL_SECONDS * 1_000_000));
+        scenario.client.commit(request).await?;
         set_target(scenario, &[], Target::from_pin(Tier::Archive)).await?;
         wait_for_cold_bytes(scenario, "a", 1000).await?;
         for index in 0..FILE_COUNT {
