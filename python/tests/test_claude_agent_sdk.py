@@ -7,7 +7,14 @@ from typing import Any
 import pytest
 from claude_agent_sdk.testing import run_session_store_conformance
 
-from tiermem import Client, ConflictError, InvalidArgumentError, OutcomeUnknownError, _group
+from tiermem import (
+    Client,
+    ConflictError,
+    InvalidArgumentError,
+    OutcomeUnknownError,
+    TraceRead,
+    _group,
+)
 from tiermem._operation import run_blocking
 from tiermem.claude_agent_sdk import TiermemSessionStore
 
@@ -69,6 +76,9 @@ def test_retry_after_an_unknown_outcome_duplicates_no_entry(
 
     entries = [create_entry("first"), create_entry("second"), {"type": "last-prompt"}]
     append_with_retry(entries)
+    # `load` omits repeated entries with a `uuid`, so only the trace shows a duplicated batch.
+    snapshot = run_blocking(_group.read(store._get_group(KEY), traces={"t/": TraceRead()}))
+    assert len(snapshot.traces["t/"].records) == 1
     assert asyncio.run(store.load(KEY)) == entries
     append_with_retry(entries[-1:])
     assert asyncio.run(store.load(KEY)) == [*entries, entries[-1]]
