@@ -691,6 +691,26 @@ describe.each(["sync", "async", "exit"])("with durability %s", (durability) => {
     },
   );
 
+  test("overlapping runs both finish a subgraph below a node with a numeric name", async () => {
+    const inner = createGraph(LastLog, createGraph(LastLog, addReply, true), true);
+    const graph = new StateGraph(LastLog)
+      .addSequence([
+        ["plan", () => ({})],
+        ["review", () => ({})],
+        ["1", inner],
+      ])
+      .addEdge(START, "plan")
+      .compile({ checkpointer: createGraph(LastLog, addReply).checkpointer });
+    const waitForCalls = trackCalls();
+    const pause = pauseCallback("a");
+    const firstRun = runTurn(graph, "a");
+    const resume = await pause;
+    await waitForCalls();
+    expect(await runTurn(graph, "b")).toEqual({ log: ["B"] });
+    resume();
+    expect(await firstRun).toEqual({ log: ["A"] });
+  });
+
   test("overlapping runs both finish a subgraph at the third level", async () => {
     const inner = createGraph(LastLog, createGraph(LastLog, addReply, true), true);
     const outer = new StateGraph(LastLog)

@@ -36,6 +36,12 @@ function computeDepth(namespace: string): number {
   return namespace.split("|").filter((segment) => /\D/.test(segment)).length;
 }
 
+/** The name of a node can be a number too, so the segment count orders namespaces of equal depth. */
+function compareDepths(left: string, right: string): number {
+  const countSegments = (namespace: string) => namespace.split("|").filter(Boolean).length;
+  return computeDepth(left) - computeDepth(right) || countSegments(left) - countSegments(right);
+}
+
 function getRootSignal(config: RunConfig): AbortSignal | undefined {
   return config.configurable?.__pregel_abort_signals?.externalAbortSignal;
 }
@@ -100,8 +106,7 @@ export class RunRegistry {
     }
     for (const { run } of roots) run.checkpointIds.add(parentIds.get(run.namespace) ?? "");
     const signals = [config.signal, getRootSignal(config)];
-    const parentNamespace =
-      [...parentIds.keys()].sort((a, b) => computeDepth(a) - computeDepth(b)).at(-1) ?? "";
+    const parentNamespace = [...parentIds.keys()].sort(compareDepths).at(-1) ?? "";
     const run = new Run(group, namespace, thread, signals, {
       possibleParents: roots.flatMap((root) => root.runsByNamespace.get(parentNamespace) ?? []),
       possibleRoots: roots.map((root) => root.run),
