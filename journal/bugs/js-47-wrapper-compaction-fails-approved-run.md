@@ -4,7 +4,7 @@
 
 **Cause.** The resumed runner reads, appends the tool result, reads and clears. Its own append counted as a change between the two reads.
 
-**Fix.** An append of results advances the read that it directly follows, if the run has seen the whole history. That requires that only results follow the batch of the calls, and that the history had not changed
+**Fix** (the marks were replaced in [JS-51](js-51-retried-resumption.md)). An append of results advances the read that it directly follows, if the run has seen the whole history. That requires that only results follow the batch of the calls, and that the history had not changed
 between the first run's read and its append. Otherwise that append marks the calls in their metadata, because another session object may resume the run.
 
 **Tests.** "is stored through a wrapper without another writer", and "is refused through a wrapper after ..." in `session.test.ts`.

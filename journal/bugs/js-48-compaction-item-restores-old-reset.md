@@ -4,7 +4,7 @@
 
 **Cause.** A session object kept the deleted items until its next plain append or pop. Reads and the other commits did not drop them.
 
-**Fix.** The SDK makes no call between its clear and its append, so each read and each change of the object drops them.
+**Fix.** The SDK makes no call between its clear and its append, so each read and each change of the object drops them. [JS-53](js-53-read-during-compaction.md) has narrowed that to reads that return new items.
 
 **Test.** "a compaction item does not undo a reset that precedes ..." in `session.test.ts`.
 

@@ -319,7 +319,7 @@ describe.each([
   ["serialized", true],
 ])("the compaction item of a run that resumes a %s state (stream: %s)", (kind, stream) => {
   /** The model calls two tools, which are approved one by one, and then compacts. */
-  async function runApprovedTurn({ duringFirstCall, duringApproval, isWrapped }) {
+  async function runApprovedTurn({ duringFirstCall, duringApproval, isWrapped, isRetried }) {
     async function getResponse({ input }) {
       if (input.at(-1).type === "function_call_result") {
         const { output, usage } = await model.getResponse({ input });
@@ -372,7 +372,11 @@ describe.each([
     await duringApproval?.();
     for (const _ of createRange(2)) {
       state.approve(state.getInterruptions()[0]);
-      state = await runTurn(state);
+      const approvedState = String(state);
+      state = await runTurn(state).catch(async (error) => {
+        if (!isRetried) throw error;
+        return await runTurn(await RunState.fromString(agent, approvedState));
+      });
     }
   }
   const readModelInput = async () => {
@@ -403,6 +407,26 @@ describe.each([
     const texts = listTexts(await session.getItems());
     expect(texts).not.toContain("compaction");
     expect(texts.includes("concurrent")).toBe(method === "addItems");
+  });
+
+  const createOtherSession = () => new TiermemSession("chat", client, { namespace });
+  const addItem = () => createOtherSession().addItems(createItems("concurrent"));
+  async function addItemByReplacement() {
+    const { items, version: ifVersion } = await createOtherSession().getSnapshot();
+    await createOtherSession().replaceItems([...items, ...createItems("concurrent")], {
+      ifVersion,
+    });
+  }
+
+  test.each([
+    ["a retry", { duringApproval: addItem, isRetried: true }],
+    ["replaceItems", { duringApproval: addItemByReplacement }],
+    ["a read", { duringFirstCall: () => addItem().then(() => session.getItems()) }],
+  ])("keeps a concurrent item through a wrapper after %s", async (_, options) => {
+    await expect
+      .soft(runApprovedTurn({ isWrapped: true, ...options }))
+      .rejects.toThrow(ConflictError);
+    expect(listTexts(await session.getItems())).toContain("concurrent");
   });
 
   test.each(["duringFirstCall", "duringApproval"])(
@@ -589,6 +613,23 @@ describe.each([
     const change = () => otherSession.addItems(createItems("concurrent"));
     await compact(createInterruptedWrapper("addItems", change), async () => {});
     expect((await readTexts()).at(-1)).toBe("concurrent");
+  });
+
+  test("keeps a concurrent item if the application reads after the clear", async () => {
+    const change = () => otherSession.addItems(createItems("concurrent"));
+    const wrapper = createInterruptedWrapper("addItems", () => session.getItems());
+    await expect.soft(compact(wrapper, change)).rejects.toThrow(ConflictError);
+    expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
+  });
+
+  // The calls equal those of a reset whose new history the application then summarizes.
+  test.fails("JS-55: keeps a concurrent item if a read after the clear returns items", async () => {
+    const wrapper = createInterruptedWrapper("addItems", async () => {
+      await otherSession.addItems(createItems("later"));
+      await session.getItems();
+    });
+    await compact(wrapper, () => otherSession.addItems(createItems("concurrent"))).catch(() => {});
+    expect(await readTexts()).toContain("concurrent");
   });
 
   // The clear is the same call as a user's reset, so it has to be durable.

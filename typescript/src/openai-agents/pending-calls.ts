@@ -11,6 +11,9 @@ type IndexRange = [start: number, end: number];
 /** `batch` is what the run has stored at the group version `version`. `index` is that of the call. */
 type StoredView = { version: number; batch: IndexRange; index: number; unseen: IndexRange[] };
 
+/** The metadata key. A run without a run context has only the view that `ReplacementGuard` infers. */
+type ViewKey = "view" | "inferredView";
+
 const RESULT_TYPE = /_(result|output)$/;
 
 /** Returns the ID that relates a call or a request for an approval to its result. */
@@ -38,22 +41,18 @@ function isCallOf(item: EncodedItem, ids: Set<string>): boolean {
   return call?.isResult === false && ids.has(call.id);
 }
 
-/** Marks the pending calls of a run that has no view, and may not have seen all earlier items. */
-export function markOutdatedCalls(items: EncodedItem[], pendingIds: Set<string>): EncodedItem[] {
-  return items.map((item) =>
-    isCallOf(item, pendingIds)
-      ? { data: item.data, metadata: { ...item.metadata, outdated: "true" } }
-      : item,
-  );
+/** Returns whether the run that has made the calls `resumedIds` has seen every item of `tail`. */
+export function coversHistory(tail: Tail, resumedIds: Set<string>): boolean {
+  const view = restoreView(tail, resumedIds, "inferredView") ?? restoreView(tail, resumedIds);
+  return view?.items.length === tail.objects.length;
 }
 
-/** Returns whether the calls `resumedIds` are stored unmarked, and only results follow their batch. */
-export function endsWithCurrentCalls({ objects }: Tail, resumedIds: Set<string>): boolean {
-  const call = objects.findLast((object) => isCallOf(object, resumedIds));
-  if (!call || call.metadata.outdated) return false;
-  return objects
-    .slice(objects.indexOf(call))
-    .every((object) => object.version === call.version || getCall(decodeItem(object))?.isResult);
+/** Items that one commit stores again have one version, which would hide changes from their views. */
+export function detachViews(items: EncodedItem[]): EncodedItem[] {
+  return items.map(({ data, metadata: { view, inferredView, ...metadata } }) => ({
+    data,
+    metadata,
+  }));
 }
 
 /** Adds the view to the pending calls of `items`, which are stored from the index `start` on. */
@@ -61,6 +60,7 @@ export function attachView(
   items: EncodedItem[],
   pendingIds: Set<string>,
   { version, start, unseenItems }: { version: number; start: number; unseenItems: Tail["objects"] },
+  key: ViewKey = "view",
 ): EncodedItem[] {
   const unseen: IndexRange[] = [];
   for (const index of unseenItems.map(({ name }) => parseIndex(name))) {
@@ -72,15 +72,19 @@ export function attachView(
   return items.map((item, offset) => {
     if (!isCallOf(item, pendingIds)) return item;
     const view: StoredView = { version, batch, index: start + offset, unseen };
-    return { data: item.data, metadata: { ...item.metadata, view: JSON.stringify(view) } };
+    return { data: item.data, metadata: { ...item.metadata, [key]: JSON.stringify(view) } };
   });
 }
 
 /** Returns the view of the run that has made the calls, unless any of its items has changed. */
-export function restoreView({ objects }: Tail, resumedIds: Set<string>): View | undefined {
+export function restoreView(
+  { objects }: Tail,
+  resumedIds: Set<string>,
+  key: ViewKey = "view",
+): View | undefined {
   const call = objects.findLast((object) => isCallOf(object, resumedIds));
-  if (!call?.metadata.view) return undefined;
-  const { version, batch, index, unseen }: StoredView = JSON.parse(call.metadata.view);
+  if (!call?.metadata[key]) return undefined;
+  const { version, batch, index, unseen }: StoredView = JSON.parse(call.metadata[key]);
   const [start, end] = batch;
   const isUnchanged =
     objects[index] === call &&

@@ -6,7 +6,7 @@
  */
 
 import type { AgentInputItem } from "@openai/agents-core";
-import { decodeItem, type EncodedItem } from "./history.js";
+import { decodeItem, type EncodedItem, type Tail } from "./history.js";
 
 /** A clear that has followed a read. */
 export type Clear = {
@@ -14,6 +14,8 @@ export type Clear = {
   deletedItems?: EncodedItem[];
   /** Whether the latest read has returned the history that the clear has deleted. */
   matchesRead: boolean;
+  /** The group version after the clear. */
+  version: number;
 };
 
 function listSummaries(items: AgentInputItem[]): string[] {
@@ -44,15 +46,22 @@ export class ReplacementGuard {
   }
 
   /** A resumed run appends the results of its calls after its read, and its summary covers them. */
-  recordResumption(previousVersion: number, version: number): void {
+  recordResumption(previousVersion: number, version: number, coversHistory: boolean): void {
+    this.#hasForeignChange ||= !coversHistory;
+    if (!coversHistory) return;
     this.#readVersions = this.#readVersions.map((other) =>
       other === previousVersion ? version : other,
     );
   }
 
-  /** The SDK makes no call between its clear and its append, so any other call confirms a reset. */
+  /** The SDK makes no change between its clear and its append, so any other change confirms a reset. */
   confirmClear(): void {
     this.#clear = undefined;
+  }
+
+  /** The application may read during a compaction, so only items of a new history confirm a reset. */
+  confirmClearByRead({ version, objects }: Tail): void {
+    if (this.#clear && objects.length > 0 && version > this.#clear.version) this.confirmClear();
   }
 
   /** Returns whether a summary that follows a clear at `version` may be outdated. */
@@ -60,8 +69,9 @@ export class ReplacementGuard {
     return this.#readVersions.some((other) => this.#hasForeignChange || other !== version);
   }
 
+  /** The latest read may not be that of the run, so any change by another writer counts. */
   hasChangedSinceRead(version: number): boolean {
-    return this.#readVersions.at(-1) !== version;
+    return this.#hasForeignChange || this.#readVersions.at(-1) !== version;
   }
 
   recordClear(
@@ -70,7 +80,8 @@ export class ReplacementGuard {
     deletedItems: EncodedItem[] | undefined,
   ): void {
     const matchesRead = this.#readVersions.at(-1) === previousVersion;
-    this.#clear = this.#readVersions.length > 0 ? { deletedItems, matchesRead } : undefined;
+    this.#clear =
+      this.#readVersions.length > 0 ? { deletedItems, matchesRead, version } : undefined;
     this.#readVersions = [];
     this.#version = version;
     this.#hasForeignChange = false;

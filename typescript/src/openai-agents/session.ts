@@ -38,9 +38,9 @@ import {
 } from "./history.js";
 import {
   attachView,
-  endsWithCurrentCalls,
+  coversHistory,
+  detachViews,
   findUnpairedIds,
-  markOutdatedCalls,
   restoreView,
 } from "./pending-calls.js";
 import { type Clear, ReplacementGuard } from "./replacement-guard.js";
@@ -222,29 +222,27 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     if (runContext && (this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction"))
       return await this.#insertCompaction(encoded, pendingIds, runContext);
     const clear = runContext ? undefined : this.#guard.findClear(items);
-    if (clear) return await this.#completeReplacement(clear, encoded);
-    const needsView = runContext && pendingIds.size + resumedIds.size > 0;
-    const needsHistory = needsView || resumedIds.size > 0;
+    if (clear) return await this.#completeReplacement(clear, encoded, pendingIds);
+    const needsHistory = pendingIds.size + resumedIds.size > 0;
+    const needsView = runContext && needsHistory;
     const stored = await this.runMutation(async () => {
       const tail = await (needsHistory ? readTail(this.group) : readTail(this.group, 1, true));
       if (resumedIds.size > 0)
         this.views.setCurrentView(runContext, runContext && restoreView(tail, resumedIds));
       const view = needsView && this.views.getCurrentView(runContext);
       const unseenItems = view && listUnseenItems(tail, view);
+      const position = { version: tail.version, start: tail.objects.length };
       let batch = unseenItems
-        ? attachView(encoded, pendingIds, {
-            version: tail.version,
-            start: tail.objects.length,
-            unseenItems,
-          })
+        ? attachView(encoded, pendingIds, { ...position, unseenItems })
         : encoded;
-      if (!runContext && pendingIds.size > 0 && this.#guard.hasChangedSinceRead(tail.version))
-        batch = markOutdatedCalls(batch, pendingIds);
+      const isCovered = resumedIds.size === 0 || coversHistory(tail, resumedIds);
+      if (!runContext && isCovered && !this.#guard.hasChangedSinceRead(tail.version))
+        batch = attachView(batch, pendingIds, { ...position, unseenItems: [] }, "inferredView");
       const appended = await commitItems(this.group, planReplacement(tail, 0, batch));
       const version = appended[0]?.version ?? tail.version;
       this.#guard.recordCommit(tail.version, version);
-      if (!runContext && resumedIds.size > 0 && endsWithCurrentCalls(tail, resumedIds))
-        this.#guard.recordResumption(tail.version, version);
+      if (!runContext && resumedIds.size > 0)
+        this.#guard.recordResumption(tail.version, version, isCovered);
       return appended;
     });
     this.views.recordCommit(runContext, stored);
@@ -262,12 +260,16 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   async #completeReplacement(
     { deletedItems, matchesRead }: Clear,
     summary: EncodedItem[],
+    pendingIds: Set<string>,
   ): Promise<ItemVersion[]> {
-    const items = deletedItems ?? summary;
     const stored = await this.runMutation(async () => {
       const tail = await readTail(this.group);
       const laterCount = tail.objects.length;
-      const commit = planReplacement(tail, laterCount, [...items, ...tail.objects]);
+      const view = { version: tail.version, start: 0, unseenItems: [] };
+      const items = deletedItems
+        ? detachViews(deletedItems)
+        : attachView(summary, pendingIds, view, "inferredView");
+      const commit = planReplacement(tail, laterCount, [...items, ...detachViews(tail.objects)]);
       const versions = items.length > 0 ? await commitItems(this.group, commit) : [];
       const version = versions[0]?.version ?? tail.version;
       this.#guard.recordCommit(tail.version, version);
@@ -312,9 +314,10 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     return seen;
   }
 
-  protected readHistory(limit?: number): Promise<Tail> {
-    this.#guard.confirmClear();
-    return retryConflicts(this.group, () => readTail(this.group, limit));
+  protected async readHistory(limit?: number): Promise<Tail> {
+    const tail = await retryConflicts(this.group, () => readTail(this.group, limit));
+    this.#guard.confirmClearByRead(tail);
+    return tail;
   }
 
   protected runMutation<Result>(attempt: () => Promise<Result>): Promise<Result> {
