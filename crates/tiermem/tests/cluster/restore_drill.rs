@@ -27,12 +27,12 @@ async fn wait_for_warning(command_line: &CommandLine, expected_command: &str) {
     assert_contains(&text, &["leak", "erasure in the archive is held"]);
 }
 
-/// Leaves out the markers of the sequence number. Each file contains the key of its object.
+/// Leaves out the markers of the sequence number, and the empty objects: the probe, and the tombstone of
+/// each upload that has timed out. Each file contains the key and the size of its object.
 fn count_archive_objects(directory: &Path) -> usize {
     let files = directory.join("archive/buckets/tiermem").read_dir().unwrap();
     let objects = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
-    let is_counted =
-        |text: &str| !text.contains("/sequence/") && !text.contains("/precondition-probe");
+    let is_counted = |text: &str| !text.contains("/sequence/") && !text.contains(r#""size":0,"#);
     objects.filter(|data| is_counted(&String::from_utf8_lossy(data))).count()
 }
 
