@@ -53,21 +53,21 @@ fn large_group_returns_with_the_commits_under_its_archive_pin() -> Result<()> {
     let mut options = create_options(RECALL_SECONDS);
     options.config.nvme.capacity = bytesize::ByteSize::mb(200);
     run_script_once(options, async |scenario| {
-        // Unlike a state, an old blob is not in the working set, so it stays in the archive.
-        let mut request = build_put("a", "old", 1000);
+        // Unlike a state, a large blob is not in the working set, so it stays in the archive.
+        let mut request = build_put("a", "old", 1_000_000);
         request.puts[0].set_kind(api::Kind::Blob);
         request.imported = Some(Imported::IdleTimeUs(2 * RECALL_SECONDS * 1_000_000));
         scenario.client.commit(request).await?;
         set_target(scenario, &[], Target::from_pin(Tier::Archive)).await?;
-        wait_for_cold_bytes(scenario, "a", 1000).await?;
+        wait_for_cold_bytes(scenario, "a", 1_000_000).await?;
         for index in 0..FILE_COUNT {
             let mut request = build_put("a", &index.to_string(), 1_000_000);
             request.puts[0].set_kind(api::Kind::Blob);
             scenario.client.commit(request).await?;
         }
-        wait_for_cold_bytes(scenario, "a", 1000 + FILE_COUNT * 1_000_000).await?;
+        wait_for_cold_bytes(scenario, "a", (1 + FILE_COUNT) * 1_000_000).await?;
         set_target(scenario, &[], Target::default()).await?;
-        wait_for_cold_bytes(scenario, "a", 1000).await
+        wait_for_cold_bytes(scenario, "a", 1_000_000).await
     })
 }
 
