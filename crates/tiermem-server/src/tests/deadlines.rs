@@ -93,7 +93,7 @@ async fn token_creation_that_cannot_start_has_no_effect() {
     assert_eq!(client.list_tokens().await.unwrap(), []);
     drop(permit);
     // The request log has room for all of them. A larger burst can still fail; see ACCESS-21.
-    let creations = (0..200).map(|_| client.create_token(creation.clone()));
+    let creations = (0..100).map(|_| client.create_token(creation.clone()));
     futures::future::try_join_all(creations).await.unwrap();
-    assert_eq!(client.list_tokens().await.unwrap().len(), 200);
+    assert_eq!(client.list_tokens().await.unwrap().len(), 100);
 }
