@@ -27,4 +27,4 @@ A node runs 8 such changes at a time.
 A change still takes time in proportion to the table, so calls beyond that rate fail as `Unavailable`.
 
 **Still open.** The burst of 300 calls in `token_creation_that_cannot_start_has_no_effect` failed in both runs of CI on starved CPUs, before and after the queue got its order: one request ID had expired.
-The bug is therefore listed again, with its script. That test now sends 100 calls, which is weaker; restore 300 with the fix.
+The bug is therefore listed again, with its script. A burst of 100 also timed out once. That test now has no burst, which is weaker; restore the 300 calls with the fix.
