@@ -464,3 +464,14 @@ def test_credentials_require_tls_and_an_admin_login(page: Page, tmp_path: Path) 
         expect(page.locator("#login-error")).to_contain_text("revoked")
         logs = (cluster.directory / "data/logs").iterdir()
         assert not any(admin_token in log.read_text() for log in logs)
+
+
+def test_log_of_a_split_has_no_group_name() -> None:
+    with run_cluster() as cluster, tiermem.Client(cluster.endpoints, timeout=60) as client:
+        for name in ("patient-alice", "patient-bruno"):
+            client.group("clinic", name).commit({"state": b"value"})
+        key = "clinic/patient-bruno"
+        run_command("shard", "split", "--at", key, "--endpoints", cluster.endpoints)
+        logs = "".join(path.read_text() for path in cluster.directory.glob("data/logs/node-*.log"))
+        assert "requesting a split" in logs
+        assert "patient-" not in logs

@@ -184,7 +184,8 @@ async fn select_key_by_size(node: &Node, shard: &Shard) -> Result<Option<Bytes>>
 
 async fn request_split(node: &Arc<Node>, shard: ShardId, key: Bytes) -> Result<()> {
     dropped_ids::check_next_shard_id(node).await?;
-    tracing::info!(%shard, ?key, "requesting a split");
+    // `key` can contain the name of a group, which an erasure could not remove from the log.
+    tracing::info!(%shard, "requesting a split");
     submit(&node.replicas, tiermem_control::Command::BeginSplit { shard, key }).await?;
     reach_failpoint(node.member.id, "Split.after_request").await;
     Ok(())

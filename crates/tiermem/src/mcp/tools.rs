@@ -238,7 +238,7 @@ impl MemoryTools {
         Ok(Json(ListResult { memories: memories.collect(), next_cursor }))
     }
 
-    /// Delete one memory permanently.
+    /// Delete one memory. It cannot be restored.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true, open_world_hint = false))]
     async fn delete_memory(
         &self,
