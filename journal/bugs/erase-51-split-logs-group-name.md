@@ -4,7 +4,7 @@ Found while resolving the contradiction between diagnosis.md and erasure.md abou
 
 ## Cause
 
-`request_split` logged the boundary key at the level `info`. Within a namespace, that key has the namespace and the start of a group name, or the whole name of `shard split --at`. No erasure reaches a log.
+`request_split` logged the boundary key at the level `info`. Within a namespace, that key has the namespace and the start of a group name, or the whole name of `shard split --at`. Each byte is increased by 1, which hides nothing. No erasure reaches a log.
 
 ## Fix
 
