@@ -15,7 +15,7 @@ The wrong node refused each call and dropped each Raft batch, but kept the conne
 The node that has accepted a connection closes it 1 s after a frame for another node or cluster, or from a sender that it does not know at that address, unless the
 connection has carried a frame for itself in the last 60 s (`tcp/recipient.rs`). That needs no new message, so it also frees callers of older builds.
 
-Calls without a route, such as `Describe` and `Join`, name no recipient. They have their own connection, which the caller replaces after 5 s, at a moment without a pending call.
+Calls without a route, such as `Describe` and `Join`, name no recipient. They have their own connection, which the caller replaces after 5 s (see NETWORK-12).
 
 ## Test
 

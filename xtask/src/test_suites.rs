@@ -22,8 +22,8 @@ const CORES_PER_SUITE: usize = 8;
 /// A script of a known issue runs one cluster.
 const SCRIPTS_PER_SUITE: usize = 4;
 /// Each of their tests starts a cluster without a permit, so the thread count is the limit.
-const UNLIMITED_CLUSTER_SUITES: [&str; 2] =
-    ["tiermem/tests/benchmarks.rs", "tiermem/tests/chaos.rs"];
+const UNLIMITED_CLUSTER_SUITES: [&str; 3] =
+    ["tiermem/tests/benchmarks.rs", "tiermem/tests/chaos.rs", "tiermem-server/src/lib.rs"];
 /// The Rust suites that start first, so that none of them runs alone at the end.
 const SLOWEST_SUITES: [&str; 6] = [
     "tiermem/tests/cluster/main.rs",
@@ -76,15 +76,16 @@ fn build_suites(core_count: usize, job_count: usize) -> Result<(Vec<Suite>, Suit
         artifacts.into_iter().partition(|artifact| artifact.profile.test);
     let binary = programs.iter().find(|program| program.executable.ends_with("tiermem"));
     let binary = binary.context("cargo test reported no executable named tiermem")?;
-    let create_pytest_command = || {
+    let create_pytest_command = |process_count: usize| {
         let mut pytest = create_python_command("pytest");
-        pytest.args(["--dist=loadfile", &format!("--numprocesses={job_count}")]);
+        pytest.args(["--dist=loadfile", &format!("--numprocesses={process_count}")]);
         pytest.env("TIERMEM_BINARY", &binary.executable);
         pytest
     };
     let mut commands =
-        vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), create_pytest_command()];
-    commands.extend(create_oldest_framework_commands(create_pytest_command()));
+        vec![create_install_command(&DEVELOPMENT_EXTRAS, "dev"), create_pytest_command(job_count)];
+    // Most other suites have ended by then.
+    commands.extend(create_oldest_framework_commands(create_pytest_command(2 * job_count)));
     let mut suites = vec![Suite { name: "python/tests".to_owned(), commands }];
     let commands = crate::typescript::create_test_commands(&binary.executable);
     let typescript = Suite { name: "typescript/tests".to_owned(), commands };

@@ -293,14 +293,14 @@ async fn slow_export_delays_an_erasure_only_for_a_part_of_the_deadline() {
         format_version: 3,
     };
     let parts = stub.export_group(request.clone()).await.unwrap().into_inner();
+    let client = Client::new(&leader.get_endpoint(), ClientOptions::default()).unwrap();
     let set_deadline = async |deadline: &str| {
         let values = [("erasure.deadline".into(), deadline.into())].into();
         let request = api::UpdatePolicyRequest { values, ..Default::default() };
-        service.update_policy(&request).await.unwrap();
+        client.update_policy(request).await.unwrap();
     };
 
     set_deadline("30s").await;
-    let client = Client::new(&leader.get_endpoint(), ClientOptions::default()).unwrap();
     let group = client.group("agent", "group");
     group.commit().put("deleted", "value").await.unwrap();
     group.commit().delete("deleted").await.unwrap();

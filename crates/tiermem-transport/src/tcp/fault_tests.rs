@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream};
 use tiermem_storage::Tasks;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -62,19 +63,27 @@ async fn node_of_version_6_sends_no_checksums() {
     assert_eq!(deliver_bytes(6, &[0, 0, 0, 2, 0, 42]).await, [42]);
 }
 
-#[tokio::test]
-async fn calls_without_a_recipient_get_a_new_connection_while_they_continue() {
+/// Answers each call after this delay.
+struct DelayedHandler(Duration);
+
+impl Handler<Numbers> for DelayedHandler {
+    fn handle_message(&self, _: u8) {}
+
+    async fn handle_request(&self, (): ()) {
+        tokio::time::sleep(self.0).await;
+    }
+}
+
+/// Starts a call every 20 ms, until the first connection has ended and a second one has arrived.
+async fn call_until_reconnection(response_delay: Duration) {
     let ((listener, server_address), (proxy, address)) =
         (bind_listener().await, bind_listener().await);
-    let (tasks, (sender, _receiver)) = (Tasks::default(), mpsc::unbounded_channel::<u8>());
-    serve_peers::<Numbers>(listener, Default::default(), "server", Arc::new(sender), &tasks);
+    let (tasks, handler) = (Tasks::default(), Arc::new(DelayedHandler(response_delay)));
+    serve_peers::<Numbers>(listener, Default::default(), "server", handler, &tasks);
     let transport = Transport::<Numbers>::new("caller", Default::default(), &tasks);
-    let send_calls = async {
-        loop {
-            let _ = transport.call(&address, Lane::Discovery, ()).await;
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
+    let send_calls = stream::repeat(())
+        .then(|()| tokio::time::sleep(Duration::from_millis(20)))
+        .for_each_concurrent(None, |()| transport.call(&address, Lane::Discovery, ()).map(drop));
     let wait_for_second_connection = async {
         let (mut caller, _) = proxy.accept().await.unwrap();
         let mut server = TcpStream::connect(server_address).await.unwrap();
@@ -85,4 +94,14 @@ async fn calls_without_a_recipient_get_a_new_connection_while_they_continue() {
         result = timeout(TIMEOUT, wait_for_second_connection) => drop(result.unwrap()),
         () = send_calls => {}
     }
+}
+
+#[tokio::test]
+async fn calls_without_a_recipient_get_a_new_connection_while_they_continue() {
+    call_until_reconnection(Duration::ZERO).await;
+}
+
+#[tokio::test]
+async fn calls_without_a_recipient_get_a_new_connection_while_they_overlap() {
+    call_until_reconnection(Duration::from_millis(200)).await;
 }

@@ -32,7 +32,8 @@ const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
 /// A connection without traffic for one or two such periods is closed, which ends its pings.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Nothing shows whether a connection of [`Lane::Discovery`] has reached the node that has its address
-/// now. It is therefore closed after the first such period that ends without a pending call.
+/// now. New calls therefore use another connection after this period. The old one is closed after the
+/// first such period that ends without a pending call.
 const DISCOVERY_CONNECTION_TTL: Duration = Duration::from_secs(5);
 
 type Reply<P> = oneshot::Sender<Result<<P as Protocol>::Response, TransportFailure>>;
@@ -54,6 +55,8 @@ struct Link<P: Protocol> {
     writer_slot: Arc<WriterSlot>,
     /// Each frame in `queue` holds one reference.
     queued_frames: Arc<()>,
+    /// Whether new calls need another link; see [`DISCOVERY_CONNECTION_TTL`].
+    is_expired: Arc<AtomicBool>,
 }
 
 impl<P: Protocol> Link<P> {
@@ -164,24 +167,31 @@ impl<P: Protocol> Transport<P> {
 
     fn get_link(&self, address: &str, lane: Lane) -> Arc<Link<P>> {
         let links = &self.links[lane as usize];
-        if let Some(link) = links.read().get(address) {
+        let is_usable = |link: &Link<P>| !link.is_expired.load(Ordering::Relaxed);
+        if let Some(link) = links.read().get(address).filter(|link| is_usable(link)) {
             return link.clone();
         }
         let start_link = || {
             let (queue, receiver) = mpsc::unbounded_channel();
-            let writer_slot = Arc::<WriterSlot>::default();
+            let (writer_slot, is_expired) = <(Arc<WriterSlot>, Arc<AtomicBool>)>::default();
             self.tasks.spawn(run_link(
                 address.to_owned(),
                 lane,
                 self.local_name.clone(),
                 self.connector.clone(),
                 writer_slot.clone(),
+                is_expired.clone(),
                 receiver,
             ));
             let budget = ByteBudget::new(QUEUE_BYTES);
-            Arc::new(Link { queue, budget, writer_slot, queued_frames: Arc::default() })
+            Arc::new(Link { queue, budget, writer_slot, queued_frames: Arc::default(), is_expired })
         };
-        links.write().entry(address.to_owned()).or_insert_with(start_link).clone()
+        let mut links = links.write();
+        let link = links.entry(address.to_owned()).or_insert_with(start_link);
+        if !is_usable(link) {
+            *link = start_link();
+        }
+        link.clone()
     }
 }
 
@@ -191,6 +201,7 @@ async fn run_link<P: Protocol>(
     local_name: Arc<str>,
     connector: Connector,
     writer_slot: Arc<WriterSlot>,
+    is_expired: Arc<AtomicBool>,
     mut queue: mpsc::UnboundedReceiver<Outgoing<P>>,
 ) {
     let mut has_reported_mismatch = false;
@@ -207,7 +218,8 @@ async fn run_link<P: Protocol>(
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
         {
             Ok((_, stream)) => {
-                let error = run_calls(stream, lane, &writer_slot, first, &mut queue).await;
+                let error =
+                    run_calls(stream, lane, &writer_slot, &is_expired, first, &mut queue).await;
                 if error.kind() == io::ErrorKind::InvalidData {
                     tracing::warn!(address, %error, "closed a peer connection");
                 } else {
@@ -240,6 +252,7 @@ async fn run_calls<P: Protocol>(
     stream: FramedStream,
     lane: Lane,
     writer_slot: &WriterSlot,
+    is_expired: &AtomicBool,
     first: Outgoing<P>,
     queue: &mut mpsc::UnboundedReceiver<Outgoing<P>>,
 ) -> io::Error {
@@ -272,6 +285,7 @@ async fn run_calls<P: Protocol>(
         let is_discovery = lane == Lane::Discovery;
         loop {
             sleep(if is_discovery { DISCOVERY_CONNECTION_TTL } else { IDLE_TIMEOUT }).await;
+            is_expired.store(is_discovery, Ordering::Relaxed);
             if pending.lock().is_empty()
                 && (is_discovery || !was_used.swap(false, Ordering::Relaxed))
             {
