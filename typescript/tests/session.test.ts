@@ -8,7 +8,13 @@ import {
   OutcomeUnknownError,
 } from "../src/index.js";
 import { TiermemCompactionSession, TiermemSession } from "../src/openai-agents/index.js";
-import { createClient, createNamespace, createRange, InstrumentedClient } from "./support.js";
+import {
+  createClient,
+  createNamespace,
+  createRange,
+  createWrapper,
+  InstrumentedClient,
+} from "./support.js";
 
 const SUMMARY = { type: "compaction", encrypted_content: "summary" };
 const model = {
@@ -359,7 +365,7 @@ describe.each([
       if (kind !== "live" && isWrapped) session = new TiermemSession("chat", client, { namespace });
       const target = kind === "live" ? session : new TiermemSession("chat", client, { namespace });
       const result = await new Runner({ tracingDisabled: true }).run(agent, input, {
-        session: isWrapped ? createWrapper() : target,
+        session: isWrapped ? createWrapper(session) : target,
         stream,
       });
       await result.completed;
@@ -479,33 +485,15 @@ class DecoratedSession extends TiermemSession {
   }
 }
 
-/** Each method forwards all its arguments to `session`, through a queue. */
-function createWrapper(...otherMethods: string[]) {
-  let queue = Promise.resolve();
-  const wrapper = { acceptsRunContext: otherMethods.length > 0 };
-  for (const method of [
-    "getSessionId",
-    "getItems",
-    "addItems",
-    "popItem",
-    "clearSession",
-    ...otherMethods,
-  ]) {
-    wrapper[method] = (...parameters) => {
-      const result = queue.then(() => session[method](...parameters));
-      queue = result.catch(() => {});
-      return result;
-    };
-  }
-  return wrapper;
-}
-
 describe.each([
   ["subclass", () => new LimitedSession("chat", client, { namespace })],
   ["subclass with fields", () => new FieldSession("chat", client, { namespace })],
   ["subclass with decorators", () => new DecoratedSession("chat", client, { namespace })],
   ["decorated object", () => decorateMethods(new TiermemSession("chat", client, { namespace }))],
-  ["complete wrapper", () => createWrapper("replaceHistoryWithCompaction")],
+  [
+    "complete wrapper",
+    () => createWrapper(session, { otherMethods: ["replaceHistoryWithCompaction"] }),
+  ],
 ])("a model's compaction item in a %s", (_, createTarget) => {
   async function runCompactedTurn(changeSession) {
     await session.addItems(createItems("a", "b"));
@@ -557,7 +545,7 @@ describe.each([
         client: { responses: { compact: () => change().then(() => ({ output: [SUMMARY] })) } },
       }).runCompaction({ force: true }),
   ],
-])("%s in a wrapper with a queue and only the methods of Session", (_, compact) => {
+])("%s in a wrapper with a queue and only the methods of Session", (source, compact) => {
   const OLD_SUMMARY = { ...SUMMARY, encrypted_content: "old summary" };
   const readTexts = async () => listTexts(await otherSession.getItems());
   let otherSession: TiermemSession;
@@ -569,7 +557,7 @@ describe.each([
 
   /** Runs `change` once, before the wrapper forwards a call of `method`. */
   function createInterruptedWrapper(method: string, change) {
-    const wrapper = createWrapper();
+    const wrapper = createWrapper(session);
     const forward = wrapper[method];
     wrapper[method] = async (...parameters) => {
       wrapper[method] = forward;
@@ -580,7 +568,7 @@ describe.each([
   }
 
   test("is stored without another writer", async () => {
-    await compact(createWrapper(), async () => {});
+    await compact(createWrapper(session), async () => {});
     expect((await otherSession.getItems())[0]).toEqual(SUMMARY);
   });
 
@@ -590,15 +578,17 @@ describe.each([
     ["clearSession", []],
   ])("is refused after a concurrent %s, and can be repeated", async (method, expected) => {
     const change = () => otherSession[method](createItems("concurrent"));
-    await expect.soft(compact(createWrapper(), change)).rejects.toThrow(ConflictError);
+    await expect.soft(compact(createWrapper(session), change)).rejects.toThrow(ConflictError);
     expect(await readTexts()).toEqual(expected);
-    await compact(createWrapper(), async () => {});
+    await compact(createWrapper(session), async () => {});
     expect((await otherSession.getItems())[0]).toEqual(SUMMARY);
   });
 
-  test("keeps an item that is appended through the same object", async () => {
+  // ADAPTER-92: outside a run, these calls equal a reset by the only writer, which must be final.
+  const testSharedObject = source === "the SDK's compaction session" ? test.fails : test;
+  testSharedObject("keeps an item that is appended through the same object", async () => {
     const change = () => session.addItems(createItems("concurrent"));
-    await expect.soft(compact(createWrapper(), change)).rejects.toThrow(ConflictError);
+    await expect.soft(compact(createWrapper(session), change)).rejects.toThrow(ConflictError);
     expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
   });
 
@@ -622,8 +612,7 @@ describe.each([
     expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
   });
 
-  // The calls equal those of a reset whose new history the application then summarizes.
-  test.fails("JS-55: keeps a concurrent item if a read after the clear returns items", async () => {
+  test("keeps a concurrent item if a read after the clear returns items", async () => {
     const wrapper = createInterruptedWrapper("addItems", async () => {
       await otherSession.addItems(createItems("later"));
       await session.getItems();
@@ -646,7 +635,7 @@ test.each(["runCompaction", "clearSession"])(
   "the cache that the SDK has from %s hides no concurrent item behind a queue",
   async (method) => {
     const compactor = new OpenAIResponsesCompactionSession({
-      underlyingSession: createWrapper(),
+      underlyingSession: createWrapper(session),
       client: {
         responses: {
           compact: async ({ input }) => ({
@@ -666,15 +655,38 @@ test.each(["runCompaction", "clearSession"])(
   },
 );
 
-test("a reset after a concurrent append stays in effect", async () => {
-  await session.addItems([SUMMARY]);
-  for (const items of [createItems("a"), [SUMMARY]]) {
+describe.each([
+  ["a message", createItems("a")],
+  ["a compaction item", [SUMMARY]],
+])("a reset after a concurrent append, which %s follows,", (_, items) => {
+  const createOtherSession = () => new TiermemSession("chat", client, { namespace });
+
+  beforeEach(async () => {
     await session.getItems();
-    await new TiermemSession("chat", client, { namespace }).addItems([SUMMARY]);
+    await createOtherSession().addItems(createItems("concurrent"));
+  });
+
+  async function expectReset() {
     await session.clearSession();
+    expect(await session.getItems()).toEqual([]);
     await session.addItems(items);
     expect(await session.getItems()).toEqual(items);
   }
+
+  test("stays in effect", expectReset);
+
+  test("stays in effect if the runner uses the object directly", async () => {
+    await runAgent(session);
+    await session.getItems();
+    await expectReset();
+  });
+
+  test("is refused once after a second read, like a compaction behind a queue", async () => {
+    await session.getItems();
+    await expect(session.clearSession()).rejects.toThrow("repeat clearSession");
+    expect(await createOtherSession().getItems()).toEqual(createItems("concurrent"));
+    await expectReset();
+  });
 });
 
 test.each([
@@ -709,7 +721,7 @@ test("a streamed run stores a compaction item through a wrapper", async () => {
   }
   const agent = new Agent({ name: "agent", model: { ...model, getStreamedResponse } });
   await session.addItems(createItems("a"));
-  const options = { session: createWrapper(), stream: true };
+  const options = { session: createWrapper(session), stream: true };
   await (await new Runner({ tracingDisabled: true }).run(agent, "question", options)).completed;
   expect(listTexts(await session.getItems())).toEqual(["compaction", "message"]);
 });

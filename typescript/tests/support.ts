@@ -53,3 +53,19 @@ export class InstrumentedClient extends Client {
     return group;
   }
 }
+
+/** Returns a session whose methods forward all arguments. A queue hides the caller's call stack. */
+export function createWrapper(session, { isQueued = true, otherMethods = [] as string[] } = {}) {
+  let queue = Promise.resolve();
+  const wrapper = { acceptsRunContext: otherMethods.length > 0 };
+  const methods = ["getSessionId", "getItems", "addItems", "popItem", "clearSession"];
+  for (const method of [...methods, ...otherMethods]) {
+    wrapper[method] = (...parameters) => {
+      if (!isQueued) return session[method](...parameters);
+      const result = queue.then(() => session[method](...parameters));
+      queue = result.catch(() => {});
+      return result;
+    };
+  }
+  return wrapper;
+}

@@ -9,11 +9,15 @@ const addItem = (content) => otherWriter.addItems([{ role: "user", content }]);
 
 await session.getItems();
 await addItem("note");
-if (scenario === "reset" && mode === "control") await otherWriter.clearSession();
-else await session.clearSession();
-if (scenario === "compaction") await addItem("later");
-if (mode !== "control") await session.getItems();
-await session.addItems([{ type: "compaction", encrypted_content: "summary" }]).catch((error) => {
+try {
+  // The SDK reads again, for its rollback.
+  if (scenario === "compaction") await session.getItems();
+  if (scenario === "reset" && mode === "control") await otherWriter.clearSession();
+  else await session.clearSession();
+  if (scenario === "compaction") await addItem("later");
+  if (mode !== "control") await session.getItems();
+  await session.addItems([{ type: "compaction", encrypted_content: "summary" }]);
+} catch (error) {
   if (error.name !== "ConflictError") throw error;
-});
+}
 console.log(JSON.stringify((await otherWriter.getItems()).map((item) => item.content ?? item.encrypted_content)));

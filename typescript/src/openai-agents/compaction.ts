@@ -10,7 +10,6 @@ import { createTypeError } from "../arguments.js";
 import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
 import {
-  commitItems,
   decodeItem,
   encodeItems,
   ITEM_PREFIX,
@@ -45,8 +44,7 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
   async getItemsWithCompactionOwnership(
     runContext = getRunContext(this, "getItemsWithCompactionOwnership"),
   ): Promise<{ items: AgentInputItem[]; ownership: object }> {
-    const { objects } = await this.readHistory();
-    this.views.recordRead(runContext, objects);
+    const { objects } = await this.readForRun(Infinity, runContext);
     const ownership = {};
     this.#seenItems.set(ownership, objects.slice(-1));
     return { items: objects.map(decodeItem), ownership };
@@ -106,7 +104,7 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
         ...summary,
         ...tail.objects,
       ]);
-      const stored = await commitItems(this.group, commit);
+      const stored = (await this.commitItems(commit)).items;
       const storedSummary = stored.slice(0, summary.length);
       if (ownership) {
         this.#seenItems.set(ownership, stored.slice(-1));

@@ -93,12 +93,3 @@ export function planReplacement({ version, objects }: Tail, count: number, items
     ifVersion: version,
   };
 }
-
-/** Commits a result of `planReplacement`, and returns the items that it has stored. */
-export async function commitItems(
-  group: Group,
-  commit: ReturnType<typeof planReplacement>,
-): Promise<ItemVersion[]> {
-  const { version } = await group.commit(commit);
-  return Array.from(commit.puts.keys(), (name) => ({ name, version }));
-}

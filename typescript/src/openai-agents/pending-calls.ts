@@ -3,16 +3,13 @@
  * A call that awaits its approval therefore has the view of its run in its metadata.
  */
 
-import type { AgentInputItem } from "@openai/agents-core";
+import { type AgentInputItem, protocol, type RunContext } from "@openai/agents-core";
 import { decodeItem, type EncodedItem, parseIndex, type Tail } from "./history.js";
-import type { View } from "./run-views.js";
+import { createView, type View } from "./run-views.js";
 
 type IndexRange = [start: number, end: number];
 /** `batch` is what the run has stored at the group version `version`. `index` is that of the call. */
 type StoredView = { version: number; batch: IndexRange; index: number; unseen: IndexRange[] };
-
-/** The metadata key. A run without a run context has only the view that `ReplacementGuard` infers. */
-type ViewKey = "view" | "inferredView";
 
 const RESULT_TYPE = /_(result|output)$/;
 
@@ -41,26 +38,11 @@ function isCallOf(item: EncodedItem, ids: Set<string>): boolean {
   return call?.isResult === false && ids.has(call.id);
 }
 
-/** Returns whether the run that has made the calls `resumedIds` has seen every item of `tail`. */
-export function coversHistory(tail: Tail, resumedIds: Set<string>): boolean {
-  const view = restoreView(tail, resumedIds, "inferredView") ?? restoreView(tail, resumedIds);
-  return view?.items.length === tail.objects.length;
-}
-
-/** Items that one commit stores again have one version, which would hide changes from their views. */
-export function detachViews(items: EncodedItem[]): EncodedItem[] {
-  return items.map(({ data, metadata: { view, inferredView, ...metadata } }) => ({
-    data,
-    metadata,
-  }));
-}
-
 /** Adds the view to the pending calls of `items`, which are stored from the index `start` on. */
 export function attachView(
   items: EncodedItem[],
   pendingIds: Set<string>,
   { version, start, unseenItems }: { version: number; start: number; unseenItems: Tail["objects"] },
-  key: ViewKey = "view",
 ): EncodedItem[] {
   const unseen: IndexRange[] = [];
   for (const index of unseenItems.map(({ name }) => parseIndex(name))) {
@@ -72,19 +54,15 @@ export function attachView(
   return items.map((item, offset) => {
     if (!isCallOf(item, pendingIds)) return item;
     const view: StoredView = { version, batch, index: start + offset, unseen };
-    return { data: item.data, metadata: { ...item.metadata, [key]: JSON.stringify(view) } };
+    return { data: item.data, metadata: { ...item.metadata, view: JSON.stringify(view) } };
   });
 }
 
 /** Returns the view of the run that has made the calls, unless any of its items has changed. */
-export function restoreView(
-  { objects }: Tail,
-  resumedIds: Set<string>,
-  key: ViewKey = "view",
-): View | undefined {
+export function restoreView({ objects }: Tail, resumedIds: Set<string>): View | undefined {
   const call = objects.findLast((object) => isCallOf(object, resumedIds));
-  if (!call?.metadata[key]) return undefined;
-  const { version, batch, index, unseen }: StoredView = JSON.parse(call.metadata[key]);
+  if (!call?.metadata.view) return undefined;
+  const { version, batch, index, unseen }: StoredView = JSON.parse(call.metadata.view);
   const [start, end] = batch;
   const isUnchanged =
     objects[index] === call &&
@@ -101,4 +79,41 @@ export function restoreView(
     return result?.isResult && pendingIds.delete(result.id);
   });
   return { start: 0, items: [...seen, ...results].map(({ name, version }) => ({ name, version })) };
+}
+
+/**
+ * After a rejection, the runner appends no result before it stores a compaction item. Returns the view
+ * of the oldest call that such a run may have resumed, because a later view could hide an unseen item.
+ */
+export function restorePendingView(
+  tail: Tail,
+  isCandidate = (_callId: string) => true,
+): View | undefined {
+  const items = tail.objects.map(decodeItem);
+  const start = Math.max(
+    items.findLastIndex(({ type }) => type === "compaction"),
+    0,
+  );
+  const { pendingIds } = findUnpairedIds(items.slice(start));
+  // A failed attempt of the same run may have appended the last results.
+  const end = items.findLastIndex((item) => !getCall(item)?.isResult) + 1;
+  const hasView = (id: string) =>
+    tail.objects.some((object) => object.metadata.view && isCallOf(object, new Set([id])));
+  const callId = [...findUnpairedIds(items.slice(start, end)).pendingIds].find(
+    (id) => isCandidate(id) && (pendingIds.has(id) || hasView(id)),
+  );
+  if (callId !== undefined) return restoreView(tail, new Set([callId]));
+  // If the application encrypts whole items, no call is recognizable, and so none has a view.
+  const isEncrypted = items.some(
+    (item) => !("role" in item || protocol.ModelItem.safeParse(item).success),
+  );
+  return isEncrypted ? createView(tail.objects) : undefined;
+}
+
+/** Returns whether the application has approved or rejected the call for the run of `runContext`. */
+export function hasDecision(runContext: object, callId: string): boolean {
+  const { approvals = {} } = (runContext as Partial<RunContext>).toJSON?.() ?? {};
+  return Object.values(approvals)
+    .flatMap(({ approved, rejected }) => [approved, rejected])
+    .some((decision) => (Array.isArray(decision) ? decision.includes(callId) : decision));
 }

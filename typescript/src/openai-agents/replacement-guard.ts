@@ -1,118 +1,144 @@
 /**
- * Through a class of the application, the SDK compacts with `getItems`, `clearSession` and `addItems`,
- * without a run context. The clear looks like a user's reset, so it is applied. Only the new compaction
- * item of the append identifies the sequence, and the session then undoes the clear if the summary may
- * be outdated.
+ * Through a wrapper class, the SDK stores a compaction item with `clearSession` and `addItems`, and
+ * passes no run context. The rule is that a clear is decided before any change, and is final:
+ *
+ * - If its call stack shows that it is the runner's, it deletes nothing.
+ * - If it may be the SDK's, whose call stack a queue hides, it is refused unless the summary covers
+ *   exactly the stored items.
+ * - Any other clear deletes all items.
  */
 
-import type { AgentInputItem } from "@openai/agents-core";
-import { decodeItem, type EncodedItem, type Tail } from "./history.js";
+import { getCurrentTrace } from "@openai/agents-core";
+import type { Tail } from "./history.js";
+import { restorePendingView, restoreView } from "./pending-calls.js";
+import { createView, EMPTY_VIEW, listUnseenItems, type View } from "./run-views.js";
 
-/** A clear that has followed a read. */
-export type Clear = {
-  /** The deleted items, if a summary may not cover exactly them. */
-  deletedItems?: EncodedItem[];
-  /** Whether the latest read has returned the history that the clear has deleted. */
-  matchesRead: boolean;
-  /** The group version after the clear. */
-  version: number;
+type ClearAction = "skip" | "delete" | "refuse";
+
+/** The SDK gives each run its own trace object, also if tracing is disabled. */
+type Run = {
+  hasRead?: boolean;
+  clearAction?: ClearAction;
+  /** The calls whose results the run has appended. */
+  resumedIds?: Set<string>;
+  /** Set from the runner's clear until its append. */
+  replacement?: { view?: View };
 };
 
-function listSummaries(items: AgentInputItem[]): string[] {
-  return items.flatMap((item) => (item.type === "compaction" ? [item.encrypted_content] : []));
+export function captureCallStack(): string {
+  const { stackTraceLimit } = Error;
+  Error.stackTraceLimit = Infinity;
+  const { stack } = new Error();
+  Error.stackTraceLimit = stackTraceLimit;
+  return String(stack);
 }
 
 /** Tracks the calls of one session object that have no run context. */
 export class ReplacementGuard {
-  /** The group versions of the last two reads. The SDK reads for its summary, and for its rollback. */
-  #readVersions: number[] = [];
-  /** The group version after the latest read or commit, once there has been a read or a clear. */
-  #version?: number;
-  /** The SDK caches a read and adds its own appends, so its summary can lack any other change. */
-  #hasForeignChange = false;
-  #clear?: Clear;
-  /** Set while the SDK may roll back a refused append. It does not if it reads `restoredVersion`. */
-  #rollback?: { restoredVersion?: number };
+  /** An object that has received a run context is not hidden by a wrapper. */
+  hasRunContext = false;
+  readonly #runs = new WeakMap<object, Run>();
+  /** Since the last commit, the runner's first read of a model input, or else the first read. */
+  #input?: { view: View; run?: Run; isRunnerRead: boolean };
+  /** The group version of the first read or the last clear, which only own commits advance. */
+  #knownVersion?: number;
+  #readVersion?: number;
+  /** The SDK needs one read or clear for its summary, and a later read for its rollback. */
+  #snapshotCount = 0;
+  #commitCount = 0;
+  #lastCall?: "read" | "commit" | "clear" | "refusal";
+  #hasRefusal = false;
 
-  recordRead(version: number): void {
-    if (this.#rollback?.restoredVersion === version) this.#rollback = undefined;
-    this.#recordVersion(version, version);
-    this.#readVersions = [...this.#readVersions.slice(-1), version];
+  getRun(): Run | undefined {
+    const trace = getCurrentTrace();
+    if (trace && !this.#runs.has(trace)) this.#runs.set(trace, {});
+    return trace ? this.#runs.get(trace) : undefined;
+  }
+
+  async recordRead(readHistory: () => Promise<Tail>): Promise<Tail> {
+    const [run, commitCount] = [this.getRun(), this.#commitCount];
+    const isRunnerRead = captureCallStack().includes("prepareInputItemsWithSession");
+    const tail = await readHistory();
+    if (run) run.hasRead = true;
+    // A read that has overlapped an own commit may lack that commit.
+    if (commitCount !== this.#commitCount) return tail;
+    this.#snapshotCount++;
+    this.#lastCall = "read";
+    this.#readVersion = tail.version;
+    this.#knownVersion ??= tail.version;
+    if (!run?.clearAction && (!this.#input || (isRunnerRead && !this.#input.isRunnerRead)))
+      this.#input = { view: createView(tail.objects), run, isRunnerRead };
+    return tail;
   }
 
   recordCommit(previousVersion: number, version: number): void {
-    if (this.#version !== undefined) this.#recordVersion(previousVersion, version);
-    this.#rollback = undefined;
+    if (this.#knownVersion === previousVersion) this.#knownVersion = version;
+    this.#commitCount++;
+    this.#lastCall = "commit";
+    this.#input = undefined;
+    this.#hasRefusal = false;
   }
 
-  /** A resumed run appends the results of its calls after its read, and its summary covers them. */
-  recordResumption(previousVersion: number, version: number, coversHistory: boolean): void {
-    this.#hasForeignChange ||= !coversHistory;
-    if (!coversHistory) return;
-    this.#readVersions = this.#readVersions.map((other) =>
-      other === previousVersion ? version : other,
+  recordClear(version: number): void {
+    this.recordCommit(version, version);
+    if (this.#snapshotCount > 1) this.#lastCall = "clear";
+    this.#knownVersion = version;
+    this.#snapshotCount = 1;
+  }
+
+  /** Returns what the model of `run` has seen. Without an earlier read, it resumes a stored call. */
+  getView(run: Run, tail: Tail, needsRunnerRead = false): View | undefined {
+    if (run.resumedIds) return restoreView(tail, run.resumedIds);
+    const input = this.#input;
+    const isInput = input && input.run !== run && (input.isRunnerRead || !needsRunnerRead);
+    return isInput ? input.view : restorePendingView(tail);
+  }
+
+  /** `tail` has the items only if `run` has read. */
+  decideClear(stack: string, run: Run | undefined, tail: Tail): ClearAction {
+    const isRunnerCall = stack.includes("replaceSessionItemsWithRecovery");
+    const isRunnerClear = isRunnerCall && (this.hasRunContext || this.#snapshotCount > 0);
+    // A rollback would append the items again that the skipped clear has kept.
+    if (isRunnerClear && stack.includes("restoreSessionItemsAfterFailedReplacement"))
+      return "refuse";
+    // The SDK reads after a refused clear, so only the application repeats it at once.
+    if (!isRunnerClear && this.#lastCall === "refusal") return "delete";
+    const isOutdated = !this.hasRunContext && this.#knownVersion !== tail.version;
+    // Any other frame of the SDK shows that a tool or a callback of the application clears.
+    if (!run?.hasRead || (!isRunnerClear && stack.includes("agents-core"))) {
+      const mayReplace = isRunnerClear || (this.#lastCall === "read" && this.#snapshotCount > 1);
+      if (mayReplace && isOutdated) return "refuse";
+      return isRunnerClear ? "skip" : "delete";
+    }
+    // The runner's rollback after a failed append stores the deleted items again.
+    if (run.clearAction === "delete" && tail.objects.length === 0) return "delete";
+    const view = this.getView(run, tail, isRunnerClear);
+    const isCovered = !isOutdated && view && listUnseenItems(tail, view)?.length === 0;
+    this.#input = undefined;
+    run.clearAction = isRunnerClear ? "skip" : isCovered ? "delete" : "refuse";
+    run.replacement = { skip: { view }, delete: { view: EMPTY_VIEW }, refuse: undefined }[
+      run.clearAction
+    ];
+    return run.clearAction;
+  }
+
+  /** If the history changes after its refused clear, the SDK's compaction session pops all items. */
+  isRollback(version: number): boolean {
+    return this.#hasRefusal && this.#lastCall === "read" && this.#knownVersion !== version;
+  }
+
+  recordRefusal(): void {
+    this.#lastCall = "refusal";
+    this.#hasRefusal = true;
+    this.#knownVersion = this.#readVersion;
+  }
+
+  /** Returns the view that the next append covers, if it may complete a replacement. */
+  takeReplacement(run: Run | undefined, hasSummary: boolean): Run["replacement"] {
+    const replacement = run?.replacement;
+    if (run) run.replacement = undefined;
+    return (
+      replacement ?? (hasSummary && this.#lastCall === "clear" ? { view: EMPTY_VIEW } : undefined)
     );
-  }
-
-  /** The SDK makes no change between its clear and its append, so any other change confirms a reset. */
-  confirmClear(): void {
-    this.#clear = undefined;
-  }
-
-  /** The application may read during a compaction, so only items of a new history confirm a reset. */
-  confirmClearByRead({ version, objects }: Tail): void {
-    if (this.#clear && objects.length > 0 && version > this.#clear.version) this.confirmClear();
-  }
-
-  /** Returns whether a summary that follows a clear at `version` may be outdated. */
-  isOutdated(version: number): boolean {
-    return this.#readVersions.some((other) => this.#hasForeignChange || other !== version);
-  }
-
-  /** The latest read may not be that of the run, so any change by another writer counts. */
-  hasChangedSinceRead(version: number): boolean {
-    return this.#hasForeignChange || this.#readVersions.at(-1) !== version;
-  }
-
-  recordClear(
-    previousVersion: number,
-    version: number,
-    deletedItems: EncodedItem[] | undefined,
-  ): void {
-    const matchesRead = this.#readVersions.at(-1) === previousVersion;
-    this.#clear =
-      this.#readVersions.length > 0 ? { deletedItems, matchesRead, version } : undefined;
-    this.#readVersions = [];
-    this.#version = version;
-    this.#hasForeignChange = false;
-  }
-
-  /** Returns the preceding clear if `items` have a compaction item that it has not deleted. */
-  findClear(items: AgentInputItem[]): Clear | undefined {
-    if (!this.#clear) return undefined;
-    const summaries = listSummaries(items);
-    if (summaries.length === 0) return undefined;
-    const deletedSummaries = listSummaries(this.#clear.deletedItems?.map(decodeItem) ?? []);
-    return summaries.some((summary) => !deletedSummaries.includes(summary))
-      ? this.#clear
-      : undefined;
-  }
-
-  /** `restoredVersion` is the group version, if it has the items that the SDK read before the clear. */
-  recordRefusal(restoredVersion: number | undefined): void {
-    this.#hasForeignChange = false;
-    this.#rollback = { restoredVersion };
-  }
-
-  /** Returns whether a clear would start the rollback of a refused append, at most once for each. */
-  takeRollback(): boolean {
-    const isRollback = this.#rollback !== undefined;
-    this.#rollback = undefined;
-    return isRollback;
-  }
-
-  #recordVersion(previousVersion: number, version: number): void {
-    this.#hasForeignChange ||= this.#version !== undefined && this.#version !== previousVersion;
-    this.#version = version;
   }
 }

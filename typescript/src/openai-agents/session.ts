@@ -3,15 +3,7 @@ import type {
   SessionHistoryTransactionArgs,
   SessionHistoryTransactionAwareSession,
 } from "@openai/agents-core";
-import {
-  checkClient,
-  clearGroup,
-  computeDigest,
-  MAX_COUNT,
-  readRange,
-  retryConflicts,
-  runInOrder,
-} from "../adapter.js";
+import { checkClient, clearGroup, computeDigest, retryConflicts, runInOrder } from "../adapter.js";
 import {
   checkInteger,
   checkName,
@@ -24,13 +16,11 @@ import type { Client } from "../client.js";
 import { ConflictError, InvalidArgumentError } from "../errors.js";
 import type { Group } from "../group.js";
 import {
-  commitItems,
   decodeItem,
   digestItems,
   type EncodedItem,
   encodeItems,
   hasSuffix,
-  ITEM_PREFIX,
   type ItemVersion,
   planReplacement,
   readTail,
@@ -38,14 +28,14 @@ import {
 } from "./history.js";
 import {
   attachView,
-  coversHistory,
-  detachViews,
   findUnpairedIds,
+  hasDecision,
+  restorePendingView,
   restoreView,
 } from "./pending-calls.js";
-import { type Clear, ReplacementGuard } from "./replacement-guard.js";
+import { captureCallStack, ReplacementGuard } from "./replacement-guard.js";
 import { captureRunContexts, getRunContext } from "./run-context.js";
-import { listUnseenItems, planInsertion, RunViews } from "./run-views.js";
+import { listUnseenItems, planInsertion, RunViews, type View } from "./run-views.js";
 
 export interface TiermemSessionOptions {
   /** The tiermem namespace, which must hold nothing else. The default is "openai-agents-js". */
@@ -64,12 +54,8 @@ function createCompactorError(): InvalidArgumentError {
 }
 
 /** Through a session class of the application, only the call stack shows the SDK's compaction. */
-function refuseSdkCompaction(): void {
-  const { stackTraceLimit } = Error;
-  Error.stackTraceLimit = Infinity;
-  const { stack } = new Error();
-  Error.stackTraceLimit = stackTraceLimit;
-  if (/(replace|restore)UnderlyingSessionItems/.test(String(stack))) throw createCompactorError();
+function refuseSdkCompaction(stack: string): void {
+  if (/(replace|restore)UnderlyingSessionItems/.test(stack)) throw createCompactorError();
 }
 
 /** The history of one conversation, in the group `sessionId`. Each change is one commit. */
@@ -101,10 +87,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   ): Promise<AgentInputItem[]> {
     if (typeof limit === "number" && limit <= 0) return [];
     if (limit !== Infinity) checkPositiveInteger("limit", limit);
-    const { version, objects } = await this.readHistory(limit);
-    if (!runContext) this.#guard.recordRead(version);
-    this.views.recordRead(runContext, objects);
-    return objects.map(decodeItem);
+    return (await this.readForRun(limit, runContext)).objects.map(decodeItem);
   }
 
   /** Returns all items, and the version for `replaceItems`. */
@@ -123,33 +106,34 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
 
   /** Removes and returns the newest item. Concurrent callers get different items. */
   async popItem(): Promise<AgentInputItem | undefined> {
-    refuseSdkCompaction();
-    return await this.runMutation(async () => {
+    refuseSdkCompaction(captureCallStack());
+    const { item, isRefused } = await this.runMutation(async () => {
       const tail = await readTail(this.group, 1);
+      if (this.#guard.isRollback(tail.version)) return { isRefused: true };
       const [item] = tail.objects.map(decodeItem);
-      if (!item) return undefined;
-      const { version } = await this.group.commit(planReplacement(tail, 1, []));
-      this.#guard.recordCommit(tail.version, version);
-      return item;
+      if (item) await this.commitItems(planReplacement(tail, 1, []));
+      return { item };
     });
+    if (isRefused) this.#refuseDeletion("popItem");
+    return item;
   }
 
-  /** Deletes all items. The group is deleted too, unless it has a TTL or a target. */
+  /**
+   * Deletes all items. The group is deleted too, unless it has a TTL or a target. It throws
+   * `ConflictError` if the call may belong to a compaction that would lose another writer's change.
+   */
   async clearSession(): Promise<void> {
-    refuseSdkCompaction();
-    if (this.#guard.takeRollback()) {
-      throw new InvalidArgumentError(
-        `${this.group} is not cleared, because the call may be the rollback of a compaction that ` +
-          "the session has already undone; repeat clearSession to delete the items",
-      );
-    }
-    await this.runMutation(async () => {
-      const { version } = await this.group.stat();
-      const deletedItems = this.#guard.isOutdated(version)
-        ? await this.#readRestorableItems()
-        : undefined;
-      this.#guard.recordClear(version, await clearGroup(this.group, version), deletedItems);
+    const [stack, run] = [captureCallStack(), this.#guard.getRun()];
+    refuseSdkCompaction(stack);
+    const action = await this.runMutation(async () => {
+      const tail = run?.hasRead
+        ? await readTail(this.group)
+        : { version: (await this.group.stat()).version, objects: [] };
+      const action = this.#guard.decideClear(stack, run, tail);
+      if (action === "delete") this.#guard.recordClear(await clearGroup(this.group, tail.version));
+      return action;
     });
+    if (action === "refuse") this.#refuseDeletion("clearSession");
   }
 
   /** Replaces all items and returns the new version, or throws `ConflictError` after a change. */
@@ -160,8 +144,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       Infinity,
       encodeItems("items", items),
     );
-    this.#guard.confirmClear();
-    return (await this.group.commit(commit)).version;
+    return (await this.commitItems(commit)).version;
   }
 
   /**
@@ -204,7 +187,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       if (!hasSuffix(tail, suffix)) return false;
       const commit = planReplacement(tail, suffix.length, items);
       commit.puts.set(name, { data: digest });
-      const stored = await commitItems(this.group, commit);
+      const stored = (await this.commitItems(commit)).items;
       this.views.recordCommit(runContext, stored.slice(0, -1), commit.deleteRanges[0]?.start);
       return true;
     });
@@ -219,80 +202,65 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const encoded = encodeItems("items", items);
     if (encoded.length === 0) return [];
     const { pendingIds, resumedIds } = findUnpairedIds(items);
-    if (runContext && (this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction"))
-      return await this.#insertCompaction(encoded, pendingIds, runContext);
-    const clear = runContext ? undefined : this.#guard.findClear(items);
-    if (clear) return await this.#completeReplacement(clear, encoded, pendingIds);
-    const needsHistory = pendingIds.size + resumedIds.size > 0;
-    const needsView = runContext && needsHistory;
+    if (
+      runContext &&
+      (this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction")
+    ) {
+      const covered = this.views.getCoveredView(runContext);
+      // A retry with the same context must not take the runner's last read for the model input.
+      this.views.setCurrentView(runContext, covered);
+      const seen = await this.#insertCompaction(
+        encoded,
+        pendingIds,
+        (tail) => covered ?? restorePendingView(tail, (id) => hasDecision(runContext, id)),
+      );
+      this.views.recordCommit(runContext, seen, seen[0]?.name);
+      return seen;
+    }
+    const run = runContext ? undefined : this.#guard.getRun();
+    const hasSummary = !runContext && items.some(({ type }) => type === "compaction");
+    const replacement = this.#guard.takeReplacement(run, hasSummary);
+    if (replacement)
+      return await this.#insertCompaction(encoded, pendingIds, () => replacement.view);
+    if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
+    const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
     const stored = await this.runMutation(async () => {
       const tail = await (needsHistory ? readTail(this.group) : readTail(this.group, 1, true));
       if (resumedIds.size > 0)
         this.views.setCurrentView(runContext, runContext && restoreView(tail, resumedIds));
-      const view = needsView && this.views.getCurrentView(runContext);
+      const view =
+        needsHistory &&
+        (run ? this.#guard.getView(run, tail) : this.views.getCurrentView(runContext));
       const unseenItems = view && listUnseenItems(tail, view);
       const position = { version: tail.version, start: tail.objects.length };
-      let batch = unseenItems
+      const batch = unseenItems
         ? attachView(encoded, pendingIds, { ...position, unseenItems })
         : encoded;
-      const isCovered = resumedIds.size === 0 || coversHistory(tail, resumedIds);
-      if (!runContext && isCovered && !this.#guard.hasChangedSinceRead(tail.version))
-        batch = attachView(batch, pendingIds, { ...position, unseenItems: [] }, "inferredView");
-      const appended = await commitItems(this.group, planReplacement(tail, 0, batch));
-      const version = appended[0]?.version ?? tail.version;
-      this.#guard.recordCommit(tail.version, version);
-      if (!runContext && resumedIds.size > 0)
-        this.#guard.recordResumption(tail.version, version, isCovered);
-      return appended;
+      return (await this.commitItems(planReplacement(tail, 0, batch))).items;
     });
     this.views.recordCommit(runContext, stored);
     return stored;
   }
 
-  /** Returns the items, unless one commit could not store them again. */
-  async #readRestorableItems(): Promise<EncodedItem[] | undefined> {
-    const range = { prefix: ITEM_PREFIX };
-    const { objects } = await readRange(this.group, range, MAX_COUNT);
-    return objects.length < MAX_COUNT ? objects : undefined;
-  }
-
-  /** Stores `summary`, or else the items that `clear` has deleted, before those of other writers. */
-  async #completeReplacement(
-    { deletedItems, matchesRead }: Clear,
-    summary: EncodedItem[],
-    pendingIds: Set<string>,
-  ): Promise<ItemVersion[]> {
-    const stored = await this.runMutation(async () => {
-      const tail = await readTail(this.group);
-      const laterCount = tail.objects.length;
-      const view = { version: tail.version, start: 0, unseenItems: [] };
-      const items = deletedItems
-        ? detachViews(deletedItems)
-        : attachView(summary, pendingIds, view, "inferredView");
-      const commit = planReplacement(tail, laterCount, [...items, ...detachViews(tail.objects)]);
-      const versions = items.length > 0 ? await commitItems(this.group, commit) : [];
-      const version = versions[0]?.version ?? tail.version;
-      this.#guard.recordCommit(tail.version, version);
-      if (deletedItems)
-        this.#guard.recordRefusal(matchesRead && laterCount === 0 ? version : undefined);
-      return versions.slice(0, items.length);
-    });
-    if (!deletedItems) return stored;
+  #refuseDeletion(method: string): never {
+    this.#guard.recordRefusal();
     throw new ConflictError(
-      `${this.group} has changed since a read that the compaction item may summarize, so the item ` +
-        "is not stored, and the preceding clearSession is undone; use TiermemCompactionSession or " +
-        "replaceItems, and give a wrapper class acceptsRunContext and replaceHistoryWithCompaction",
+      `${method} has not changed ${this.group}, because the call may belong to a compaction whose ` +
+        `summary lacks a change of another writer. To delete the items, repeat ${method} without a ` +
+        "read in between. To compact, use TiermemCompactionSession or replaceItems, and give a " +
+        "wrapper class acceptsRunContext and replaceHistoryWithCompaction",
     );
   }
 
+  /** Stores `items` before the items that are not in the view that the summary covers. */
   async #insertCompaction(
     items: EncodedItem[],
     pendingIds: Set<string>,
-    runContext: object,
+    getCoveredView: (tail: Tail) => View | undefined,
   ): Promise<ItemVersion[]> {
-    const covered = this.views.getCoveredView(runContext);
     const seen = await this.runMutation(async () => {
       const tail = await readTail(this.group);
+      const covered = getCoveredView(tail);
       const plan = covered && planInsertion(tail, covered, items);
       if (!plan) return undefined;
       const start = tail.objects.length - plan.count;
@@ -302,7 +270,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
         unseenItems: [],
       });
       const commit = planReplacement(tail, plan.count, [...batch, ...plan.unseen]);
-      return (await commitItems(this.group, commit)).slice(0, batch.length);
+      return (await this.commitItems(commit)).items.slice(0, batch.length);
     });
     if (!seen) {
       throw new ConflictError(
@@ -310,21 +278,34 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
           "compacted, or that the session cannot identify, so its turn is not stored; start a new run",
       );
     }
-    this.views.recordCommit(runContext, seen, seen[0]?.name);
     return seen;
   }
 
-  protected async readHistory(limit?: number): Promise<Tail> {
-    const tail = await retryConflicts(this.group, () => readTail(this.group, limit));
-    this.#guard.confirmClearByRead(tail);
+  protected readHistory(limit?: number): Promise<Tail> {
+    return retryConflicts(this.group, () => readTail(this.group, limit));
+  }
+
+  protected async readForRun(limit: number, runContext: object | undefined): Promise<Tail> {
+    if (!runContext) return await this.#guard.recordRead(() => this.readHistory(limit));
+    this.#guard.hasRunContext = true;
+    const tail = await this.readHistory(limit);
+    this.views.recordRead(runContext, tail.objects);
     return tail;
   }
 
+  /** Commits a result of `planReplacement`, and returns the items that it has stored. */
+  protected async commitItems(
+    commit: ReturnType<typeof planReplacement>,
+  ): Promise<{ version: number; items: ItemVersion[] }> {
+    const { version } = await this.group.commit(commit);
+    this.#guard.recordCommit(commit.ifVersion, version);
+    return { version, items: Array.from(commit.puts.keys(), (name) => ({ name, version })) };
+  }
+
   protected runMutation<Result>(attempt: () => Promise<Result>): Promise<Result> {
-    return runInOrder(this.#client, [this.group.namespace, this.group.name], () => {
-      this.#guard.confirmClear();
-      return retryConflicts(this.group, attempt);
-    });
+    return runInOrder(this.#client, [this.group.namespace, this.group.name], () =>
+      retryConflicts(this.group, attempt),
+    );
   }
 }
 

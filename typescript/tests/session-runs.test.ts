@@ -1,0 +1,327 @@
+/** Runs the SDK's runner on a session, directly and through wrappers, with a model that compacts. */
+
+import {
+  Agent,
+  MemorySession,
+  Runner,
+  RunState,
+  setTraceProcessors,
+  tool,
+  Usage,
+} from "@openai/agents-core";
+import { beforeEach, describe, expect, test } from "vitest";
+import { ConflictError, OutcomeUnknownError } from "../src/index.js";
+import { TiermemSession } from "../src/openai-agents/index.js";
+import { createNamespace, createRange, createWrapper, InstrumentedClient } from "./support.js";
+
+const SEED_COUNT = Number(process.env.TIERMEM_TEST_SEED_COUNT ?? 4);
+const KINDS = ["direct", "delegating", "queued"];
+const PARAMETERS = { type: "object", properties: {}, required: [], additionalProperties: false };
+let client: InstrumentedClient;
+let namespace: string;
+
+setTraceProcessors([]);
+
+beforeEach(() => {
+  client = new InstrumentedClient();
+  namespace = createNamespace();
+});
+
+const createSession = () => new TiermemSession("chat", client, { namespace });
+const createTarget = (kind: string, session = createSession()) =>
+  kind === "direct" ? session : createWrapper(session, { isQueued: kind === "queued" });
+const addNote = (content = "note") => createSession().addItems([{ role: "user", content }]);
+
+/** Returns the user messages that a model gets from `items`. A summary lists those that it covers. */
+function listMessages(items): string[] {
+  const start = items.findLastIndex(({ type }) => type === "compaction");
+  return items.slice(Math.max(start, 0)).flatMap((item) => {
+    if (item.type === "compaction") return JSON.parse(item.encrypted_content);
+    return item.role === "user" ? [item.content] : [];
+  });
+}
+
+const readMessages = async (session = createSession()) => listMessages(await session.getItems());
+
+type Turn = {
+  question: string;
+  /** For each response with tool calls, the decisions about them. "none" needs no approval. */
+  decisions?: string[][];
+  /** The index of the response that starts with a compaction item. The default is the last. */
+  compactionIndex?: number;
+  stream?: boolean;
+  isLive?: boolean;
+  tracingDisabled?: boolean;
+  duringModelCall?: () => Promise<unknown>;
+  duringApproval?: () => Promise<unknown>;
+  duringTool?: () => Promise<unknown>;
+  isRetried?: boolean;
+};
+
+async function runTurn(getSession, turn: Turn): Promise<void> {
+  const { question, decisions = [], compactionIndex = decisions.length } = turn;
+  let responseCount = 0;
+  async function getResponse({ input }) {
+    await turn.duringModelCall?.();
+    const index = Math.min(responseCount++, decisions.length);
+    const content = [{ type: "output_text", text: `answer to ${question}` }];
+    const output = decisions[index]?.map((decision, position) => ({
+      type: "function_call",
+      callId: `${question}/${index}/${position}/${decision}`,
+      name: decision === "none" ? "search" : "book",
+      arguments: "{}",
+    })) ?? [{ type: "message", role: "assistant", status: "completed", content }];
+    const summary = { type: "compaction", encrypted_content: JSON.stringify(listMessages(input)) };
+    return {
+      usage: new Usage(),
+      output: index === compactionIndex ? [summary, ...output] : output,
+    };
+  }
+  async function* getStreamedResponse(request) {
+    yield { type: "response_done", response: { id: "id", ...(await getResponse(request)) } };
+  }
+  const execute = async () => String(await turn.duringTool?.());
+  const tools = ["search", "book"].map((name) =>
+    tool({
+      name,
+      description: "",
+      parameters: PARAMETERS,
+      needsApproval: name === "book",
+      execute,
+    }),
+  );
+  const agent = new Agent({ name: "agent", model: { getResponse, getStreamedResponse }, tools });
+  async function runAgent(input) {
+    const runner = new Runner({ tracingDisabled: turn.tracingDisabled ?? true });
+    const result = await runner.run(agent, input, { session: getSession(), stream: turn.stream });
+    await result.completed;
+    return result;
+  }
+  let result = await runAgent(question);
+  while (result.interruptions.length > 0) {
+    await turn.duringApproval?.();
+    // With any session that has transactions, the SDK refuses some serialized states with results.
+    const state = turn.isLive
+      ? result.state
+      : await RunState.fromString(agent, String(result.state)).catch(() => result.state);
+    const [interruption] = state.getInterruptions();
+    state[interruption.rawItem.callId.split("/").at(-1)](interruption);
+    result = await runAgent(state).catch((error) => {
+      if (!turn.isRetried) throw error;
+      return runAgent(state);
+    });
+  }
+}
+
+function createRandom(seed: number) {
+  let state = seed * 7919 + 1;
+  return <Value>(...values: Value[]): Value => {
+    state = (state * 48_271) % 2_147_483_647;
+    return values[Math.floor(state / 64) % values.length];
+  };
+}
+
+function generateTurn(choose, question: string): Turn {
+  const decisions = createRange(choose(0, 1, 1, 2)).map(() =>
+    createRange(choose(1, 1, 2)).map(() => choose("approve", "reject", "none")),
+  );
+  return {
+    question,
+    decisions,
+    compactionIndex: choose(-1, 0, decisions.length, decisions.length),
+    stream: choose(false, true),
+    isLive: choose(false, true),
+    tracingDisabled: choose(false, true),
+  };
+}
+
+describe.each(KINDS)("through a %s session", (kind) => {
+  function createSessionSource(choose) {
+    const longLived = choose(undefined, createTarget(kind));
+    return () => longLived ?? createTarget(kind);
+  }
+
+  test.each(createRange(SEED_COUNT))("one writer equals MemorySession (seed %d)", async (seed) => {
+    const choose = createRandom(seed);
+    const [getSession, reference] = [createSessionSource(choose), new MemorySession()];
+    const trimItems = (items) =>
+      items.slice(
+        Math.max(
+          0,
+          items.findLastIndex(({ type }) => type === "compaction"),
+        ),
+      );
+    for (const index of createRange(5)) {
+      const turn = generateTurn(choose, `question ${index}`);
+      await runTurn(() => reference, turn);
+      await runTurn(getSession, turn);
+      const [session, method] = [getSession(), choose("getItems", "getItems", "clearSession")];
+      const [actual, expected] = [await session.getItems(), await reference.getItems()];
+      expect(trimItems(actual), JSON.stringify(turn)).toEqual(trimItems(expected));
+      await Promise.all([session[method](), reference[method]()]);
+    }
+  });
+
+  test.each(createRange(SEED_COUNT))("a second writer loses nothing (seed %d)", async (seed) => {
+    const choose = createRandom(seed);
+    const getSession = createSessionSource(choose);
+    let [expected, deleted] = [[] as string[], [] as string[]];
+    async function changeSession() {
+      const change = choose("none", "none", "none", "none", "add", "add", "clear");
+      if (change === "add") {
+        expected.push(`note ${expected.length + deleted.length}`);
+        await addNote(expected.at(-1));
+      } else if (change === "clear") {
+        await createSession().clearSession();
+        [expected, deleted] = [[], [...deleted, ...expected]];
+      }
+    }
+    for (const index of createRange(5)) {
+      const turn = generateTurn(choose, `question ${index}`);
+      const changes = { duringModelCall: changeSession, duringApproval: changeSession };
+      await runTurn(getSession, { ...turn, ...changes }).catch((error) => {
+        if (!(error instanceof ConflictError)) throw error;
+      });
+      const notes = (await readMessages()).filter((message) => message.startsWith("note"));
+      expect(new Set(notes), JSON.stringify(turn)).toEqual(new Set(expected));
+    }
+  });
+
+  test("a run compacts after a rejected call", async () => {
+    await runTurn(() => createTarget(kind), { question: "question", decisions: [["reject"]] });
+    expect((await createSession().getItems()).slice(-2)).toMatchObject([
+      { type: "compaction" },
+      { role: "assistant" },
+    ]);
+  });
+
+  test.each(["approve", "reject"])("encrypted items are compacted (%s)", async (decision) => {
+    function createEncryptingTarget() {
+      const session = createSession();
+      const [getItems, addItems] = [session.getItems.bind(session), session.addItems.bind(session)];
+      session.getItems = async () => (await getItems()).map(({ payload }) => payload);
+      session.addItems = (items) => addItems(items.map((payload) => ({ payload })));
+      return createTarget(kind, session);
+    }
+    await runTurn(createEncryptingTarget, { question: "question", decisions: [[decision]] });
+    expect((await createEncryptingTarget().getItems()).at(-2).type).toBe("compaction");
+  });
+
+  test("a run compacts after a result without a call", async () => {
+    const session = createTarget(kind);
+    await session.addItems([{ type: "function_call_result", callId: "id", output: "" }]);
+    await runTurn(() => session, { question: "question" });
+    expect(await readMessages()).toEqual(["question"]);
+  });
+
+  test.each([
+    ["a rejected call", { decisions: [["reject"]] }],
+    ["a rejected and an executed call", { decisions: [["reject", "none"]], stream: true }],
+    ["a retry of the same state", { decisions: [["approve"]], isLive: true, isRetried: true }],
+  ])("a compaction after %s keeps the item of another writer", async (_, options) => {
+    const turn = { question: "question", duringApproval: addNote, ...options };
+    const outcome = runTurn(() => createTarget(kind), turn);
+    await (kind === "queued" ? expect(outcome).rejects.toThrow(ConflictError) : outcome);
+    expect(await readMessages()).toEqual(["question", "note"]);
+  });
+
+  test("a retry of the same state does not restore a cleared history", async () => {
+    const session = createTarget(kind);
+    const outcome = runTurn(() => session, {
+      question: "secret",
+      decisions: [["approve"]],
+      isLive: true,
+      isRetried: true,
+      duringApproval: () => createSession().clearSession(),
+    });
+    await expect(outcome).rejects.toThrow(ConflictError);
+    expect(await readMessages()).toEqual([]);
+  });
+
+  test("a run whose calls replace cleared items does not restore those", async () => {
+    await addNote("secret");
+    const session = createTarget(kind);
+    const changes = [() => createSession().clearSession()];
+    const duringModelCall = async () => await changes.pop()?.();
+    const turn = { question: "question", decisions: [["reject"]], isLive: true, duringModelCall };
+    await expect(runTurn(() => session, turn)).rejects.toThrow(ConflictError);
+    expect(await readMessages()).toEqual(["question"]);
+  });
+
+  test("a tool can read and clear the history", async () => {
+    await addNote();
+    async function duringTool() {
+      const session = createSession();
+      await session.getItems();
+      await session.clearSession();
+    }
+    const turn = { question: "question", decisions: [["none"]], compactionIndex: -1, duringTool };
+    await runTurn(() => createTarget(kind), turn);
+    expect(await readMessages()).toEqual(["question"]);
+  });
+
+  test("a failed append of the compaction item keeps the history", async () => {
+    await addNote();
+    client.beforeCommit = async ({ puts }) => {
+      if (!puts) return;
+      client.beforeCommit = undefined;
+      throw new OutcomeUnknownError("injected fault");
+    };
+    const outcome = runTurn(() => createTarget(kind), { question: "question" });
+    await expect(outcome).rejects.toThrow(OutcomeUnknownError);
+    expect(await readMessages()).toEqual(["note"]);
+  });
+});
+
+describe.each(["delegating", "queued"])(
+  "between the clear and the append of a %s class",
+  (kind) => {
+    function createInterruptedTarget(session: TiermemSession, change) {
+      const wrapper = createTarget(kind, session);
+      return { ...wrapper, addItems: (items) => change().then(() => wrapper.addItems(items)) };
+    }
+
+    test("a read of another writer's item loses no earlier one", async () => {
+      const session = createSession();
+      const change = () => addNote("later").then(() => session.getItems());
+      const turn = { question: "question", duringModelCall: addNote };
+      const outcome = runTurn(() => createInterruptedTarget(session, change), turn);
+      await (kind === "queued" ? expect(outcome).rejects.toThrow(ConflictError) : outcome);
+      expect(await readMessages()).toEqual(
+        kind === "queued" ? ["note"] : ["question", "note", "later"],
+      );
+    });
+
+    test.runIf(kind === "delegating")("the end of the process loses no item", async () => {
+      await addNote();
+      await new Promise((resolve, reject) => {
+        const target = createInterruptedTarget(
+          createSession(),
+          () => new Promise(() => resolve(null)),
+        );
+        runTurn(() => target, { question: "question" }).catch(reject);
+      });
+      expect(await readMessages()).toEqual(["note"]);
+    });
+  },
+);
+
+test("a read before a rejection hides no item from the run of a delegating class", async () => {
+  const session = createTarget("delegating");
+  const duringApproval = () => addNote().then(() => session.getItems());
+  await runTurn(() => session, { question: "question", decisions: [["reject"]], duringApproval });
+  expect(await readMessages()).toEqual(["question", "note"]);
+});
+
+// The calls equal those of a new run that follows an abandoned tool call.
+test.fails("ADAPTER-92: a read before a rejection loses no item through a new queued class", async () => {
+  let session = createTarget("queued");
+  async function duringApproval() {
+    await addNote();
+    session = createTarget("queued");
+    await session.getItems();
+  }
+  const turn = { question: "question", decisions: [["reject"]], duringApproval };
+  await runTurn(() => session, turn).catch(() => {});
+  expect(await readMessages()).toContain("note");
+});
