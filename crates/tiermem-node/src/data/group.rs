@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tiermem_admission::{BULK_STEP_BYTES, FlowId, Permit, Resource, compute_call_cost};
 use tiermem_migration::{create_absent_group_error, describe_group};
+use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{Error, GroupKey, Result, ShardId, Tier, api, limits};
 use tiermem_shard::query;
 
@@ -75,9 +76,15 @@ pub(crate) async fn prefetch(
         record.ok_or_else(|| create_absent_group_error(&group))?;
     }
     drop(rows);
+    reach_failpoint(node.member.id, "Prefetch.after_snapshot").await;
     let max_bytes = request.max_bytes.unwrap_or(DEFAULT_PREFETCH_BYTES);
     match request.group {
-        Some(_) => node.migrator.get_leadership(&shard)?.prefetch_groups(&prefix, max_bytes).await,
+        Some(_) => {
+            let leadership = node.migrator.get_leadership(&shard)?;
+            // It takes further snapshots, which may follow a split.
+            let result = leadership.prefetch_groups(&prefix, max_bytes).await;
+            shard.check_ownership(&prefix).and(result)
+        }
         None => node.prefetch_namespace(&shard, &prefix, max_bytes).await,
     }
 }
