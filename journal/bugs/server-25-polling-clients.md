@@ -18,3 +18,7 @@ With only that, 7 of 33,000 reads still timed out among the reconnections, so co
 ## Cost
 
 Beyond the limit, polling clients reconnect often, and a request that is under way can lose its connection. Some of their calls can then still time out (`stress/polling_clients_beyond_limit_time_out`).
+
+## The backlog
+
+The listeners had the default backlog of 128 connections. A client that finds it full repeats its SYN only after 1, 3 and 7 s. They now take `net.core.somaxconn` (`listener_queues_a_burst_of_connections`).

@@ -38,7 +38,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -181,13 +181,19 @@ impl NodeServer {
     }
 }
 
+/// The kernel lowers it to `net.core.somaxconn`. A client that finds the backlog full retries only after
+/// 1, 3 and 7 s, and clients beyond the limit on connections reconnect thousands of times a second.
+const LISTEN_BACKLOG: u32 = 65_535;
+
 async fn bind_listener(
     address: SocketAddr,
     port_name: &'static str,
 ) -> Result<TcpListener, ServerError> {
-    TcpListener::bind(address).await.map_err(|cause| ServerError::Listen {
-        address,
-        port_name,
-        cause,
-    })
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().map_err(|cause| ServerError::Listen { address, port_name, cause })
 }

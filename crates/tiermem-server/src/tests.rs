@@ -33,6 +33,8 @@ mod pipeline_checks;
 mod request_age;
 mod row_repair;
 mod slow_clients;
+#[cfg(debug_assertions)]
+mod split_prefetch;
 mod split_searches;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -165,6 +167,18 @@ fn create_commit(namespace: &str, data: Bytes) -> api::CommitRequest {
         group: "group".into(),
         puts: vec![put],
         ..Default::default()
+    }
+}
+
+#[tokio::test]
+async fn listener_queues_a_burst_of_connections() {
+    let listener = bind_listener(([127, 0, 0, 1], 0).into(), "test").await.unwrap();
+    let max_count = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+    // A connection stays in the backlog after its client has closed it.
+    for index in 0..max_count.trim().parse::<u32>().unwrap().min(1000) {
+        let connection = tokio::net::TcpStream::connect(listener.local_addr().unwrap());
+        let result = tokio::time::timeout(TIMEOUT, connection).await;
+        result.unwrap_or_else(|_| panic!("the backlog is full at connection {index}")).unwrap();
     }
 }
 
