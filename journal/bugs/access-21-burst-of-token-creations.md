@@ -26,5 +26,14 @@ A node runs 8 such changes at a time.
 
 A change still takes time in proportion to the table, so calls beyond that rate fail as `Unavailable`.
 
-**Still open.** The burst of 300 calls in `token_creation_that_cannot_start_has_no_effect` failed in both runs of CI on starved CPUs, before and after the queue got its order: one request ID had expired.
-The bug is therefore listed again, with its script. A burst of 100 also timed out once. That test now has no burst, which is weaker; restore the 300 calls with the fix.
+## Second part: starved CPUs
+
+**Cause.** An attempt that has lost its reply keeps its request ID, and 128 other changes expire that ID within seconds. Besides, a call with a long timeout was refused after 10 s, and its backoff of up to 160 s then exceeded that timeout.
+
+**Fix.** The hash of the secret identifies the token without the request log. After an expiry, the node reads the committed map. If the token is there, it returns it. Otherwise no attempt can still create one, so it sets
+`may_reissue`, and the client continues with a new ID. A call with a timeout waits for three quarters of it.
+
+**Test.** `token_creation_has_a_known_outcome_after_its_request_id_has_expired`. `token_creation_that_cannot_start_has_no_effect` has its burst of 300 calls again.
+
+**Cost.** If a token is revoked before its caller has received it, and 128 further changes precede the retry, that call returns a new token instead of `Conflict`. Other changes of operators that lose their reply during such a burst
+can still have an unknown outcome.

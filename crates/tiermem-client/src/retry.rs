@@ -138,6 +138,9 @@ impl RetryState {
             Failure::Rejected(error) if error.detail.recorded => return Decision::Fail(error),
             Failure::Rejected(error) => error,
         };
+        if error.detail.may_reissue && self.semantics == Semantics::Write {
+            self.may_be_applied = false;
+        }
         let has_wrong_issue_time =
             error.kind() == ErrorKind::RequestExpired || error.detail.cluster_time_us != 0;
         match error.kind() {
@@ -262,7 +265,10 @@ mod tests {
             error.detail.recorded = true;
             Failure::Rejected(error)
         };
+        let mut expiry = Error::request_expired(1, 2);
+        expiry.detail.may_reissue = true;
         let cases = [
+            (Write, vec![no_reply(), Failure::Rejected(expiry)], Reissues),
             (Write, vec![not_sent(), reject(NotLeader), reject(Unavailable)], Retries(Unavailable)),
             (Write, vec![not_sent(), reject(TierFull)], Fails(TierFull)),
             (Write, vec![reject(Conflict)], Fails(Conflict)),

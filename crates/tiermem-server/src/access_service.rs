@@ -4,7 +4,8 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tiermem_control::{AccessCommand, Quota, TokenRecord};
+use tiermem_control::{AccessCommand, ClusterMap, Quota, TokenRecord};
+use tiermem_node::NodeService;
 use tiermem_proto::api::access_server::Access;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{Error, ErrorKind, Result, TOKEN_SECRET_METADATA_KEY, api, limits};
@@ -13,7 +14,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout};
 use tonic::{Request, Response};
 
-use crate::gateway::{Effect, Gateway, run_change, run_until_stopped};
+use crate::gateway::{Effect, Gateway, confirm_map, run_change, run_until_stopped};
 use crate::grpc::deadline::parse_deadline;
 use crate::grpc::{Reply, extract_request_id, find_audited_call, get_principal};
 use crate::token_limits::{remove_expired_tokens, resolve_limits};
@@ -22,6 +23,7 @@ use crate::token_limits::{remove_expired_tokens, resolve_limits};
 const EXPIRED_TOKEN_RETENTION: Duration = Duration::from_secs(60);
 /// The changes that a node runs at a time. Each sends the whole access table to every node.
 pub(crate) const MAX_CONCURRENT_CHANGES: usize = 8;
+/// The longest wait of a change that has no timeout.
 const MAX_CHANGE_DELAY: Duration = Duration::from_secs(10);
 
 /// The secret that all attempts of `request` share, or a new one unless they are deduplicated: a late
@@ -38,6 +40,26 @@ fn resolve_secret<T>(request: &Request<T>, version: ClusterVersion) -> Result<Se
     })
 }
 
+/// Answers a creation whose `request_id` has left the request log, which a burst of changes fills within
+/// seconds. Returns a map with the token if an earlier attempt has created it, and otherwise `error`.
+async fn resolve_expired_creation(
+    service: &NodeService,
+    request_id: api::RequestId,
+    secret_hash: &[u8; 32],
+    mut error: Error,
+) -> Result<ClusterMap> {
+    confirm_map(service).await?;
+    let node = service.get_node()?;
+    let map = ClusterMap::clone(&node.member.get_map());
+    if map.access.find_token(secret_hash).is_some() {
+        run_change(service, service.broadcast_map(&map)).await?;
+        return Ok(map);
+    }
+    // No entry after this map applies the ID.
+    error.detail.may_reissue = request_id.issue_time_us < map.extension.request_log.floor_us;
+    Err(error)
+}
+
 impl Gateway {
     /// Waits for the turn of a change, for at most 3/4 of its timeout. A refusal has no effect, unlike the
     /// timeout of a running change. The order is that of arrival, in which the request IDs expire too.
@@ -46,9 +68,8 @@ impl Gateway {
         request: &Request<T>,
     ) -> Result<SemaphorePermit<'_>> {
         let service = self.authorize_admin(request)?;
-        let max_delay = parse_deadline(request.metadata()).map_or(MAX_CHANGE_DELAY, |deadline| {
-            MAX_CHANGE_DELAY.min((deadline - Instant::now()) * 3 / 4)
-        });
+        let max_delay = parse_deadline(request.metadata())
+            .map_or(MAX_CHANGE_DELAY, |deadline| (deadline - Instant::now()) * 3 / 4);
         let permit = async {
             let permit = timeout(max_delay, self.access_changes.acquire()).await.map_err(|_| {
                 let mut error = Error::unavailable(format!(
@@ -174,9 +195,15 @@ impl Access for Gateway {
             limits: token_limits,
         };
         let command = AccessCommand::CreateToken(record);
-        let change =
-            service.change_access_with_permit(command, extract_request_id(&request)?, permit);
-        let table = run_change(&service, change).await?.access;
+        let request_id = extract_request_id(&request)?;
+        let change = service.change_access_with_permit(command, request_id, permit);
+        let table = match (run_change(&service, change).await, request_id) {
+            (Err(error), Some(id)) if error.kind() == ErrorKind::RequestExpired => {
+                resolve_expired_creation(&service, id, &secret_hash, error).await?
+            }
+            (result, _) => result?,
+        }
+        .access;
         // Only now is the map of this node certain to have a revocation of the caller's token.
         get_principal(&request)?.require_valid_token(&table)?;
         let id = table.find_token(&secret_hash);

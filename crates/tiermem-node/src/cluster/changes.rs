@@ -102,6 +102,11 @@ impl NodeService {
         submit_change_with_permit(node, Command::Access(command), request_id, permit).await
     }
 
+    /// Returns once the reachable nodes have `map`.
+    pub async fn broadcast_map(&self, map: &ClusterMap) -> Result<()> {
+        broadcast_map(&self.get_node()?.replicas, map).await.map(drop)
+    }
+
     /// Revokes the token `id`, and returns the names of the nodes that have not confirmed it. It fails
     /// if those nodes may serve a shard on their own.
     pub async fn revoke_token(&self, id: u64) -> Result<Vec<String>> {

@@ -92,6 +92,7 @@ async fn token_creation_that_cannot_start_has_no_effect() {
     assert_eq!(get_kind(&status), ErrorKind::Unavailable, "{status:?}");
     assert_eq!(client.list_tokens().await.unwrap(), []);
     drop(permit);
-    client.create_token(creation).await.unwrap();
-    assert_eq!(client.list_tokens().await.unwrap().len(), 1);
+    let creations = (0..300).map(|_| client.create_token(creation.clone()));
+    futures::future::try_join_all(creations).await.unwrap();
+    assert_eq!(client.list_tokens().await.unwrap().len(), 300);
 }

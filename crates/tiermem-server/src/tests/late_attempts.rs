@@ -79,6 +79,35 @@ async fn attempts_with_one_request_id_apply_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_creation_has_a_known_outcome_after_its_request_id_has_expired() {
+    let root = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(root.path()).await;
+    let (channel, id) = (nodes[0].connect().await, client.create_request_id().await.unwrap());
+    let creation = api::CreateTokenRequest { admin: true, ..Default::default() };
+    let repeat_creation = async || {
+        let (mut stub, deadline) = (AccessClient::new(channel.clone()), Instant::now() + TIMEOUT);
+        loop {
+            let result = stub.create_token(create_attempt(id, creation.clone())).await;
+            match result.map_err(|status| Error::from_status(&status).unwrap()) {
+                Err(error) if error.kind() != ErrorKind::RequestExpired => {
+                    assert!(Instant::now() < deadline, "{error}")
+                }
+                result => return result.map(|response| response.into_inner().token),
+            }
+        }
+    };
+    let token = repeat_creation().await.unwrap();
+    let service = nodes[0].gateway.get_service().unwrap();
+    while service.get_map().unwrap().extension.request_log.floor_us <= id.issue_time_us {
+        create_tenant(&client).await;
+    }
+    assert_eq!(repeat_creation().await.unwrap(), token);
+    client.revoke_token(client.list_tokens().await.unwrap()[0].id).await.unwrap();
+    assert!(repeat_creation().await.unwrap_err().detail.may_reissue);
+    assert_eq!(client.list_tokens().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn change_without_an_answer_has_an_unknown_outcome() {
     let root = tempfile::tempdir().unwrap();
     let (mut nodes, _) = start_cluster(root.path()).await;
