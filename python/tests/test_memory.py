@@ -36,12 +36,29 @@ def test_long_names_are_refused_once_the_index_has_used_its_memory(small_cluster
     with tiermem.Client(small_cluster.endpoints, timeout=120) as client:
         group = client.group("n" * 1024, "g" * 1024)
 
+        group.commit(puts={"value": b"1", "deleted": b"1", "range/1": b"1"})
+
+        def create_groups():
+            for index in range(20_000):
+                client.group("n" * 1024, f"{index:01024}").commit()
+
+        def create_namespaces():
+            for index in range(20_000):
+                client.set_ttl(f"{index:01024}", 3600)
+
         def append_to_traces():
             for start in range(0, 100_000, 1000):
                 group.commit(appends={f"{start + index:01024}": [b"r"] for index in range(1000)})
 
-        with pytest.raises(tiermem.TierFullError, match="use shorter names"):
-            append_to_traces()
+        for create in [append_to_traces, create_groups, create_namespaces]:
+            with pytest.raises(tiermem.TierFullError, match="use shorter names"):
+                create()
+        assert "index_memory" in run_command(
+            "status", "--json", "--endpoints", small_cluster.endpoints
+        )
+        group.commit(puts={"value": b"2"})
+        group.commit(puts={"marker1": b""}, deletes=["deleted"])
+        group.commit(puts={"marker2": b""}, delete_ranges=[tiermem.NameRange(prefix="range/")])
         client.group("short", "short").commit(puts={"a": b"1"})
         assert list(group.read(traces={"0" * 1024: None}).traces["0" * 1024].records) == [b"r"]
         group.delete()

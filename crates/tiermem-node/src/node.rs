@@ -35,6 +35,7 @@ pub struct Node {
     pub page_writer: PageWriter,
     /// `None` if the memory is not limited.
     pub(crate) memory_budget_bytes: Option<u64>,
+    pub(crate) long_key_usage: crate::data::LongKeyUsage,
     pub(crate) archive_fetches: ArchiveFetches,
     pub(crate) declarations: RunningDeclarations,
     pub(crate) failure_detector: FailureDetector,
@@ -76,6 +77,7 @@ impl Node {
             tenant_usage: TenantUsage::default(),
             page_writer: PageWriter::default(),
             memory_budget_bytes,
+            long_key_usage: Default::default(),
             archive_fetches: ArchiveFetches::default(),
             declarations: RunningDeclarations::default(),
             failure_detector: FailureDetector::default(),

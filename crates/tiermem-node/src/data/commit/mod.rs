@@ -11,7 +11,6 @@
 mod dram_update;
 mod entry;
 mod fences;
-mod long_names;
 mod operation_order;
 mod permit;
 mod proposal;
@@ -220,7 +219,8 @@ impl PendingCommit {
     }
 
     async fn write_remaining_payloads(&mut self) -> Result<Reservations> {
-        long_names::check_index_memory(&self.target.node, &self.target.group, &self.header)?;
+        let CommitTarget { node, shard, group, .. } = &self.target;
+        super::long_names::check_commit(node, shard, group, &self.header)?;
         let quota_reservation = match &self.quota {
             Some(quota) => {
                 Some(quota.reserve_space(&self.target.node, self.measure_stored_bytes()?)?)
