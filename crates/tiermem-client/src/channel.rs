@@ -10,6 +10,7 @@ use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
+use hyper_util::rt::TokioIo;
 use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, DEFAULT_TENANT, TENANT_METADATA_KEY};
 use tiermem_security::{ClientCredentials, Resolver, SERVER_NAME, TrustStore, is_loopback_host};
 use tokio::time::Instant;
@@ -23,6 +24,7 @@ use tonic::transport::{self, ClientTlsConfig, Endpoint};
 use crate::checksum::{CallChecksum, create_mismatch_status};
 use crate::locks::Mutex;
 use crate::progress_body::{ProgressBody, RecordProgress};
+use crate::socket_monitor::SocketMonitor;
 use crate::{Error, Result};
 
 /// When a peer last showed that its connection works.
@@ -107,8 +109,14 @@ impl ChannelFactory {
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_connect_timeout(endpoint.get_connect_timeout());
+        let socket = SocketMonitor::default();
+        let monitor = socket.clone();
+        let connector = tower::ServiceExt::map_response(connector, move |stream: TokioIo<_>| {
+            TokioIo::new(monitor.register_socket(stream.into_inner()))
+        });
         let authorization = self.authorization.clone();
         Channel {
+            socket,
             inner: endpoint.connect_with_connector_lazy(connector),
             checksum_mismatch: self.trust_store.is_none().then(CancellationToken::new),
             authorization,
@@ -132,6 +140,7 @@ impl ChannelFactory {
 #[derive(Clone)]
 pub(crate) struct Channel {
     inner: transport::Channel,
+    pub socket: SocketMonitor,
     /// `None` with TLS. After a changed response, all calls fail, so that a probe replaces the channel:
     /// its table of headers may have changed too.
     checksum_mismatch: Option<CancellationToken>,

@@ -51,6 +51,7 @@ mod router;
 mod row_repair;
 mod search;
 mod shard_map;
+mod socket_monitor;
 mod status;
 mod upgrade;
 mod upload;

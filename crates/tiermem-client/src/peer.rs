@@ -16,12 +16,15 @@ use tonic::transport::Endpoint;
 use crate::channel::{ActivityTime, Channel, ChannelFactory};
 use crate::locks::Mutex;
 use crate::pipeline::Pipeline;
+use crate::socket_monitor::SocketMonitor;
 use crate::{Error, ErrorKind, Result, limits};
 
 /// A connection that delivers nothing for this long during a probe, plus four times the lowest
 /// round-trip time, is replaced.
 const INACTIVITY_TIMEOUT: Duration = Duration::from_millis(500);
-/// On a slow link, a probe waits behind the upload of a call, and no frame arrives meanwhile. Each
+/// How often a probe reads the counters of its socket.
+const SOCKET_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A probe can wait behind an upload in the buffer of a proxy, which those counters do not show. Each
 /// replacement therefore doubles `INACTIVITY_TIMEOUT`, up to this many times.
 const MAX_INACTIVITY_DOUBLINGS: u32 = 4;
 /// The doublings end this long after the last replacement, or by [`InterruptedCall::finish`].
@@ -299,14 +302,19 @@ impl Peer {
         Some(Probe(self.clone()))
     }
 
-    async fn wait_for_inactivity(&self, start: Instant, timeout: Duration) {
+    async fn wait_for_inactivity(&self, socket: &SocketMonitor, start: Instant, timeout: Duration) {
+        let mut counters = socket.read_counters();
         loop {
+            let previous = std::mem::replace(&mut counters, socket.read_counters());
+            if counters.has_advanced_since(&previous) {
+                self.record_activity();
+            }
             let last_activity = *self.activity_time.lock();
             let deadline = last_activity.map_or(start, |time| time.max(start)) + timeout;
             if deadline <= Instant::now() {
                 return;
             }
-            sleep_until(deadline).await;
+            sleep_until(deadline.min(Instant::now() + SOCKET_CHECK_INTERVAL)).await;
         }
     }
 }
@@ -330,12 +338,13 @@ impl Probe {
                 (unconfirmed_channel.take().unwrap_or_else(connect), CONNECT_TIMEOUT, true)
             }
         };
+        let socket = channel.socket.clone();
         let mut stub =
             MemoryClient::new(channel.clone()).max_decoding_message_size(limits::MAX_MESSAGE_BYTES);
         let result = tokio::select! {
             biased;
             result = stub.get_routing(request) => result,
-            () = peer.wait_for_inactivity(start, timeout) => {
+            () = peer.wait_for_inactivity(&socket, start, timeout) => {
                 let mut state = peer.state.lock();
                 // A peer that does not answer on a new connection either is down, and not slow.
                 state.timeouts = state.channel.is_some().then(|| (timeout_count + 1, Instant::now()));
@@ -430,5 +439,39 @@ pub(crate) fn describe_status(status: &Status) -> String {
         Some(cause) => cause.to_string(),
         None if status.message().is_empty() => status.code().to_string(),
         None => status.message().to_owned(),
+    }
+}
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn probe_waits_while_the_peer_acknowledges_an_upload() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut receiver = listener.accept().unwrap().0;
+        receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        sender.set_nonblocking(true).unwrap();
+        let monitor = SocketMonitor::default();
+        let socket = tokio::net::TcpStream::from_std(sender.try_clone().unwrap()).unwrap();
+        let _socket = monitor.register_socket(socket);
+        let peer = Peer::new("127.0.0.1:1", &ChannelFactory::new(&Default::default())).unwrap();
+        let inactivity = peer.wait_for_inactivity(&monitor, Instant::now(), INACTIVITY_TIMEOUT);
+        let (mut inactivity, mut buffer) = (std::pin::pin!(inactivity), vec![0; 64 << 10]);
+        for _ in 0..20 {
+            while sender.write(&buffer).is_ok() {}
+            assert!(futures::poll!(&mut inactivity).is_pending());
+            let previous = monitor.read_counters();
+            while !monitor.read_counters().has_advanced_since(&previous) {
+                receiver.read_exact(&mut buffer).unwrap();
+            }
+            tokio::time::advance(SOCKET_CHECK_INTERVAL).await;
+        }
+        // The send queue remains, but no longer advances.
+        tokio::time::timeout(20 * INACTIVITY_TIMEOUT, inactivity).await.unwrap();
     }
 }
