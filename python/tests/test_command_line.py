@@ -114,6 +114,20 @@ def test_restart_continues_without_output_and_ends_its_deferral_at_a_signal(tmp_
                 wait_until((tmp_path / "finished").exists)
 
 
+def test_restart_command_survives_the_exit_of_the_reader(tmp_path):
+    script = "echo stopping; for _ in $(seq 1200); do [ -e released ] && break; sleep 0.1; done; "
+    script += "seq 100000 && seq 100000 >&2 && touch finished; exit 1"
+    options = {"cwd": tmp_path, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    with run_cluster() as cluster:
+        arguments = ["node", "restart", "--endpoints", cluster.endpoints, "--", "sh", "-c", script]
+        with start_command(*arguments, **options) as restart:
+            assert "stopping\n" in restart.stdout
+            restart.stdout.close()
+            (tmp_path / "released").touch()
+            assert restart.wait(120) == 1
+    assert (tmp_path / "finished").exists()
+
+
 def test_output_to_a_descriptor_keeps_the_earlier_content(group, namespace, endpoints, tmp_path):
     group.commit({"a": b"value "})
     path, arguments = tmp_path / "log", ["get", f"{namespace}/group/a", endpoints, "--output"]

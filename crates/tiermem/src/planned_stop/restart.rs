@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::pin::{Pin, pin};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -137,13 +140,8 @@ impl RestartArguments {
         let host = node.endpoint.rsplit_once(':').map_or("", |(host, _)| host);
         let mut command = tokio::process::Command::new(program);
         command.args(&self.command[1..]).stdin(Stdio::null());
-        // A write to a pipe without a reader could end the command after it has stopped its node.
-        if !has_reader(io::stdout()) {
-            command.stdout(Stdio::null());
-        }
-        if !has_reader(io::stderr()) {
-            command.stderr(Stdio::null());
-        }
+        command.stdout(create_command_output(io::stdout()));
+        command.stderr(create_command_output(io::stderr()));
         command.env("NODE_NAME", name).env("NODE_ZONE", &node.zone);
         command.env("NODE_HOST", host.trim_matches(['[', ']']));
         // It continues after a signal to this process, for the same reason.
@@ -156,6 +154,30 @@ impl RestartArguments {
         ensure!(status.success(), "the command for node {name:?} has failed with {status}");
         Ok(())
     }
+}
+
+/// An output that leads to `stream`, and accepts writes after the reader of `stream` has exited. A broken
+/// pipe could end the command after it has stopped its node.
+fn create_command_output(stream: impl AsFd) -> Stdio {
+    if !has_reader(&stream) {
+        return Stdio::null();
+    }
+    spawn_output_relay(stream).ok().flatten().unwrap_or_else(Stdio::inherit)
+}
+
+/// Returns the input of a process that copies it to `stream` while that has a reader, and then discards
+/// it. Like the command, that process outlives this one. A terminal or a file needs none.
+fn spawn_output_relay(stream: impl AsFd) -> io::Result<Option<Stdio>> {
+    let output = File::from(stream.as_fd().try_clone_to_owned()?);
+    let file_type = output.metadata()?.file_type();
+    if !file_type.is_fifo() && !file_type.is_socket() {
+        return Ok(None);
+    }
+    let mut relay = tokio::process::Command::new("/bin/sh");
+    relay.args(["-c", "command -p cat || command -p cat >/dev/null"]).process_group(0);
+    let (reader, writer) = io::pipe()?;
+    relay.stdin(reader).stdout(output).stderr(Stdio::null()).spawn()?;
+    Ok(Some(writer.into()))
 }
 
 fn has_restarted(node: &NodeStatus, previous: &ClusterStatus, current: &ClusterStatus) -> bool {
