@@ -12,7 +12,7 @@
 | ERASE-50: during an upgrade, `erase` named a boundary that groups still used. | A node that refused the call counted as one without such a group. | Without an answer from each shard of the namespace, the boundary is reported as unchecked. |
 
 **Tests.** The scenarios `skip_selects_no_earlier_backup_with_the_same_damaged_pack` and `repeated_restore_keeps_no_result_of_the_earlier_command`, and the unit test
-`boundary_is_unchecked_unless_a_replica_has_answered`. Only its script runs BACKUP-65 with older nodes. The script of ERASE-50 also accepts the report of unchecked boundaries.
+`boundary_is_unchecked_unless_a_replica_has_answered`. Only its script runs BACKUP-65 with older nodes. The script of ERASE-50 accepts the report of unchecked boundaries only while no replica of the shards is upgraded.
 Two older scenarios polled with `restore_id` 0, against the documentation of that field, and now pass it on.
 
 **Cost.** A repeated restore with `--accept-data-loss` loads all shards again.

@@ -28,3 +28,13 @@ A namespace may span shards, so an abandoned write to it costs that request once
 A request names neither its client nor the earlier requests of that client. An abandoned request that arrives late is therefore byte for byte the slow request of another client, which must be applied.
 A closed connection does not help, because the network delays that too, and the order of request IDs would refuse independent clients. A header that names abandoned requests would protect only the callers
 that send it, and those can already resolve the outcome with their request ID. The expected failure is `test_delayed_append_does_not_follow_the_next_one`.
+
+Two executions show it. In the first, one caller sends A, gives it up, and sends B, and the network delivers B before A. In the second, two callers behind one proxy send A and B, and both wait. The nodes receive the same bytes at the same times
+up to the reply to A. The second execution must apply A, so the first does too. These options were examined again, and fail for that reason:
+
+| Option | Why not |
+|---|---|
+| Check for a closed connection before the proposal | The close can be delayed beyond that check, and a proxy need not pass it on. |
+| Confirm with a round trip, such as `100 Continue` | The last message of that exchange can be delayed as well. |
+| Refuse a request that arrives slowly | The node knows neither when its first byte was sent nor the timeout of the caller. |
+| Require a deadline or a condition | It refuses every existing caller. A condition is available, and prevents the reordering. |

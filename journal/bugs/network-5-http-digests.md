@@ -30,3 +30,6 @@ A request without redundancy is as valid after a change as before it, so no node
 - generated gRPC clients. gRPC has no standard checksum, and its libraries may skip the optional gzip with its CRC-32.
 
 A node without TLS listens only on loopback, so these bytes leave the machine only through a proxy of the operator.
+
+No change of the nodes can close this. Let R be a valid request, and R' the same with one changed byte of its value or name. R' is valid too, and a caller may have sent it on purpose. A node receives the same bytes in both cases, so it
+stores both or refuses both. Returning a digest of what was received helps only a caller that compares it, after the write, and that caller could have sent the digest.
