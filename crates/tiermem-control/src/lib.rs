@@ -48,7 +48,8 @@ pub use policy::{ClusterPolicy, PolicyCommand};
 pub use request_log::{OperatorRequest, RequestLog};
 pub use row_repair::RowRepair;
 pub use slowness::{
-    LatencyReport, LatencySignal, SLOWNESS_WINDOW, Slowness, SlownessDetector, WindowContext,
+    LatencyReport, LatencyReportExtension, LatencySignal, SLOWNESS_WINDOW, Slowness,
+    SlownessDetector, WindowContext,
 };
 pub use splits::SplitRequest;
 pub use tenant_deletion::{TenantDeletionStep, TenantDeletions};

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tiermem_consensus::TICK_INTERVAL;
-use tiermem_control::{LatencyReport, LatencySignal, SLOWNESS_WINDOW};
+use tiermem_control::{LatencyReport, LatencyReportExtension, LatencySignal, SLOWNESS_WINDOW};
+use tiermem_proto::codec::Extension;
 use tiermem_proto::{NodeId, Result};
 use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
@@ -36,11 +37,12 @@ struct Probe {
     previous_round_trip: Option<Duration>,
     /// The reply repeats it.
     padding: Bytes,
+    report_extension: Extension<LatencyReportExtension>,
 }
 
 impl PeerCall for Probe {
     const NAME: &str = "Probe";
-    type Reply = (LatencyReport, Bytes);
+    type Reply = (LatencyReport, Bytes, Extension<LatencyReportExtension>);
 
     fn select_lane(&self) -> Lane {
         if self.padding.is_empty() { Lane::Probe } else { Lane::Background }
@@ -65,13 +67,15 @@ pub fn start_probing(member: &Arc<Member>) {
     crate::client_port::start_port_checks(member);
 }
 
-async fn answer_probe(member: Arc<Member>, probe: Probe) -> Result<(LatencyReport, Bytes)> {
+async fn answer_probe(member: Arc<Member>, mut probe: Probe) -> Result<<Probe as PeerCall>::Reply> {
+    probe.report.extension = probe.report_extension;
     let mut detector = member.slowness.detector.lock();
     detector.record_report(probe.from, probe.report);
     if let Some(latency) = probe.previous_round_trip {
         detector.record_latency(LatencySignal::RoundTrip, Some(probe.from), latency);
     }
-    Ok((detector.get_report().clone(), probe.padding))
+    let report = detector.get_report();
+    Ok((report.clone(), probe.padding, report.extension.clone()))
 }
 
 impl Prober {
@@ -134,14 +138,19 @@ impl Prober {
 
     async fn run_probe(&self, peer: NodeId, signal: LatencySignal) {
         let (member, is_padded) = (&self.member, signal == LatencySignal::Transfer);
+        let report = member.slowness.detector.lock().get_report().clone();
         let probe = Probe {
             from: member.id,
-            report: member.slowness.detector.lock().get_report().clone(),
+            report_extension: report.extension.clone(),
+            report,
             previous_round_trip: self.round_trips.lock().remove(&peer),
             padding: Bytes::from_static(if is_padded { &PADDING } else { &[] }),
         };
         let start_time = Instant::now();
-        let Ok((report, _)) = member.call(peer, probe, PROBE_TIMEOUT).await else { return };
+        let Ok((mut report, _, extension)) = member.call(peer, probe, PROBE_TIMEOUT).await else {
+            return;
+        };
+        report.extension = extension;
         let latency = start_time.elapsed();
         if !is_padded {
             self.round_trips.lock().insert(peer, latency);

@@ -131,6 +131,8 @@ impl Member {
         let monitor = &self.slowness;
         let ReplicaLoad { leader_load, is_substitute, .. } = *monitor.replica_load.lock();
         let log_sync_start = monitor.log_sync_starts.lock().first().copied();
+        let map = self.get_map();
+        let get_zone = |node| map.nodes.get(&node).map(|node| &node.info.zone);
         let mut detector = monitor.detector.lock();
         if let Some(start_time) = log_sync_start {
             detector.record_running_sync(start_time.elapsed());
@@ -142,6 +144,7 @@ impl Member {
             is_substitute,
             lacks_cpu_time: self.activity.get_timeout_factor() > 1,
             is_peer_slow: &|peer| self.get_peer_health(peer).is_slow,
+            is_in_same_zone: &|peer| get_zone(peer) == get_zone(self.id),
         });
         drop(detector);
         if monitor.is_slow.swap(slowness.is_some(), Ordering::Relaxed) != slowness.is_some() {

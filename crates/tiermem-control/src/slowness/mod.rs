@@ -6,6 +6,8 @@
 //!
 //! - A node is slow only while most of the peers that report to it are several times as fast, so a
 //!   cluster that is slow everywhere has no slow node.
+//! - A latency that the peers also have across zones makes no node slow, unless it has that latency within
+//!   its zone too. Otherwise the decision would depend on how many of its peers share its zone.
 //! - The decision changes only preferences. No guarantee depends on it.
 
 mod score;
@@ -18,6 +20,7 @@ use std::time::Duration;
 use score::LatencyHistory;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::NodeId;
+use tiermem_proto::codec::Extension;
 
 use crate::ClusterMap;
 
@@ -76,6 +79,10 @@ impl LatencySignal {
         matches!(self, Self::Copy | Self::Append)
     }
 
+    fn is_local(self) -> bool {
+        matches!(self, Self::LogSync | Self::SegmentRead)
+    }
+
     /// The name of the operations in a message for operators.
     pub fn describe_operations(self) -> &'static str {
         match self {
@@ -96,6 +103,17 @@ pub struct LatencyReport {
     load: f32,
     /// Whether the node counts itself as slow.
     pub is_slow: bool,
+    /// A message has it as its last field, because the report itself is followed by other fields.
+    #[serde(skip)]
+    pub extension: Extension<LatencyReportExtension>,
+}
+
+/// The fields that version 7 has added to [`LatencyReport`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LatencyReportExtension {
+    /// The scores of the operations with peers in other zones.
+    cross_zone_scores: BTreeMap<LatencySignal, Duration>,
 }
 
 /// The measurement that made a node slow.
@@ -123,6 +141,8 @@ pub struct WindowContext<'a> {
     pub lacks_cpu_time: bool,
     /// Latencies to and from a slow peer say nothing about this node.
     pub is_peer_slow: &'a dyn Fn(NodeId) -> bool,
+    /// Whether a peer is in the zone of this node.
+    pub is_in_same_zone: &'a dyn Fn(NodeId) -> bool,
 }
 
 /// The state machine of one node. It does no I/O and reads no clock.
@@ -199,6 +219,12 @@ impl SlownessDetector {
         let scores = (self.histories.iter())
             .filter_map(|(signal, history)| Some((*signal, history.compute_score(is_excluded)?)));
         (self.report.scores, self.report.load) = (scores.collect(), context.load);
+        // Slow peers stay included, because their recovery may need this score.
+        let histories = self.histories.iter().filter(|(signal, _)| !signal.is_local());
+        let scores = histories.filter_map(|(signal, history)| {
+            Some((*signal, history.compute_score(context.is_in_same_zone)?))
+        });
+        self.report.extension.cross_zone_scores = scores.collect();
         if self.iterate_references().count() >= MIN_REFERENCE_COUNT {
             self.compare_scores(context);
         }
@@ -263,8 +289,10 @@ impl SlownessDetector {
             .filter(|_| context.lacks_cpu_time)
             .unwrap_or_default();
         let compare_score = |(&signal, &latency): (&LatencySignal, &Duration)| {
-            let reference_latency =
-                self.compute_reference_latency(signal)?.max(min_reference_latency);
+            let cross_zone_latency = self.find_cross_zone_latency(signal, latency, context);
+            let reference_latency = (self.compute_reference_latency(signal)?)
+                .max(min_reference_latency)
+                .max(cross_zone_latency.unwrap_or_default());
             let limit = reference_latency.saturating_mul(ratio).saturating_add(context.margin);
             (latency > limit).then_some(Slowness { signal, latency, reference_latency })
         };
@@ -272,6 +300,29 @@ impl SlownessDetector {
         excesses.max_by_key(|slowness| {
             (!slowness.signal.is_indirect(), slowness.latency - slowness.reference_latency)
         })
+    }
+
+    /// The lowest score across zones among the references. Returns `None` if the distance between zones cannot
+    /// explain the score `latency` of this node, because its operations within its zone take as long.
+    fn find_cross_zone_latency(
+        &self,
+        signal: LatencySignal,
+        latency: Duration,
+        context: &WindowContext<'_>,
+    ) -> Option<Duration> {
+        // A peer with a far higher score is itself the cause of the latency to it.
+        let is_far_slower = |peer| {
+            let report = self.peer_reports.get(&peer).map(|(_, report)| report);
+            let score = report.and_then(|report| report.scores.get(&signal));
+            score.is_some_and(|score| *score > latency.saturating_add(latency / 2))
+        };
+        let own_zone_latencies = (self.histories.get(&signal)?.iterate_peer_latencies())
+            .filter(|(peer, _)| (context.is_in_same_zone)(*peer) && !is_far_slower(*peer));
+        if own_zone_latencies.map(|(_, latency)| latency).min() >= Some(latency) {
+            return None;
+        }
+        let scores = self.iterate_references().map(|report| &report.extension.cross_zone_scores);
+        scores.filter_map(|scores| scores.get(&signal).copied()).min()
     }
 
     fn compute_reference_latency(&self, signal: LatencySignal) -> Option<Duration> {

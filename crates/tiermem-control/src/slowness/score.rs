@@ -61,6 +61,14 @@ impl LatencyHistory {
         });
     }
 
+    /// The latency with each peer that `RECURRENCE_COUNT` windows reach. It rises no sooner than a score.
+    pub fn iterate_peer_latencies(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.0.iter().filter_map(|(peer, windows)| {
+            let means = compute_window_means(windows).into_iter().flatten();
+            peer.zip(find_nth_highest(means, RECURRENCE_COUNT))
+        })
+    }
+
     pub fn compute_mean(&self, peer: NodeId) -> Option<Duration> {
         let windows = self.0.get(&Some(peer))?.iter();
         let total = windows.clone().fold(Duration::ZERO, |sum, w| sum.saturating_add(w.total));

@@ -6,6 +6,7 @@ use super::*;
 use crate::{Founder, NodeInfo};
 
 const MARGIN: Duration = Duration::from_millis(5);
+const CROSS_ZONE_ROUND_TRIP: Duration = Duration::from_millis(20);
 const PROBES_PER_WINDOW: usize = 10;
 
 /// The state of one machine during one window.
@@ -35,6 +36,7 @@ const SLOW_DISK: Condition = Condition { delay_ms: 0, sync_ms: 80, ..DELAY };
 const LOSS: Condition = Condition { delay_ms: 0, loss_period: Some(19), ..DELAY };
 
 struct Model {
+    map: ClusterMap,
     peers: BTreeMap<NodeId, Vec<NodeId>>,
     detectors: BTreeMap<NodeId, SlownessDetector>,
     packet_counts: BTreeMap<NodeId, u64>,
@@ -56,9 +58,22 @@ fn create_map(node_count: u32) -> ClusterMap {
 impl Model {
     /// Starts with 10 s without a fault.
     fn new(node_count: u32) -> Self {
-        let map = create_map(node_count);
+        Self::with_map(create_map(node_count))
+    }
+
+    /// Each zone has as many nodes with adjacent IDs as its entry in `node_counts`.
+    fn with_zones(node_counts: &[u32]) -> Self {
+        let mut map = create_map(node_counts.iter().sum());
+        let zones = (node_counts.iter().enumerate())
+            .flat_map(|(zone, count)| std::iter::repeat_n(zone.to_string(), *count as usize));
+        map.nodes.values_mut().zip(zones).for_each(|(node, zone)| node.info.zone = zone);
+        Self::with_map(map)
+    }
+
+    fn with_map(map: ClusterMap) -> Self {
         let mut model = Self {
             peers: map.list_up_nodes().map(|node| (node, map.list_probe_peers(node))).collect(),
+            map,
             detectors: BTreeMap::new(),
             packet_counts: BTreeMap::new(),
             now: Duration::ZERO,
@@ -77,6 +92,10 @@ impl Model {
     }
 
     fn run_window(&mut self, get_condition: impl Fn(NodeId) -> Condition) {
+        let is_same_zone =
+            |node, peer| self.map.nodes[&node].info.zone == self.map.nodes[&peer].info.zone;
+        let get_distance =
+            |node, peer| CROSS_ZONE_ROUND_TRIP * u32::from(!is_same_zone(node, peer));
         let mut send_packet = |node| {
             let Condition { delay_ms, loss_period, .. } = get_condition(node);
             let count = self.packet_counts.entry(node).or_default();
@@ -88,7 +107,7 @@ impl Model {
             let needs_more_samples = self.detectors.entry(node).or_default().needs_more_samples();
             let probe_count = PROBES_PER_WINDOW * if needs_more_samples { peers.len() } else { 1 };
             for &peer in peers.iter().cycle().take(probe_count) {
-                let latency = send_packet(node) + send_packet(peer);
+                let latency = send_packet(node) + send_packet(peer) + get_distance(node, peer);
                 for (from, to) in [(node, peer), (peer, node)] {
                     let report = self.detectors.entry(from).or_default().get_report().clone();
                     let detector = self.detectors.entry(to).or_default();
@@ -108,7 +127,8 @@ impl Model {
                 false => detector.record_latency(LatencySignal::LogSync, None, latency),
             }
             for &peer in &self.peers[node] {
-                let latency = Duration::from_millis(3 + get_condition(peer).sync_ms);
+                let latency = Duration::from_millis(3 + get_condition(peer).sync_ms)
+                    + get_distance(*node, peer);
                 detector.record_latency(LatencySignal::Append, Some(peer), latency);
             }
             let (now, is_peer_slow) = (self.now, &|_| false);
@@ -119,6 +139,7 @@ impl Model {
                 is_substitute,
                 lacks_cpu_time,
                 is_peer_slow,
+                is_in_same_zone: &|peer| is_same_zone(*node, peer),
             };
             slow_nodes.extend(detector.close_window(&context).map(|_| node.0));
         }
@@ -162,6 +183,46 @@ fn only_relatively_slow_nodes_are_detected_within_four_seconds() {
         assert_eq!(model.change_times, [], "case: {case_name}");
         model.run_windows(28, &[]);
         assert_eq!(model.slow_nodes, [].into(), "case: {case_name}");
+    }
+}
+
+/// QUORUM-98
+#[test]
+fn distance_between_zones_makes_no_node_slow() {
+    // In these, the smaller zone has over a third of the nodes.
+    let mut layouts =
+        Vec::from_iter((3..=12).flat_map(|larger| {
+            (larger / 2 + 1..=larger).map(move |smaller| vec![larger, smaller])
+        }));
+    layouts.extend([vec![6, 3], vec![4, 4, 4], vec![5, 2, 1], vec![6, 2, 1]]);
+    layouts.retain(|node_counts| !Model::with_zones(node_counts).change_times.is_empty());
+    assert_eq!(layouts, Vec::<Vec<u32>>::new());
+}
+
+/// The remainder of QUORUM-98. Some nodes of the smaller zone are the only peer in that zone of all their peers.
+#[test]
+#[should_panic(expected = "nodes of the smaller zone are slow")]
+fn distance_to_a_small_zone_makes_no_node_slow() {
+    assert_eq!(
+        Model::with_zones(&[10, 5]).slow_nodes,
+        [].into(),
+        "nodes of the smaller zone are slow"
+    );
+}
+
+#[test]
+fn slow_nodes_are_detected_and_recover_despite_the_distance_between_zones() {
+    let delay = Condition { delay_ms: 100, ..DELAY };
+    for node_counts in [&[4, 4][..], &[3, 2], &[6, 3], &[4, 4, 4], &[5, 2, 1]] {
+        let single_nodes = (1..=node_counts.iter().sum()).map(|node| vec![node]);
+        let smaller_zone = (node_counts == [3, 2]).then_some(vec![4, 5]);
+        for expected in single_nodes.chain(smaller_zone) {
+            let mut model = Model::with_zones(node_counts);
+            model.run_windows(12, &Vec::from_iter(expected.iter().map(|node| (*node, delay))));
+            assert_eq!(Vec::from_iter(model.slow_nodes.clone()), expected, "{node_counts:?}");
+            model.run_windows(32, &[]);
+            assert_eq!(model.slow_nodes, [].into(), "{node_counts:?}, {expected:?}");
+        }
     }
 }
 
