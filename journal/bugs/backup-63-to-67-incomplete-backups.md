@@ -17,9 +17,6 @@ Two older scenarios polled with `restore_id` 0, against the documentation of tha
 
 **Cost.** A repeated restore with `--accept-data-loss` loads all shards again.
 
-**Limits.** The marked packs are in memory, so BACKUP-63 remains if the checking node restarts between two loads of one command. `skip` does not print how far a shard went back, and can take a backup
-that is older than the retention if a chain still builds on it.
+**Limits.** `skip` does not print how far a shard went back, and can take a backup that is older than the retention if a chain still builds on it.
 
-**BACKUP-67 is not confirmed as fixed.** With the fix above, its script still failed in one of three runs: a coordinator had kept the skipped backups of the earlier command. The likely cause is that
-another node served the first call, which clears them. Each call without `skip` now clears them too, but the script was not run after that change. A repeated `skip` can still meet such a record,
-and then skips a backup that was repaired after an interrupted `skip`.
+These fixes kept findings in memory, which left a part of [BACKUP-63](backup-63-marked-packs-in-the-plan.md) and of [BACKUP-67](backup-67-coordinator-keeps-skipped-backups.md). The findings are now in the plan.

@@ -17,6 +17,7 @@ use tiermem_control::{
     ArchiveOwnership, ClusterMap, ClusterPolicy, ControlBackup, Founder, LossHold, RestoreOrigin,
 };
 use tiermem_member::get_ownership;
+use tiermem_proto::codec::Extension;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{BackupObjectKind, BootId, Error, PackId, Result, ShardId, codec};
 use tiermem_storage::StorageError;
@@ -24,7 +25,7 @@ use tiermem_storage::pack::{Claim, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::damaged_rows::DamagedRows;
-pub use self::load::{LoadError, MarkedPacks, load_replica};
+pub use self::load::{LoadError, load_replica};
 use self::selection::{Selection, select_backups};
 pub use self::selection::{find_source_cluster, read_source_version};
 
@@ -58,6 +59,18 @@ pub struct RestorePlan {
     pub source_addresses: Vec<String>,
     /// The first map. Its version is also the first counter of each shard.
     pub map: ClusterMap,
+    /// A node of cluster version 6 drops it.
+    pub extension: Extension<PlanExtension>,
+}
+
+/// What a [`RestorePlan`] inherits from the earlier plans of its command.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PlanExtension {
+    /// The restore ID of the plan that this one replaces, or 0 for the first plan of a command.
+    pub previous_restore_id: u64,
+    /// The damage that the selection of the backups has avoided.
+    pub damaged_rows: DamagedRows,
 }
 
 /// The nodes of the new cluster.
@@ -83,6 +96,16 @@ impl RestorePlan {
     /// The result of [`compute_claim_id`] for the nodes of the plan.
     pub fn get_claim_id(&self) -> u64 {
         get_ownership(&self.map).claim.expect("create_plan sets the claim")
+    }
+
+    /// Lists the shards that skip an incomplete backup for an earlier one.
+    pub fn list_rolled_back_shards(&self) -> Vec<ShardId> {
+        let damaged_rows = &self.extension.damaged_rows;
+        let is_rolled_back = |shard: &ShardId| {
+            (self.manifests.get(shard))
+                .is_some_and(|object| !damaged_rows.list_affected_shards(*object).contains(shard))
+        };
+        damaged_rows.list_incomplete_shards().into_iter().filter(is_rolled_back).collect()
     }
 
     /// Whether both plans were created from the same backups.
@@ -220,7 +243,15 @@ pub async fn create_plan(
     map.extension.backups = maps.into_iter().map(inherit_backup).collect();
     map.extension.restore_origin =
         Some(Box::new(RestoreOrigin { restore_id, is_clone, backup_time_us }));
-    Ok(RestorePlan { options, time_us, manifests, source_addresses, map })
+    let extension = PlanExtension { damaged_rows: damaged_rows.clone(), ..Default::default() };
+    Ok(RestorePlan {
+        options,
+        time_us,
+        manifests,
+        source_addresses,
+        map,
+        extension: extension.into(),
+    })
 }
 
 /// Makes the claims of the source count as earlier claims of the new cluster, which then replaces them.

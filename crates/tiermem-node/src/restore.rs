@@ -1,9 +1,13 @@
 //! Coordinates `tiermem restore`.
 //!
-//! The coordinator keeps no state but the damaged rows. Each call compares the nodes with the request, and takes
-//! the next step: it creates a plan, hands it to the nodes that lack it, starts them once all have loaded, or
-//! waits for their first backup. A source can return at any time, so a plan is checked again when a command
-//! resumes it, and before the nodes start.
+//! Any node can coordinate any call. Each call compares the nodes with the request, and takes the next step: it
+//! creates a plan, hands it to the nodes that lack it, starts them once all have loaded, or waits for their first
+//! backup. A source can return at any time, so a plan is checked again when a command resumes it, and before the
+//! nodes start.
+//!
+//! With `accept_data_loss`, a plan belongs to one command, and has all the damage that this command has found.
+//! The first call of a command replaces any plan, because that may have another policy, an older build may have
+//! loaded it, or the archive may have been repaired since. The command that has lost its plan then fails.
 
 mod incomplete_backups;
 mod participant;
@@ -12,8 +16,8 @@ use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
 use tiermem_backup::restore::{
-    Founders, MAX_CLAIM_AGE, RestoreOptions, RestorePlan, compute_claim_id, compute_restore_id,
-    create_plan, find_source_cluster, read_source_version,
+    DamagedRows, Founders, MAX_CLAIM_AGE, PlanExtension, RestoreOptions, RestorePlan,
+    compute_claim_id, compute_restore_id, create_plan, find_source_cluster, read_source_version,
 };
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{BootId, Error, ErrorKind, Result, api};
@@ -60,15 +64,7 @@ impl NodeService {
         addresses: &[String],
         request: &api::RestoreRequest,
     ) -> Result<api::RestoreResponse> {
-        let _coordination = self.restore_state.coordination.lock().await;
-        if request.restore_id == 0 {
-            // The operator may have repaired the archive since the previous command.
-            self.restore_state.damaged_rows.clear();
-        }
-        // Another node may have coordinated the first call of this command.
-        if request.incomplete_backups() != api::IncompleteBackupPolicy::Skip {
-            self.restore_state.damaged_rows.clear_incomplete_backups();
-        }
+        let mut last_plan = self.restore_state.coordination.lock().await;
         let options = RestoreOptions {
             is_clone: request.is_clone,
             max_time_us: Some(request.max_time_us).filter(|time_us| *time_us > 0),
@@ -113,6 +109,39 @@ impl NodeService {
                     .push((address, report.as_ref().filter(|r| r.origin.restore_id == restore_id))),
             }
         }
+        let is_resumed = request.restore_id != restore_id;
+        let is_first_call = request.restore_id == 0;
+        let fetch_plan = async |address: &String| -> Result<Option<RestorePlan>> {
+            let has_restore_id = |plan: &RestorePlan| plan.get_origin().restore_id == restore_id;
+            if let Some(plan) = last_plan.as_ref().filter(|plan| has_restore_id(plan)) {
+                return Ok(Some(plan.clone()));
+            }
+            Ok(self.call_addresses([address], GetPlan).await?.remove(0).filter(has_restore_id))
+        };
+        let require_plan = async |address: &String| -> Result<RestorePlan> {
+            let plan = fetch_plan(address).await?;
+            plan.ok_or_else(|| Error::unavailable("another command has discarded the plan"))
+        };
+        if options.accepts_data_loss && is_resumed && !is_first_call {
+            // The client may have missed the response that described the plan.
+            if let Some((address, _)) = current.filter(|_| member_map.is_none()) {
+                let plan = require_plan(address).await?;
+                if plan.extension.previous_restore_id == request.restore_id {
+                    return Ok(describe_plan(&plan));
+                }
+            }
+            return Err(create_replacement_error(request));
+        }
+        let replace_plan = async |last_plan: &mut Option<RestorePlan>, damaged_rows| {
+            let mut plan =
+                self.plan_restore(request, options, &founders, &nodes, &damaged_rows).await?;
+            if options.accepts_data_loss {
+                plan.extension.0 =
+                    PlanExtension { previous_restore_id: request.restore_id, damaged_rows };
+            }
+            let response = describe_plan(last_plan.insert(plan.clone()));
+            self.call_addresses(addresses, SetPlan(Some(plan))).await.map(|_| response)
+        };
         let Some((plan_address, first_report)) = current else {
             // A node whose directory was emptied after the start of the others joins them.
             return Ok(match member_map {
@@ -153,89 +182,102 @@ impl NodeService {
                     }
                 }
                 Some(map) => describe_restore(map),
-                None => {
-                    let plan = self.plan_restore(request, options, founders, &nodes).await?;
-                    let shard_ids = plan.map.data_shards().map(|(id, _)| id);
-                    let empty_ids = shard_ids.filter(|id| !plan.manifests.contains_key(id));
-                    let response = api::RestoreResponse {
-                        empty_shard_ids: empty_ids.map(|id| id.0).collect(),
-                        ..describe_restore(&plan.map)
-                    };
-                    self.call_addresses(addresses, SetPlan(Some(plan))).await.map(|_| response)?
+                // The plan has other options.
+                None if !is_first_call && reports.iter().any(Option::is_some) => {
+                    return Err(create_replacement_error(request));
                 }
+                None => replace_plan(&mut last_plan, DamagedRows::default()).await?,
             });
         };
 
-        let create_progress_response = |loaded_replica_count| api::RestoreResponse {
-            is_complete: false,
-            pending_backup_count: 0,
-            restore_id,
-            cluster_id: first_report.cluster_id.to_string(),
-            backup_time_us: first_report.origin.backup_time_us,
-            replica_count: first_report.cluster_replica_count,
-            loaded_replica_count,
-            ..Default::default()
+        if options.accepts_data_loss && is_first_call && member_map.is_none() {
+            return replace_plan(&mut last_plan, DamagedRows::default()).await;
+        }
+        // A refused command must leave no claim, which would count as that of a copy.
+        let discard_if_refused = async |error: Error| -> Result<api::RestoreResponse> {
+            if error.kind() == ErrorKind::InvalidArgument && member_map.is_none() {
+                self.open_packs(first_report.cluster_id).delete_claim(claim_id).await?;
+                self.call_addresses(addresses, SetPlan(None)).await?;
+            }
+            Err(error)
         };
+        let avoid_damage =
+            async |last_plan: &mut Option<RestorePlan>, damaged_rows| match replace_plan(
+                last_plan,
+                damaged_rows,
+            )
+            .await
+            {
+                Err(error) => discard_if_refused(error).await,
+                response => response,
+            };
         let own_reports = Vec::from_iter(outsiders.iter().filter_map(|(_, report)| *report));
         let failure = own_reports
             .iter()
             .find_map(|report| Some((report.failure.clone()?, report.extension.damaged_object)));
         if let Some((error, damaged_object)) = failure {
-            if error.kind() == ErrorKind::InvalidArgument && member_map.is_none() {
-                self.open_packs(first_report.cluster_id).delete_claim(claim_id).await?;
-                self.call_addresses(addresses, SetPlan(None)).await?;
-                if options.accepts_data_loss
-                    && let Some(object) = damaged_object
-                    && self.restore_state.damaged_rows.insert(object)
-                {
-                    // The next call selects other backups.
-                    return Ok(create_progress_response(0));
+            if options.accepts_data_loss
+                && member_map.is_none()
+                && let Some(object) = damaged_object
+            {
+                let mut damaged_rows = require_plan(plan_address).await?.extension.0.damaged_rows;
+                if damaged_rows.objects.insert(object) {
+                    return avoid_damage(&mut last_plan, damaged_rows).await;
                 }
             }
-            return Err(error);
+            return discard_if_refused(error).await;
         }
         let without_plan = outsiders.iter().filter(|(_, report)| report.is_none());
         let without_plan = Vec::from_iter(without_plan.map(|(address, _)| *address));
         let is_loaded =
             without_plan.is_empty() && own_reports.iter().all(|report| report.is_loaded);
-        let is_resumed = request.restore_id != restore_id;
-        let incomplete_shards = own_reports.iter().filter(|_| is_loaded);
-        let incomplete_shards = BTreeSet::from_iter(
-            incomplete_shards.flat_map(|report| &report.extension.incomplete_shards).copied(),
-        );
+        let (mut incomplete_shards, mut marked_packs) = (BTreeSet::new(), BTreeSet::new());
+        for report in own_reports.iter().filter(|_| is_loaded) {
+            incomplete_shards.extend(&report.extension.incomplete_shards);
+            marked_packs.extend(&report.extension.marked_packs);
+        }
         if member_map.is_none() && (is_loaded || is_resumed) {
-            let plan = self.call_addresses([plan_address], GetPlan).await?.remove(0);
-            let plan =
-                plan.ok_or_else(|| Error::unavailable("another command has discarded the plan"))?;
-            let policy = request.incomplete_backups();
-            // The loads of an earlier command may have another policy, an older build, or an archive that
-            // has been repaired since.
-            let is_outdated = !self.is_plan_current(&plan, &founders, is_resumed).await?
-                || is_resumed && options.accepts_data_loss;
-            let result = match is_outdated {
-                true => Ok(false),
-                false => self.accept_backups(&plan, &founders, policy, &incomplete_shards).await,
-            };
-            if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidArgument) {
-                self.open_packs(first_report.cluster_id).delete_claim(claim_id).await?;
-                self.call_addresses(addresses, SetPlan(None)).await?;
+            let (plan, policy) = (require_plan(plan_address).await?, request.incomplete_backups());
+            let damaged_rows = &plan.extension.damaged_rows;
+            if policy != api::IncompleteBackupPolicy::Skip
+                && !damaged_rows.incomplete_backups.is_empty()
+            {
+                return replace_plan(&mut last_plan, DamagedRows::default()).await;
             }
-            if !result? {
+            if !self.is_plan_current(&plan, &founders, is_resumed).await? {
+                if options.accepts_data_loss {
+                    return avoid_damage(&mut last_plan, damaged_rows.clone()).await;
+                }
                 self.call_addresses(addresses, SetPlan(None)).await?;
                 return Ok(describe_restore(&plan.map));
             }
+            let shards = &incomplete_shards;
+            match self
+                .check_incomplete_backups(&plan, &founders, policy, shards, marked_packs)
+                .await
+            {
+                Ok(None) => {}
+                Ok(Some(damaged_rows)) => return avoid_damage(&mut last_plan, damaged_rows).await,
+                Err(error) => return discard_if_refused(error).await,
+            }
         }
-        let mut response =
-            create_progress_response(own_reports.iter().map(|report| report.loaded_count).sum());
+        let mut response = api::RestoreResponse {
+            restore_id,
+            cluster_id: first_report.cluster_id.to_string(),
+            backup_time_us: first_report.origin.backup_time_us,
+            replica_count: first_report.cluster_replica_count,
+            loaded_replica_count: own_reports.iter().map(|report| report.loaded_count).sum(),
+            ..Default::default()
+        };
         if is_loaded {
-            let affected_shards = self.restore_state.damaged_rows.list_incomplete_shards();
-            response.rolled_back_shard_ids =
-                affected_shards.difference(&incomplete_shards).map(|id| id.0).collect();
+            if let Some(plan) = fetch_plan(plan_address).await? {
+                response.rolled_back_shard_ids = describe_plan(&plan).planned_rollback_shard_ids;
+            }
             response.incomplete_shard_ids = incomplete_shards.iter().map(|id| id.0).collect();
             let addresses = Vec::from_iter(outsiders.iter().map(|(address, _)| *address));
             self.call_addresses(addresses, FinishRestore(restore_id)).await?;
         } else if !without_plan.is_empty()
-            && let Some(plan) = self.call_addresses([plan_address], GetPlan).await?.remove(0)
+            && let Some(plan) = fetch_plan(plan_address).await?
         {
             self.call_addresses(without_plan, SetPlan(Some(plan))).await?;
         }
@@ -248,8 +290,9 @@ impl NodeService {
         &self,
         request: &api::RestoreRequest,
         options: RestoreOptions,
-        founders: Founders,
+        founders: &Founders,
         nodes: &[Description],
+        damaged_rows: &DamagedRows,
     ) -> Result<RestorePlan> {
         let cluster_id = find_source_cluster(&request.cluster_id, |id| self.open_packs(id)).await?;
         let packs = self.open_packs(cluster_id);
@@ -257,7 +300,9 @@ impl NodeService {
         let nonce =
             xxh3_64_with_seed(&self.options.boot.0, self.environment.clock.get_unix_time_us());
         let restore_id = compute_restore_id(nonce, options, compute_claim_id(&founders.nodes));
-        let plan = self.create_checked_plan(&packs, options, &founders, restore_id).await?;
+        let select_backups =
+            || self.create_checked_plan(&packs, options, founders, restore_id, damaged_rows);
+        let plan = select_backups().await?;
         for node in nodes {
             let version = plan.map.extension.cluster_version;
             node.versions.check_active(version).map_err(Error::invalid_argument)?;
@@ -265,7 +310,7 @@ impl NodeService {
         if options.is_clone {
             plan.write_claim(&packs).await?;
             // The source may have deleted the selected backups before it found the claim.
-            return self.create_checked_plan(&packs, options, &founders, restore_id).await;
+            return select_backups().await;
         }
         self.check_source_stopped(&plan, false).await?;
         plan.reserve_counter(&packs).await?;
@@ -283,11 +328,10 @@ impl NodeService {
         options: RestoreOptions,
         founders: &Founders,
         restore_id: u64,
+        damaged_rows: &DamagedRows,
     ) -> Result<RestorePlan> {
         self.check_archive_services(packs, options).await?;
-        let plan =
-            create_plan(packs, options, founders, restore_id, &self.restore_state.damaged_rows)
-                .await;
+        let plan = create_plan(packs, options, founders, restore_id, damaged_rows).await;
         self.check_archive_services(packs, options).await.and(plan)
     }
 
@@ -354,8 +398,10 @@ impl NodeService {
         if plan.options.is_clone {
             return is_claim_settled().await;
         }
+        let (restore_id, damaged_rows) =
+            (plan.get_origin().restore_id, &plan.extension.damaged_rows);
         let new_plan = self
-            .create_checked_plan(&packs, plan.options, founders, plan.get_origin().restore_id)
+            .create_checked_plan(&packs, plan.options, founders, restore_id, damaged_rows)
             .await?;
         self.check_source_stopped(&new_plan, false).await?;
         let has_source_run = new_plan.has_new_source_claim(plan);
@@ -424,6 +470,25 @@ impl NodeService {
             )));
         }
         Ok(())
+    }
+}
+
+fn create_replacement_error(request: &api::RestoreRequest) -> Error {
+    Error::invalid_argument(format!(
+        "another `tiermem restore` has replaced the plan with restore_id {}; wait for that command, or \
+         repeat this one",
+        request.restore_id
+    ))
+}
+
+/// Describes `plan` to a client that does not know it yet.
+fn describe_plan(plan: &RestorePlan) -> api::RestoreResponse {
+    let shard_ids = plan.map.data_shards().map(|(id, _)| id);
+    let empty_ids = shard_ids.filter(|id| !plan.manifests.contains_key(id));
+    api::RestoreResponse {
+        empty_shard_ids: empty_ids.map(|id| id.0).collect(),
+        planned_rollback_shard_ids: plan.list_rolled_back_shards().iter().map(|id| id.0).collect(),
+        ..describe_restore(&plan.map)
     }
 }
 

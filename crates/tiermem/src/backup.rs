@@ -128,6 +128,10 @@ impl RestoreArguments {
             let (loaded_count, count) = (progress.loaded_replica_count, progress.replica_count);
             let warnings = [
                 (&progress.empty_shard_ids, "have no backup, and start empty"),
+                (
+                    &progress.planned_rollback_shard_ids,
+                    "skip their newest backups, and return to earlier ones if those are complete",
+                ),
                 (&progress.rolled_back_shard_ids, "start from earlier backups, which are complete"),
                 (
                     &progress.incomplete_shard_ids,

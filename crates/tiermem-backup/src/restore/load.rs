@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tiermem_proto::{Error, KeyRange, Membership, PackId, ShardId};
 use tiermem_shard::backup::export::{PAYLOAD_KEYS, get_absent_pack};
 use tiermem_shard::backup::import::{
@@ -54,11 +53,6 @@ impl From<StorageError> for RowError {
     }
 }
 
-/// The packs that any backup loaded on this node marks as damaged. An earlier backup may need them without
-/// that mark.
-#[derive(Default)]
-pub struct MarkedPacks(Mutex<BTreeSet<PackId>>);
-
 /// The keyspace of the replica.
 struct Replica<'a> {
     index: &'a dyn Index,
@@ -66,17 +60,17 @@ struct Replica<'a> {
     unflushed_bytes: usize,
 }
 
-/// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `marked_packs`, it fails
-/// unless the archive has the packs to which they refer, or `plan` accepts data loss. Returns whether it
-/// has found missing payloads. `InvalidArgument` means that `plan` is unusable.
+/// Writes the first rows of `shard` to the empty keyspace with `prefix`. With `checks_packs`, it fails
+/// unless the archive has the packs to which they refer, or `plan` accepts data loss. If it has found missing
+/// payloads, it returns the packs that the backup marks as damaged. `InvalidArgument` means that `plan` is unusable.
 pub async fn load_replica(
     packs: &PackStore,
     index: &dyn Index,
     prefix: Bytes,
     plan: &RestorePlan,
     shard: ShardId,
-    marked_packs: Option<&MarkedPacks>,
-) -> Result<bool, LoadError> {
+    checks_packs: bool,
+) -> Result<Option<BTreeSet<PackId>>, LoadError> {
     let mut replica = Replica { index, prefix, unflushed_bytes: 0 };
     replica.load_shard(packs, plan, shard).await.map_err(
         |RowError { cause, damaged_object }| LoadError {
@@ -84,12 +78,11 @@ pub async fn load_replica(
             damaged_object,
         },
     )?;
-    if let Some(marked_packs) = marked_packs {
-        let missing = list_missing_packs(packs, &replica.take_snapshot(), marked_packs)
-            .await
-            .map_err(Error::from)?;
+    if checks_packs {
+        let (missing, marked_packs) =
+            list_missing_packs(packs, &replica.take_snapshot(), plan).await.map_err(Error::from)?;
         if plan.options.accepts_data_loss {
-            return Ok(!missing.is_empty());
+            return Ok((!missing.is_empty()).then_some(marked_packs));
         }
         if missing.contains(&get_absent_pack()) {
             return Err(Error::invalid_argument(format!(
@@ -106,21 +99,23 @@ pub async fn load_replica(
             )).into());
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and still are.
+/// Also returns the packs that `rows` mark as damaged.
 async fn list_missing_packs(
     packs: &PackStore,
     rows: &Keyspace,
-    marked_packs: &MarkedPacks,
-) -> Result<BTreeSet<PackId>> {
+    plan: &RestorePlan,
+) -> Result<(BTreeSet<PackId>, BTreeSet<PackId>)> {
     let files = read_required_packs(rows).await?;
     let mut missing = select_missing_packs(packs, &files).await?;
     let damaged = files.iter().filter(|(_, file)| file.is_damaged);
-    marked_packs.0.lock().extend(damaged.map(|(pack, _)| *pack));
+    let marked_packs = BTreeSet::from_iter(damaged.map(|(pack, _)| *pack));
     for pack in files.into_keys() {
-        let is_marked = marked_packs.0.lock().contains(&pack);
+        let is_marked = marked_packs.contains(&pack)
+            || plan.extension.damaged_rows.marked_packs.contains(&pack);
         if is_marked && missing.is_empty() {
             match packs.verify_in_one_request(pack, packs.fetch_size(pack).await?).await {
                 Err(StorageError::Corrupt(_) | StorageError::NotFound(_)) => {
@@ -130,7 +125,7 @@ async fn list_missing_packs(
             }
         }
     }
-    Ok(missing)
+    Ok((missing, marked_packs))
 }
 
 /// Finds the first map version of the last restore before the backup `manifest` from the markers in the

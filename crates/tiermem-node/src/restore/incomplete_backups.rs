@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use tiermem_backup::restore::{Founders, RestorePlan, create_plan};
+use tiermem_backup::restore::{DamagedRows, Founders, RestorePlan, create_plan};
 use tiermem_proto::api::{IncompleteBackupPolicy, RestoreRequest};
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{Error, Result, ShardId};
+use tiermem_proto::{Error, PackId, Result, ShardId};
 
 use crate::NodeService;
 
@@ -33,41 +33,41 @@ pub(super) fn validate_policy(request: &RestoreRequest, founders: &Founders) -> 
 }
 
 impl NodeService {
-    /// Returns whether the nodes may start from `plan`, whose backups of `incomplete_shards` lack payloads.
-    /// Otherwise, the next plan selects other backups.
-    pub(super) async fn accept_backups(
+    /// Returns `None` if the nodes may start from `plan`, whose backups of `incomplete_shards` lack payloads and
+    /// mark `marked_packs` as damaged. Otherwise, it returns the damage that the next plan must avoid.
+    pub(super) async fn check_incomplete_backups(
         &self,
         plan: &RestorePlan,
         founders: &Founders,
         policy: IncompleteBackupPolicy,
         incomplete_shards: &BTreeSet<ShardId>,
-    ) -> Result<bool> {
-        let known_damage = &self.restore_state.damaged_rows;
-        let trial_damage;
-        let damaged_rows = match policy {
-            _ if incomplete_shards.is_empty() => return Ok(true),
-            IncompleteBackupPolicy::Keep => return Ok(true),
-            // A clone deletes no backup.
-            IncompleteBackupPolicy::Unspecified if plan.options.is_clone => return Ok(true),
-            IncompleteBackupPolicy::Unspecified => {
-                trial_damage = known_damage.copy_objects();
-                &trial_damage
-            }
-            IncompleteBackupPolicy::Skip => known_damage,
-        };
+        marked_packs: BTreeSet<PackId>,
+    ) -> Result<Option<DamagedRows>> {
+        // A clone deletes no backup.
+        let keeps_backups = policy == IncompleteBackupPolicy::Keep
+            || policy == IncompleteBackupPolicy::Unspecified && plan.options.is_clone;
+        if incomplete_shards.is_empty() || keeps_backups {
+            return Ok(None);
+        }
+        let mut damaged_rows = plan.extension.damaged_rows.clone();
+        damaged_rows.marked_packs.extend(marked_packs);
         for shard in incomplete_shards {
-            damaged_rows.insert_incomplete_backup(*shard, plan.manifests[shard]);
+            damaged_rows
+                .incomplete_backups
+                .entry(plan.manifests[shard])
+                .or_default()
+                .insert(*shard);
         }
         let (packs, restore_id) =
             (self.open_packs(plan.map.cluster_id), plan.get_origin().restore_id);
         let next_plan =
-            create_plan(&packs, plan.options, founders, restore_id, damaged_rows).await?;
+            create_plan(&packs, plan.options, founders, restore_id, &damaged_rows).await?;
         let changed_shards = incomplete_shards
             .iter()
             .filter(|shard| next_plan.manifests.get(shard) != plan.manifests.get(shard));
         let changed_ids = Vec::from_iter(changed_shards.map(|shard| shard.0));
         if changed_ids.is_empty() || policy == IncompleteBackupPolicy::Skip {
-            return Ok(changed_ids.is_empty());
+            return Ok((!changed_ids.is_empty()).then_some(damaged_rows));
         }
         Err(Error::invalid_argument(format!(
             "the newest backups of the shards {changed_ids:?} lack payloads, and their earlier backups \

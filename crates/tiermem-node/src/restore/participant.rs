@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tiermem_backup::restore::{
-    DamagedRows, LoadError, MarkedPacks, RestoreOptions, RestorePlan, load_replica,
-};
+use tiermem_backup::restore::{LoadError, RestoreOptions, RestorePlan, load_replica};
 use tiermem_control::{ClusterMap, RestoreOrigin};
 use tiermem_member::ClusterRecord;
 use tiermem_member::node_rows::{RESTORE_KEY, encode_row, load_row};
@@ -66,6 +64,8 @@ pub(super) struct ProgressExtension {
     pub damaged_object: Option<PackId>,
     /// Once `is_loaded`: the shards that this node has checked, and whose backups lack payloads.
     pub incomplete_shards: BTreeSet<ShardId>,
+    /// The packs that the backups of `incomplete_shards` mark as damaged.
+    pub marked_packs: BTreeSet<PackId>,
 }
 
 /// Starts or resumes the load, if the node has a plan.
@@ -123,12 +123,9 @@ impl PeerCall for PollFirstBackups {
 /// The state of a restore within one boot.
 #[derive(Default)]
 pub(crate) struct RestoreState {
-    /// Serializes the calls that this node coordinates.
-    pub(super) coordination: Mutex<()>,
-    /// What the loads of the coordinated command have reported.
-    pub(super) damaged_rows: DamagedRows,
-    /// Each plan has the same node check a shard, so its earlier loads have filled this.
-    marked_packs: MarkedPacks,
+    /// Serializes the calls that this node coordinates. It has the last plan that they have created, because a
+    /// node of cluster version 6 returns a plan without its extension.
+    pub(super) coordination: Mutex<Option<RestorePlan>>,
     /// Locked while the row changes.
     load: Mutex<Load>,
     /// A load holds it until it has ended or been dropped, so two never write at once.
@@ -142,7 +139,7 @@ enum Load {
     Running(Tasks),
     Failed(LoadError),
     /// It has the shards whose backups lack payloads.
-    Complete(BTreeSet<ShardId>),
+    Complete(ProgressExtension),
 }
 
 pub(super) fn count_replicas(map: &ClusterMap) -> u32 {
@@ -263,9 +260,9 @@ impl NodeService {
                     }
                 });
             }
-            Load::Complete(shards) => {
-                progress.loaded_count += shards.len() as u32;
-                progress.extension.0.incomplete_shards = shards.clone();
+            Load::Complete(extension) => {
+                progress.loaded_count += extension.incomplete_shards.len() as u32;
+                progress.extension.0 = extension.clone();
             }
             Load::Running(_) => {}
         }
@@ -277,7 +274,7 @@ impl NodeService {
         &self,
         row: RestoreRow,
         tasks: &Tasks,
-    ) -> Result<BTreeSet<ShardId>, LoadError> {
+    ) -> Result<ProgressExtension, LoadError> {
         let _keyspaces = self.restore_state.keyspaces.lock().await;
         let RestoreRow { loaded_shards, plan, .. } = row;
         let node = plan.map.resolve_node(&self.options.info.name)?;
@@ -287,10 +284,11 @@ impl NodeService {
         let loads =
             stream::iter(replicas).map(|replica| self.load_keyspace(&packs, &plan, node, replica));
         let mut loads = loads.buffer_unordered(REPLICA_CONCURRENCY);
-        let mut incomplete_shards = BTreeSet::new();
-        while let Some((shard, is_incomplete)) = loads.try_next().await? {
-            if is_incomplete {
-                incomplete_shards.insert(shard);
+        let mut extension = ProgressExtension::default();
+        while let Some((shard, marked_packs)) = loads.try_next().await? {
+            if let Some(marked_packs) = marked_packs {
+                extension.incomplete_shards.insert(shard);
+                extension.marked_packs.extend(marked_packs);
                 continue;
             }
             let _load = self.restore_state.load.lock().await;
@@ -301,7 +299,7 @@ impl NodeService {
             }
         }
         self.environment.index.flush().await.map_err(Error::from)?;
-        Ok(incomplete_shards)
+        Ok(extension)
     }
 
     async fn load_keyspace(
@@ -310,15 +308,15 @@ impl NodeService {
         plan: &RestorePlan,
         node: NodeId,
         (shard, keyspace): (ShardId, KeyspaceId),
-    ) -> Result<(ShardId, bool), LoadError> {
+    ) -> Result<(ShardId, Option<BTreeSet<PackId>>), LoadError> {
         let index = &*self.environment.index;
         delete_keyspace(index, keyspace).await.map_err(Error::from)?;
+        if shard == ShardId::CONTROL {
+            return Ok((shard, None));
+        }
         let checks_packs = plan.map.shards[&shard].replicas[0] == node;
-        let marked_packs = checks_packs.then_some(&self.restore_state.marked_packs);
-        let is_incomplete = shard != ShardId::CONTROL
-            && load_replica(packs, index, keyspace.encode_prefix(), plan, shard, marked_packs)
-                .await?;
-        Ok((shard, is_incomplete))
+        let prefix = keyspace.encode_prefix();
+        Ok((shard, load_replica(packs, index, prefix, plan, shard, checks_packs).await?))
     }
 
     async fn finish_restore(&self, restore_id: u64) -> Result<()> {

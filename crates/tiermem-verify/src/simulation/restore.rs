@@ -77,10 +77,20 @@ impl Cluster {
         &self,
         request: &api::RestoreRequest,
     ) -> tiermem_proto::Result<api::RestoreResponse> {
+        self.poll_restore_from(0, request).await
+    }
+
+    /// Sends one call of a restore to the first running node whose index is at least `first_index`.
+    pub async fn poll_restore_from(
+        &self,
+        first_index: usize,
+        request: &api::RestoreRequest,
+    ) -> tiermem_proto::Result<api::RestoreResponse> {
         let machines = self.list_machines();
         let addresses = Vec::from_iter((0..machines.len()).map(|index| self.format_address(index)));
-        let running =
-            machines.iter().find_map(|machine| machine.get_boot().zip(machine.get_service()));
+        let running = machines[first_index..]
+            .iter()
+            .find_map(|machine| machine.get_boot().zip(machine.get_service()));
         let result = match running {
             Some((boot, service)) => boot.tasks.bind(service.restore(&addresses, request)).await,
             None => None,

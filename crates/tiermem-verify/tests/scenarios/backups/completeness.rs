@@ -1,5 +1,7 @@
 //! A confirmed backup has every byte, whatever the archive or the disks have lost before.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
 use tiermem_proto::{BackupObjectKind, Tier};
@@ -30,16 +32,60 @@ async fn expect_incomplete_backup(scenario: &Scenario) -> Result<()> {
 /// Polls a restore until it is complete, without a wait for health. Returns the shards that it has rolled back.
 async fn finish_restore(target: &Cluster, mut request: api::RestoreRequest) -> Result<Vec<u32>> {
     let mut rolled_back_ids = Vec::new();
-    for _ in 0..240 {
-        tokio::time::sleep(Duration::from_millis(250)).await;
-        let Ok(response) = target.poll_restore(&request).await else { continue };
+    let is_complete = async || {
+        let Ok(response) = target.poll_restore(&request).await else { return false };
         rolled_back_ids.extend(response.rolled_back_shard_ids);
         request.restore_id = response.restore_id;
-        if response.is_complete {
-            return Ok(rolled_back_ids);
-        }
+        response.is_complete
+    };
+    wait_until("the restore is complete", 60, is_complete).await?;
+    Ok(rolled_back_ids)
+}
+
+/// Polls a restore through the first node until it has a second plan. Returns the first response with that plan,
+/// and leaves the ID of the first plan in `request`.
+async fn wait_for_second_plan(
+    target: &Cluster,
+    request: &mut api::RestoreRequest,
+) -> Result<api::RestoreResponse> {
+    let mut responses: Vec<api::RestoreResponse> = Vec::new();
+    let has_second_plan = async || {
+        responses.extend(target.poll_restore(request).await);
+        let [first, .., last] = &responses[..] else {
+            request.restore_id = responses.first().map_or(0, |response| response.restore_id);
+            return false;
+        };
+        first.restore_id != last.restore_id
+    };
+    wait_until("the restore has a second plan", 60, has_second_plan).await?;
+    responses.pop().context("no response")
+}
+
+fn create_skip_request() -> api::RestoreRequest {
+    let incomplete_backups = api::IncompleteBackupPolicy::Skip.into();
+    api::RestoreRequest { accept_data_loss: true, incomplete_backups, ..CLONE }
+}
+
+/// Starts empty nodes on a copy of the archive that lacks a pack of the newest backup, but none of the one before.
+async fn create_nodes_without_newest_pack(scenario: &Scenario) -> Result<Arc<Cluster>> {
+    scenario.cluster.create_backup().await?;
+    scenario.write_turn(WRITTEN_GROUP_COUNT).await?;
+    scenario.move_group(WRITTEN_GROUP_COUNT, Tier::Archive).await?;
+    scenario.write_turns().await?;
+    scenario.cluster.create_backup().await?;
+    let (target, packs) = (create_isolated_nodes(scenario), scenario.list_referenced_packs());
+    target.accept_payload_loss();
+    target.skip_deletion_audits();
+    delete_objects(&target, |path| packs.contains(path)).await?;
+    Ok(target)
+}
+
+async fn copy_packs(source: &Cluster, target: &Cluster, packs: &BTreeSet<String>) -> Result<()> {
+    for path in packs.iter().map(|path| path.as_str().into()) {
+        let content = source.archive.objects().get(&path).await?.bytes().await?;
+        target.archive.objects().put(&path, content.into()).await?;
     }
-    anyhow::bail!("the restore is not complete after 60 s")
+    Ok(())
 }
 
 async fn delete_objects(cluster: &Cluster, is_selected: impl Fn(&str) -> bool) -> Result<()> {
@@ -420,6 +466,16 @@ fn restore_completes_on_a_service_that_ignores_preconditions() -> Result<()> {
 /// BACKUP-63. Only the newest backup marks the pack as damaged, but both need it.
 #[test]
 fn skip_selects_no_earlier_backup_with_the_same_damaged_pack() -> Result<()> {
+    check_skip_with_shared_damaged_pack(false)
+}
+
+/// BACKUP-63
+#[test]
+fn skip_remembers_a_damaged_pack_across_a_restart_of_all_nodes() -> Result<()> {
+    check_skip_with_shared_damaged_pack(true)
+}
+
+fn check_skip_with_shared_damaged_pack(restarts_nodes: bool) -> Result<()> {
     run_script_once(create_options(900, 3600), async |scenario| {
         let (source, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
         scenario.write_turn(lost_group).await?;
@@ -443,8 +499,12 @@ fn skip_selects_no_earlier_backup_with_the_same_damaged_pack() -> Result<()> {
         let target = create_isolated_nodes(scenario);
         target.accept_payload_loss();
         target.skip_deletion_audits();
-        let mut request = api::RestoreRequest { accept_data_loss: true, ..CLONE };
-        request.set_incomplete_backups(api::IncompleteBackupPolicy::Skip);
+        let mut request = create_skip_request();
+        if restarts_nodes {
+            request.restore_id = wait_for_second_plan(&target, &mut request).await?.restore_id;
+            target.power_off_all();
+            target.heal();
+        }
         let rolled_back_ids = finish_restore(&target, request).await?;
         ensure!(rolled_back_ids.is_empty(), "rolled_back_ids={rolled_back_ids:?}");
         ensure!(read_groups(scenario, &target).await? == read_groups(scenario, source).await?);
@@ -460,20 +520,12 @@ fn repeated_restore_keeps_no_result_of_the_earlier_command() -> Result<()> {
     use api::IncompleteBackupPolicy::{Keep, Skip};
     for is_refused in [true, false] {
         run_script_once(create_options(900, 3600), async |scenario| {
-            let (source, lost_group) = (&scenario.cluster, WRITTEN_GROUP_COUNT);
-            source.create_backup().await?;
-            scenario.write_turn(lost_group).await?;
-            scenario.move_group(lost_group, Tier::Archive).await?;
-            scenario.write_turns().await?;
-            source.create_backup().await?;
+            let source = &scenario.cluster;
+            let target = create_nodes_without_newest_pack(scenario).await?;
             let (expected, packs) =
                 (read_groups(scenario, source).await?, scenario.list_referenced_packs());
             source.power_off_all();
 
-            let target = create_isolated_nodes(scenario);
-            target.accept_payload_loss();
-            target.skip_deletion_audits();
-            delete_objects(&target, |path| packs.contains(path)).await?;
             let mut request =
                 api::RestoreRequest { accept_data_loss: true, is_clone: !is_refused, ..CLONE };
             if is_refused {
@@ -482,28 +534,87 @@ fn repeated_restore_keeps_no_result_of_the_earlier_command() -> Result<()> {
                 let claims = store.list_claims().await?;
                 expect_refusal(&target, request.clone(), "--incomplete-backups").await?;
                 ensure!(store.list_claims().await? == claims, "the refusal has left a claim");
-                for path in packs.iter().map(|path| path.as_str().into()) {
-                    let content = source.archive.objects().get(&path).await?.bytes().await?;
-                    target.archive.objects().put(&path, content.into()).await?;
-                }
+                copy_packs(source, &target, &packs).await?;
             } else {
-                // The second plan has the earlier backup.
-                let (mut interrupted, mut times) =
-                    (request.clone(), std::collections::BTreeSet::new());
-                interrupted.set_incomplete_backups(Skip);
-                while times.len() < 2 {
-                    sleep_seconds(1).await;
-                    let Ok(response) = target.poll_restore(&interrupted).await else { continue };
-                    ensure!(!response.is_complete, "the restore had one plan");
-                    interrupted.restore_id = response.restore_id;
-                    times.insert(response.backup_time_us);
-                }
+                let response = wait_for_second_plan(&target, &mut create_skip_request()).await?;
+                ensure!(response.planned_rollback_shard_ids == [1], "response={response:?}");
             }
             request.set_incomplete_backups(if is_refused { Skip } else { Keep });
             finish_restore(&target, request).await?;
             ensure!(read_groups(scenario, &target).await? == expected, "the groups differ");
             target.power_off_all();
             scenario.wait_until_healthy().await
+        })?;
+    }
+    Ok(())
+}
+
+/// BACKUP-67. The first node has coordinated the interrupted command, and misses the first call of the next one.
+#[test]
+fn repeated_skip_takes_a_repaired_backup_through_any_coordinator() -> Result<()> {
+    run_script_once(create_options(900, 3600), async |scenario| {
+        let (source, target) =
+            (&scenario.cluster, create_nodes_without_newest_pack(scenario).await?);
+        wait_for_second_plan(&target, &mut create_skip_request()).await?;
+        copy_packs(source, &target, &scenario.list_referenced_packs()).await?;
+        let mut request = create_skip_request();
+        request.restore_id = target.poll_restore_from(1, &request).await?.restore_id;
+        let rolled_back_ids = finish_restore(&target, request).await?;
+        ensure!(rolled_back_ids.is_empty(), "rolled_back_ids={rolled_back_ids:?}");
+        ensure!(read_groups(scenario, &target).await? == read_groups(scenario, source).await?);
+        target.power_off_all();
+        Ok(())
+    })
+}
+
+/// BACKUP-69. The client has also missed the response with the second plan.
+#[test]
+fn restarted_coordinator_reports_the_rolled_back_shards() -> Result<()> {
+    run_script_once(create_options(900, 3600), async |scenario| {
+        let (target, mut request) =
+            (create_nodes_without_newest_pack(scenario).await?, create_skip_request());
+        wait_for_second_plan(&target, &mut request).await?;
+        target.power_off_all();
+        target.heal();
+        let mut response = None;
+        let has_response = async || {
+            response = target.poll_restore(&request).await.ok();
+            response.is_some()
+        };
+        wait_until("the coordinator answers", 60, has_response).await?;
+        let response = response.context("no response")?;
+        request.restore_id = response.restore_id;
+        let rolled_back_ids = finish_restore(&target, request).await?;
+        ensure!(rolled_back_ids == [1], "rolled_back_ids={rolled_back_ids:?}");
+        ensure!(response.planned_rollback_shard_ids == [1], "response={response:?}");
+        target.power_off_all();
+        Ok(())
+    })
+}
+
+/// BACKUP-68
+#[test]
+fn later_of_two_overlapping_restores_finishes_and_the_earlier_one_fails() -> Result<()> {
+    for is_earlier_loss_accepted in [true, false] {
+        run_script_once(create_options(900, 3600), async |scenario| {
+            scenario.write_turns().await?;
+            scenario.cluster.create_backup().await?;
+            let target = create_isolated_nodes(scenario);
+            let mut earlier =
+                api::RestoreRequest { accept_data_loss: is_earlier_loss_accepted, ..CLONE };
+            sleep_seconds(1).await;
+            earlier.restore_id = target.poll_restore(&earlier).await?.restore_id;
+            let mut later = api::RestoreRequest { accept_data_loss: true, ..CLONE };
+            later.restore_id = target.poll_restore(&later).await?.restore_id;
+            let (earlier_result, later_result) = tokio::join!(
+                expect_refusal(&target, earlier, "has replaced the plan"),
+                finish_restore(&target, later)
+            );
+            later_result.and(earlier_result)?;
+            check_groups(scenario, &target, &read_groups(scenario, &scenario.cluster).await?)
+                .await?;
+            target.power_off_all();
+            Ok(())
         })?;
     }
     Ok(())
