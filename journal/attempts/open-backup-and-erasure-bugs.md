@@ -10,3 +10,8 @@ None of these designs was built.
 | ARCHIVE-39 | `tiers/starved_archive_leaves_clients_waiting` | 480 of 600 clients had no response after a minute. A fix must limit the connections that a node opens to a slow service. The script imitates those clients, so it must then use real nodes. |
 | EXPORT-23 | `backup/old_forwarder_drops_export_format_version` | After an old forwarder, the request equals that of f5579644, which would corrupt the values (EXPORT-21). No other field survives the forwarding. |
 | ERASE-34 | `clients/erasure_in_shared_segment_fails_export` | The export would have to copy the overwritten payloads out of a segment before its hold ends. |
+
+Two further designs for BACKUP-58 were rejected without an implementation:
+
+- A refusal of `restore --at` between the stored bounds would also follow a single wrong clock. With an error of a day, no time of that day could be restored.
+- A median without the nodes that have seen their monotonic clock jump would pass the script. It misses paused machines, and lets one of them outvote two correct nodes that were only stalled.

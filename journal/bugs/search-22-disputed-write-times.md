@@ -10,6 +10,5 @@
 - **Cost:** Until the correction, a search is `UNAVAILABLE` if its time bounds separate the recorded times of a document that it would otherwise select. That
   includes disputes with one wrong clock. Hits show the provisional time meanwhile. The leader scans the group rows of its shard once after a dispute.
   A non-zero correction stays in the group row. Clients of 95fe88a6 see the provisional time in `get_search_fields`, but not in hits.
-- **Open:** If every recorded node has restarted or paused before the dispute ends, the leader excludes times in the future, and then takes the plurality or the
-  provisional time (`write_time_is_corrected_after_all_nodes_of_the_dispute_have_restarted`). An export during the dispute has the provisional time.
+- **Later changes:** [SEARCH-31](search-31-reading-without-identity.md) has replaced the memory of the nodes. [SEARCH-10](search-10-wrong-clock-misdates-documents.md) says what is open.
 - **Rejected:** The clock of the client as a further vote. A client on a machine with a wrong clock would turn a refusal into a wrong time, and HTTP sends none.

@@ -9,3 +9,4 @@
 - **Second fix:** If the words of the two releases correspond one to one, as for "Łódź", a search across shards orders its terms as version 6 does, and succeeds
   (`terms_of_a_search_across_shards_have_the_order_of_version_6`). The script accepts the refusal only with `--japanese`. It remains where the words differ, as in Hiragana and
   Thai, because an old leader neither counts the new terms nor passes their counts on.
+- **Expected failure:** `search/mixed_releases_refuse_hiragana_search`.

@@ -28,7 +28,7 @@ pub use activity::{Activity, Ticker};
 pub use addresses::{AddressBook, MAX_LEADER_INACTIVITY};
 pub use client_port::ClientPortMonitor;
 pub use cluster_time::{
-    ClusterClock, CorrectReportedTimes, MAX_STORED_TIME_LEAD, ReadClocks, WriteTime,
+    ClusterClock, ConvertMonotonicTimes, MAX_STORED_TIME_LEAD, ReadClocks, WriteTime,
     create_unconfirmed_error, start_clock_sampling,
 };
 pub use environment::{Clock, Environment, NodeOptions};

@@ -90,7 +90,7 @@ impl Member {
             boot,
             info,
             policy: PolicyState::new(&config, &record.map.extension.policy),
-            clock: ClusterClock::new(environment.clock.clone()),
+            clock: ClusterClock::new(environment.clock.clone(), boot),
             cluster: ClusterView::new(record, history, environment.index.clone()),
             config,
             tasks: environment.tasks.clone(),

@@ -1,12 +1,12 @@
 //! Corrects the write times that documents have received during a dispute of clocks.
 //!
-//! Each such commit has stored the times of all reachable nodes. After the dispute, those nodes know
-//! their own errors, so any leader can ask them which time was correct.
+//! Each such commit has stored the Unix times and the monotonic times of all reachable nodes. After the
+//! dispute, those nodes can convert their monotonic times, so any leader can ask which time was correct.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use tiermem_member::CorrectReportedTimes;
+use tiermem_member::ConvertMonotonicTimes;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::{DisputedTime, Result};
 use tiermem_shard::write_times::WriteTimeCorrection;
@@ -85,16 +85,16 @@ impl Housekeeper {
         remaining_retry_count: &mut usize,
     ) -> Vec<Vec<u64>> {
         let nodes =
-            BTreeSet::from_iter(times.iter().flat_map(|time| time.corrections_us.keys().copied()));
+            BTreeSet::from_iter(times.iter().flat_map(|time| time.monotonic_times.keys().copied()));
         let call_node = async |node| {
-            let reported_us = times.iter().enumerate();
-            let reported_us = BTreeMap::from_iter(
-                reported_us
-                    .filter_map(|(index, time)| Some((index, time.get_reported_time_us(node)?))),
+            let reported_times = times.iter().enumerate();
+            let reported_times = BTreeMap::from_iter(
+                reported_times
+                    .filter_map(|(index, time)| Some((index, *time.monotonic_times.get(&node)?))),
             );
-            let call = CorrectReportedTimes(reported_us.values().copied().collect());
+            let call = ConvertMonotonicTimes(reported_times.values().copied().collect());
             let reply = self.engine.member.call(node, call, CALL_TIMEOUT).await;
-            reply.map(|corrected_us| reported_us.into_keys().zip(corrected_us))
+            reply.map(|corrected_us| reported_times.into_keys().zip(corrected_us))
         };
         loop {
             self.wait_for_undisputed_time().await;

@@ -9,6 +9,15 @@ use crate::NodeId;
 /// Corrections that differ by at most this much stand for the same time.
 const TOLERANCE_US: u64 = 1_000_000;
 
+/// A reading of the monotonic clock of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MonotonicTime {
+    /// Changes when the node restarts, or when its monotonic clock may have jumped.
+    pub epoch: u64,
+    /// The time since the start of the node.
+    pub time_us: i64,
+}
+
 /// The readings of all reachable machines at one instant. At least one of them is correct.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DisputedTime {
@@ -16,6 +25,10 @@ pub struct DisputedTime {
     pub time_us: u64,
     /// The time of each node, less `time_us`.
     pub corrections_us: BTreeMap<NodeId, i64>,
+    /// The monotonic time of each node. After the dispute, the node can convert it to the correct time.
+    pub monotonic_times: BTreeMap<NodeId, MonotonicTime>,
+    /// A lower correction yields a time before the last agreement of the clocks.
+    pub min_correction_us: i64,
 }
 
 fn is_close(left_us: i64, right_us: i64) -> bool {
@@ -23,27 +36,39 @@ fn is_close(left_us: i64, right_us: i64) -> bool {
 }
 
 impl DisputedTime {
-    /// `corrections_us` within the tolerance become 0.
-    pub fn new(time_us: u64, corrections_us: impl Iterator<Item = (NodeId, i64)>) -> Self {
+    /// `corrections_us` within the tolerance become 0. `min_time_us` is a lower bound of the correct time.
+    pub fn new(
+        time_us: u64,
+        corrections_us: impl Iterator<Item = (NodeId, i64)>,
+        monotonic_times: BTreeMap<NodeId, MonotonicTime>,
+        min_time_us: u64,
+    ) -> Self {
         let normalize = |(node, us)| (node, if is_close(us, 0) { 0 } else { us });
-        Self { time_us, corrections_us: corrections_us.map(normalize).collect() }
+        Self {
+            time_us,
+            corrections_us: corrections_us.map(normalize).collect(),
+            monotonic_times,
+            min_correction_us: min_time_us.wrapping_sub(time_us) as i64,
+        }
     }
 
-    /// Whether the same nodes have the same corrections, so that one correction fits both times.
-    pub fn has_same_corrections(&self, other: &Self) -> bool {
-        self.corrections_us.keys().eq(other.corrections_us.keys())
-            && (self.corrections_us.values().zip(other.corrections_us.values()))
-                .all(|(left_us, right_us)| is_close(*left_us, *right_us))
+    /// Adopts the readings of `later` if the same nodes have the same corrections, so that one
+    /// correction fits both times. Returns whether they do.
+    pub fn merge_readings(&mut self, later: &Self) -> bool {
+        let has_same_corrections = self.corrections_us.keys().eq(later.corrections_us.keys())
+            && (self.corrections_us.values().zip(later.corrections_us.values()))
+                .all(|(left_us, right_us)| is_close(*left_us, *right_us));
+        if has_same_corrections {
+            self.time_us = later.time_us;
+            self.monotonic_times.clone_from(&later.monotonic_times);
+            self.min_correction_us = self.min_correction_us.max(later.min_correction_us);
+        }
+        has_same_corrections
     }
 
-    /// The time that `node` has reported, if it took part.
-    pub fn get_reported_time_us(&self, node: NodeId) -> Option<u64> {
-        Some(self.time_us.saturating_add_signed(*self.corrections_us.get(&node)?))
-    }
-
-    /// Selects the correction after the dispute. `corrected_times_us` are the reported times as their
-    /// nodes have corrected them, and `now_us` is an upper bound of the current time. If those leave
-    /// a choice, the time of the most machines wins, and then `time_us`.
+    /// Selects the correction after the dispute. `corrected_times_us` are `monotonic_times` as their
+    /// nodes have converted them, and `now_us` is an upper bound of the current time. If those and
+    /// `min_correction_us` leave a choice, the time of the most machines wins, and then `time_us`.
     pub fn select_correction_us(&self, corrected_times_us: &[u64], now_us: u64) -> i64 {
         let rank = |correction_us: &i64| {
             let time_us = self.time_us.saturating_add_signed(*correction_us);
@@ -51,6 +76,7 @@ impl DisputedTime {
             (
                 time_us <= now_us.saturating_add(TOLERANCE_US),
                 corrected_times_us.iter().filter(is_confirmed).count(),
+                correction_us.saturating_add_unsigned(2 * TOLERANCE_US) >= self.min_correction_us,
                 self.corrections_us.values().filter(|us| is_close(**us, *correction_us)).count(),
                 *correction_us == 0,
             )
@@ -68,17 +94,19 @@ mod tests {
     #[test]
     fn correction_follows_the_corrected_times_and_then_the_plurality() {
         let convert = |days: &i64| ((100 + days) * DAY_US) as u64;
-        let cases: [(_, &[i64], &[i64], _, _); 5] = [
+        let cases: [(_, &[i64], &[i64], _, _); 6] = [
             ("one corrected time outweighs two readings", &[0, 0, 1], &[1], 1, 1),
             ("a tie", &[0, 0, -1, -1], &[-1, -1], 5, -1),
             ("the future is impossible", &[0, 0, -1], &[], -1, -1),
+            ("a time before the last agreement is impossible", &[-3, -3, 1], &[], 5, 1),
             ("no corrected time", &[0, 0, -1], &[], 5, 0),
             ("a corrected time that no node had", &[0, 0, -1], &[3], 5, 0),
         ];
         for (case_name, corrections, corrected, now_days, expected_days) in cases {
             let corrections_us =
                 (1..).map(NodeId).zip(corrections.iter().map(|days| days * DAY_US));
-            let time = DisputedTime::new(convert(&0), corrections_us);
+            let time =
+                DisputedTime::new(convert(&0), corrections_us, BTreeMap::new(), convert(&-2));
             let corrected_us = Vec::from_iter(corrected.iter().map(convert));
             let actual_us = time.select_correction_us(&corrected_us, convert(&now_days));
             assert_eq!(actual_us, expected_days * DAY_US, "{case_name}");

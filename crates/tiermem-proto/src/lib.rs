@@ -32,7 +32,7 @@ pub mod api {
 pub use api::{ErrorKind, Kind, Tier};
 pub use backup_ids::BackupObjectKind;
 pub use commit_floor::{AcceptedLoss, CommitFloor, CommitFloors, LogPosition};
-pub use disputed_time::DisputedTime;
+pub use disputed_time::{DisputedTime, MonotonicTime};
 pub use error::{Error, Result, join_abbreviated};
 pub use ids::{BootId, Epoch, FileId, Location, NodeId, PackId, PayloadId, SegmentId, ShardId};
 pub use key::{DEFAULT_TENANT, GroupKey, KeyRange};

@@ -19,11 +19,12 @@ pub struct EncodedDocument {
 }
 
 /// Encodes the `fields` of the object `name`, which have passed `limits::validate_commit`. `now_us`
-/// is their write time, unless they have one.
+/// is their write time, unless they have one. `is_time_disputed` describes `now_us`.
 pub fn encode_document(
     name: &str,
     fields: &api::SearchFields,
     now_us: u64,
+    is_time_disputed: bool,
 ) -> Result<EncodedDocument> {
     let mut attributes =
         attributes::parse_attributes(&fields.attributes_json).map_err(|error| {
@@ -38,9 +39,12 @@ pub fn encode_document(
         allow_mixed_dimensions: false,
         ..fields.clone()
     };
-    let data = stored.encode_to_vec();
+    let has_disputed_time = is_time_disputed && fields.write_time_us == 0;
+    let mut data = stored.encode_to_vec();
+    // A decoder merges concatenated messages.
+    data.extend(Document { has_disputed_time, ..Document::default() }.encode_to_vec());
     let dimension_count = fields.embeddings.first().map_or(0, |first| first.values.len() as u32);
-    let shape = DocumentShape { size: data.len() as u32, dimension_count };
+    let shape = DocumentShape { size: data.len() as u32, dimension_count, has_disputed_time };
     let document = NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions };
     Ok(EncodedDocument {
         data: data.into(),
@@ -66,6 +70,9 @@ pub struct Document {
     /// The name of the object.
     #[prost(string, tag = "6")]
     pub name: String,
+    /// As in [`DocumentShape`].
+    #[prost(bool, tag = "270")]
+    pub has_disputed_time: bool,
 }
 
 #[derive(Message)]

@@ -23,6 +23,8 @@ const PREVIOUS_FORMAT_VERSION: u8 = 3;
 pub const MAX_ROW_COUNT: usize = 4096;
 /// The version and ordinal of the slot, the token count and the write time.
 const ROW_BYTES: usize = 24;
+/// The bit of the token count that stores `Document::has_disputed_time`.
+const DISPUTED_TIME_FLAG: u32 = 1 << 31;
 /// The row and the frequency of the term.
 const POSTING_BYTES: usize = 4;
 
@@ -102,7 +104,11 @@ impl<'a> Page<&'a [u8]> {
     }
 
     pub fn get_token_count(&self, row: usize) -> u32 {
-        u32::from_le_bytes(self.get_field(row, 12))
+        u32::from_le_bytes(self.get_field(row, 12)) & !DISPUTED_TIME_FLAG
+    }
+
+    pub fn has_disputed_time(&self, row: usize) -> bool {
+        u32::from_le_bytes(self.get_field(row, 12)) & DISPUTED_TIME_FLAG != 0
     }
 
     pub fn get_write_time_us(&self, row: usize) -> u64 {
@@ -161,6 +167,7 @@ struct Row {
     slot: Slot,
     name: String,
     write_time_us: u64,
+    has_disputed_time: bool,
     attributes: Vec<u8>,
     token_count: u32,
     /// The distinct tokens.
@@ -191,6 +198,7 @@ impl PageBuilder {
             Ok(Row {
                 slot: *slot,
                 write_time_us: fields.write_time_us,
+                has_disputed_time: fields.has_disputed_time,
                 attributes: attributes::encode_value(&attributes),
                 token_count,
                 terms,
@@ -229,7 +237,8 @@ fn encode_rows(rows: &[Row]) -> Bytes {
     for (row, index) in rows.iter().zip(0u16..) {
         page.rows.extend(row.slot.version.to_le_bytes());
         page.rows.extend(row.slot.ordinal.to_le_bytes());
-        page.rows.extend(row.token_count.to_le_bytes());
+        let flags = u32::from(row.has_disputed_time) * DISPUTED_TIME_FLAG;
+        page.rows.extend((row.token_count | flags).to_le_bytes());
         page.rows.extend(row.write_time_us.to_le_bytes());
         page.names.push(row.name.as_bytes());
         page.attributes.push(&row.attributes);

@@ -94,7 +94,8 @@ impl Query {
         let is_in_range = |correction_us: &i64| {
             times_us.contains(&page.get_write_time_us(row).saturating_add_signed(*correction_us))
         };
-        match find_correction(&group.write_time_ranges, page.get_slot(row).version) {
+        let correction = find_correction(&group.write_time_ranges, page.get_slot(row).version);
+        match correction.filter(|_| page.has_disputed_time(row)) {
             None => Some(is_in_range(&0)),
             Some(Correction::Resolved(correction_us)) => Some(is_in_range(correction_us)),
             Some(Correction::Unresolved(time)) => {

@@ -109,7 +109,6 @@ impl Writer<'_> {
         let has_prompt_scheduling = self.extension.has_prompt_scheduling;
         let is_out_of_order = has_prompt_scheduling && due_time < record.placement.last_access_time;
         let ignores_load = commit.is_import && time < record.extension.parts.load_time;
-        let previous_document_version = record.get_search_state().last_version;
         let mut editor = GroupEditor {
             writer: self,
             group: &group,
@@ -157,7 +156,7 @@ impl Writer<'_> {
             && let Some(state) = &mut record.extension.search
             && state.last_version == version
         {
-            if let Err(error) = state.add_disputed_time(previous_document_version, version, *time) {
+            if let Err(error) = state.add_disputed_time(version, *time) {
                 return Ok(Execution::Malformed(error));
             }
             self.extension.disputed_time_version = Some(version);

@@ -300,9 +300,10 @@ impl Planner<'_> {
                         bytes.start.saturating_add(field_size)..bytes.end.saturating_add(field_size)
                     }
                 };
-                if selects_search_fields && field_size > 0 {
-                    object.write_time_correction_us =
-                        self.record.get_search_state().get_time_correction_us(object.version);
+                if selects_search_fields && document.has_disputed_time {
+                    let state = self.record.get_search_state();
+                    object.write_time_correction_us = state.get_time_correction_us(object.version);
+                    object.has_provisional_write_time = state.has_unresolved_time(object.version);
                 }
                 (object.metadata, object.size) = (metadata, object.size - field_size);
                 object.data_length = self.add_slices(payloads.iter(), bytes)?;

@@ -54,15 +54,48 @@ pub struct DocumentShape {
     /// 0 without an embedding.
     #[serde(rename = "d")]
     pub dimension_count: u32,
+    /// Whether the write time is that of `Commit::disputed_time`. It needs cluster version 7.
+    #[serde(rename = "t", skip_serializing_if = "is_default")]
+    pub has_disputed_time: bool,
 }
 
 /// The search fields of a put.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedNewDocument", into = "EncodedNewDocument")]
 pub struct NewDocument {
     /// Their description.
     pub shape: DocumentShape,
     /// As `api::SearchFields::allow_mixed_dimensions`.
     pub allows_mixed_dimensions: bool,
+}
+
+/// The positional encoding of a [`NewDocument`]. In cluster version 6, `flags` is a boolean.
+#[derive(Serialize, Deserialize)]
+struct EncodedNewDocument {
+    size: u32,
+    dimension_count: u32,
+    flags: u8,
+}
+
+const MIXED_DIMENSIONS_FLAG: u8 = 1;
+const DISPUTED_TIME_FLAG: u8 = 2;
+
+impl From<NewDocument> for EncodedNewDocument {
+    fn from(NewDocument { shape, allows_mixed_dimensions }: NewDocument) -> Self {
+        let flags = u8::from(allows_mixed_dimensions) * MIXED_DIMENSIONS_FLAG
+            + u8::from(shape.has_disputed_time) * DISPUTED_TIME_FLAG;
+        Self { size: shape.size, dimension_count: shape.dimension_count, flags }
+    }
+}
+
+impl From<EncodedNewDocument> for NewDocument {
+    fn from(EncodedNewDocument { size, dimension_count, flags }: EncodedNewDocument) -> Self {
+        let has_disputed_time = flags & DISPUTED_TIME_FLAG != 0;
+        Self {
+            shape: DocumentShape { size, dimension_count, has_disputed_time },
+            allows_mixed_dimensions: flags & MIXED_DIMENSIONS_FLAG != 0,
+        }
+    }
 }
 
 /// What a group row stores about its documents. Hidden ones count until they are collected.

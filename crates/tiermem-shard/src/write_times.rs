@@ -2,7 +2,8 @@
 //!
 //! The time is in the immutable payload, so the group row has a correction for a range of versions.
 //! Invariants:
-//! - All documents of such a range have the time of their commit, and none has that of a client.
+//! - A range applies only to the documents with `DocumentShape::has_disputed_time`. Others, such as
+//!   those with the time of a client, may lie between them.
 //! - While a group has an unresolved range, `ShardExtension::disputed_time_version` is set.
 
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ pub enum Correction {
     Resolved(i64),
 }
 
-/// Consecutive commits of documents whose write times have the same error.
+/// Commits whose disputed write times have the same error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteTimeRange {
     /// The versions of the first and the last commit.
@@ -58,14 +59,14 @@ impl WriteTimeRange {
     }
 }
 
-/// Finds the correction of the documents of `version` among the `ranges` of their group.
+/// Finds the correction of the disputed times of `version` among the `ranges` of their group.
 pub fn find_correction(ranges: &[WriteTimeRange], version: u64) -> Option<&Correction> {
     let range = ranges.get(ranges.partition_point(|range| range.versions.1 < version))?;
     (range.versions.0 <= version).then_some(&range.correction)
 }
 
 impl SearchState {
-    /// The microseconds to add to the write times of `version`; 0 until its dispute has been resolved.
+    /// The microseconds to add to the disputed times of `version`; 0 until its dispute has been resolved.
     pub fn get_time_correction_us(&self, version: u64) -> i64 {
         match find_correction(&self.write_time_ranges, version) {
             Some(Correction::Resolved(correction_us)) => *correction_us,
@@ -73,21 +74,23 @@ impl SearchState {
         }
     }
 
-    /// Records that the documents of `version` have `time`. The previous commit of documents had
-    /// `previous_version`.
+    /// Whether the correction of the disputed times of `version` is still unknown.
+    pub fn has_unresolved_time(&self, version: u64) -> bool {
+        matches!(find_correction(&self.write_time_ranges, version), Some(Correction::Unresolved(_)))
+    }
+
+    /// Records that `time` is the disputed time of the documents of `version`.
     pub(crate) fn add_disputed_time(
         &mut self,
-        previous_version: u64,
         version: u64,
         time: DisputedTime,
     ) -> Result<(), Error> {
         let ranges = &mut self.write_time_ranges;
         if let Some(WriteTimeRange { versions, correction: Correction::Unresolved(last) }) =
             ranges.last_mut()
-            && versions.1 == previous_version
-            && last.has_same_corrections(&time)
+            && last.merge_readings(&time)
         {
-            (versions.1, last.time_us) = (version, time.time_us);
+            versions.1 = version;
             return Ok(());
         }
         if ranges.iter().filter_map(WriteTimeRange::get_disputed_time).count()

@@ -19,6 +19,10 @@ pub(super) struct Sample {
     pub wall_offset_us: i64,
     /// The confirmed time of the node, which advances with its monotonic clock.
     pub confirmed_offset_us: Option<i64>,
+    /// The epoch of the monotonic clock of the node, and the offset of that clock.
+    pub monotonic_offset_us: Option<(u64, i64)>,
+    /// A Unix time, not an offset, that the node knows to have passed.
+    pub last_undisputed_time_us: u64,
     pub round_trip_us: i64,
 }
 
@@ -162,6 +166,8 @@ mod tests {
             node: NodeId(1),
             wall_offset_us: wall_days * DAY_US,
             confirmed_offset_us: confirmed_days.map(|days| days * DAY_US),
+            monotonic_offset_us: None,
+            last_undisputed_time_us: 0,
             round_trip_us: 0,
         };
         errors.iter().map(create_sample).collect()

@@ -15,8 +15,8 @@
 //! | Store the time of a document | [`ClusterClock::fetch_write_time`] |
 //! | Schedule work, or decide what can be undone | [`ClusterClock::estimate_bounds`] |
 
-mod disputes;
 mod estimate;
+mod monotonic_epoch;
 mod sampling;
 mod skew;
 mod state;
@@ -24,19 +24,20 @@ mod state;
 use std::sync::Arc;
 use std::time::Duration;
 
-use disputes::DisputeHistory;
 use estimate::{OffsetRange, Sample, TOLERANCE_US};
+use monotonic_epoch::MonotonicEpoch;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use state::{Round, State};
-use tiermem_proto::{DisputedTime, Error, NodeId, Result, TimeBounds};
+use tiermem_proto::codec::Extension;
+use tiermem_proto::{BootId, DisputedTime, Error, MonotonicTime, NodeId, Result, TimeBounds};
 use tiermem_transport::CALL_TIMEOUT;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::environment::Clock;
 
-pub use sampling::{CorrectReportedTimes, ReadClocks, start_clock_sampling};
+pub use sampling::{ConvertMonotonicTimes, ReadClocks, start_clock_sampling};
 
 /// After a power cut, all machines may start with a clock in the past until NTP sets it. Stored
 /// times are therefore lowered only to a cluster time that has had no step for this long.
@@ -61,6 +62,16 @@ const MAX_TIME_US: u64 = 1 << 62;
 pub struct ClockReading {
     wall_time_us: u64,
     confirmed_time_us: Option<u64>,
+    extension: Extension<ReadingExtension>,
+}
+
+/// What resolves a dispute. A node of cluster version 6 reports the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct ReadingExtension {
+    monotonic_time: Option<MonotonicTime>,
+    /// As in [`State`].
+    last_undisputed_time_us: u64,
 }
 
 /// The time for a document.
@@ -99,9 +110,9 @@ pub struct ClusterClock {
     /// The zero of the monotonic clock to which all offsets refer.
     origin: Instant,
     state: RwLock<State>,
-    /// The samples of `State::agreed_round`, if they are disputed. Both locks are taken after `state`.
+    /// The samples of `State::agreed_round`, if they are disputed. This lock is taken after `state`.
     disputed_samples: Mutex<Vec<Sample>>,
-    disputes: Mutex<DisputeHistory>,
+    monotonic_epoch: Mutex<MonotonicEpoch>,
     /// A `watch` channel wakes its receivers in a random order, with which a seed of the simulation
     /// would not replay.
     state_change: Notify,
@@ -109,7 +120,7 @@ pub struct ClusterClock {
 }
 
 impl ClusterClock {
-    pub(crate) fn new(wall_clock: Arc<dyn Clock>) -> Self {
+    pub(crate) fn new(wall_clock: Arc<dyn Clock>, boot: BootId) -> Self {
         let origin = wall_clock.get_monotonic_time();
         let wall_offset_us = wall_clock.get_unix_time_us().min(MAX_TIME_US) as i64;
         let state = RwLock::new(State::new(origin, wall_offset_us));
@@ -118,7 +129,7 @@ impl ClusterClock {
             origin,
             state,
             disputed_samples: Mutex::default(),
-            disputes: Mutex::default(),
+            monotonic_epoch: Mutex::new(MonotonicEpoch::new(boot)),
             state_change: Notify::new(),
             sampling_request: Notify::new(),
         }
@@ -161,26 +172,33 @@ impl ClusterClock {
             state.agreed_offset_us.or(local_offset_us).ok_or_else(create_unconfirmed_error)?;
         let corrections_us =
             samples.iter().map(|sample| (sample.node, sample.get_offset_us() - offset_us));
-        let time = DisputedTime::new(self.convert_to_time(offset_us), corrections_us);
+        let now_us = self.convert_to_time(0);
+        let monotonic_times = samples.iter().filter_map(|sample| {
+            let (epoch, offset_us) = sample.monotonic_offset_us?;
+            Some((sample.node, MonotonicTime { epoch, time_us: now_us as i64 + offset_us }))
+        });
+        let time = DisputedTime::new(
+            now_us.saturating_add_signed(offset_us),
+            corrections_us,
+            monotonic_times.collect(),
+            samples.iter().map(|sample| sample.last_undisputed_time_us).fold(0, u64::max),
+        );
         Ok(WriteTime::Disputed { time, has_plurality: state.agreed_offset_us.is_some() })
     }
 
-    /// Converts times that this node has reported in a dispute to the correct ones, by their age on the
-    /// monotonic clock. A time is `None` if that clock cannot measure it, as after a restart. Fails with
-    /// `Unavailable` until the dispute has ended.
-    async fn correct_reported_times(&self, times_us: &[u64]) -> Result<Vec<Option<u64>>> {
+    /// Converts monotonic times that this node has reported to Unix times. A result is `None` for a time
+    /// of an earlier epoch. Fails with `Unavailable` while the clocks disagree.
+    async fn convert_monotonic_times(&self, times: &[MonotonicTime]) -> Result<Vec<Option<u64>>> {
         self.fetch_recent_bounds().await?;
         let offset_us = self.state.read().get_confirmed_offset_us();
         let offset_us =
             offset_us.filter(|_| self.is_undisputed()).ok_or_else(create_unconfirmed_error)?;
-        let disputes = self.disputes.lock();
-        let now_us = self.convert_to_time(0) as i64;
-        let correct = |time_us: &u64| {
-            let monotonic_us =
-                disputes.find_monotonic_time_us(MAX_TIME_US.min(*time_us) as i64, now_us)?;
-            u64::try_from(monotonic_us + offset_us).ok()
+        let epoch = self.read_monotonic_time().epoch;
+        let convert_time = |time: &MonotonicTime| {
+            let time_us = time.time_us.checked_add(offset_us).filter(|_| time.epoch == epoch)?;
+            u64::try_from(time_us).ok()
         };
-        Ok(times_us.iter().map(correct).collect())
+        Ok(times.iter().map(convert_time).collect())
     }
 
     /// Returns the bounds of the latest round, or `Unavailable` before the first one. `earliest_us` stops
@@ -295,8 +313,8 @@ impl ClusterClock {
     /// The time for the messages of this node, which both its wall clock and its confirmed time have
     /// reached.
     pub(crate) fn get_message_time_us(&self) -> Option<u64> {
-        let reading = self.read_clocks();
-        Some(reading.confirmed_time_us?.min(reading.wall_time_us))
+        let offset_us = self.state.read().get_confirmed_offset_us()?;
+        Some(self.convert_to_time(offset_us).min(self.wall_clock.get_unix_time_us()))
     }
 
     /// Starts a round if the `time_us` of a message is ahead, because this machine may have been paused.
@@ -329,11 +347,21 @@ impl ClusterClock {
     }
 
     fn read_clocks(&self) -> ClockReading {
-        let confirmed_offset_us = self.state.read().get_confirmed_offset_us();
+        let state = *self.state.read();
         ClockReading {
             wall_time_us: self.wall_clock.get_unix_time_us(),
-            confirmed_time_us: confirmed_offset_us.map(|offset_us| self.convert_to_time(offset_us)),
+            confirmed_time_us: state.get_confirmed_offset_us().map(|us| self.convert_to_time(us)),
+            extension: Extension(ReadingExtension {
+                monotonic_time: Some(self.read_monotonic_time()),
+                last_undisputed_time_us: state.last_undisputed_time_us,
+            }),
         }
+    }
+
+    fn read_monotonic_time(&self) -> MonotonicTime {
+        // The clock is read under the lock, because a reordered reading would start a new epoch.
+        let mut epoch = self.monotonic_epoch.lock();
+        epoch.record_reading(self.convert_to_time(0) as i64)
     }
 
     fn convert_to_bounds(&self, range: OffsetRange) -> TimeBounds {
@@ -366,6 +394,9 @@ impl ClusterClock {
             node,
             wall_offset_us: self.convert_to_offset(reading.wall_time_us),
             confirmed_offset_us: reading.confirmed_time_us.map(|time| self.convert_to_offset(time)),
+            monotonic_offset_us: (reading.extension.monotonic_time)
+                .map(|time| (time.epoch, self.convert_to_offset(time.time_us as u64))),
+            last_undisputed_time_us: reading.extension.last_undisputed_time_us.min(MAX_TIME_US),
             round_trip_us: self.measure_age(call_time).as_micros() as i64,
         }
     }
@@ -395,8 +426,13 @@ impl ClusterClock {
         if is_disputed {
             samples.clone_into(&mut self.disputed_samples.lock());
         }
-        let disputed_offset_us = is_disputed.then(|| samples[0].get_offset_us());
-        self.disputes.lock().record_round(self.convert_to_time(0) as i64, disputed_offset_us);
+        if state.round.number == round.number
+            && let Some(estimate) = state.estimate.filter(|_| state.is_undisputed())
+        {
+            // The earlier reading is not after those of the samples, even if the clock has jumped.
+            let start_us = (round.start_time.min(now) - self.origin).as_micros() as u64;
+            state.last_undisputed_time_us = start_us.saturating_add_signed(estimate.bounds.min_us);
+        }
         drop(state);
         if is_sufficient || has_new_agreement {
             self.state_change.notify_waiters();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
+use tiermem_proto::{MonotonicTime, NodeId, ShardId, VOTER_COUNT};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 use tokio::time::{Instant, timeout};
 
@@ -35,12 +35,12 @@ impl PeerCall for ReadClocks {
     type Reply = ClockReading;
 }
 
-/// Asks a peer for the correct values of times that it has reported in a dispute. It needs cluster version 7.
+/// Asks a peer for the Unix times of monotonic times that it has reported in a dispute. It needs cluster version 7.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CorrectReportedTimes(pub Vec<u64>);
+pub struct ConvertMonotonicTimes(pub Vec<MonotonicTime>);
 
-impl PeerCall for CorrectReportedTimes {
-    const NAME: &str = "CorrectReportedTimes";
+impl PeerCall for ConvertMonotonicTimes {
+    const NAME: &str = "ConvertMonotonicTimes";
     type Reply = Vec<Option<u64>>;
 }
 
@@ -53,8 +53,8 @@ pub fn start_clock_sampling(
     member
         .calls
         .register(member, |member, ReadClocks| async move { Ok(member.clock.read_clocks()) });
-    member.calls.register(member, |member, CorrectReportedTimes(times_us)| async move {
-        member.clock.correct_reported_times(&times_us).await
+    member.calls.register(member, |member, ConvertMonotonicTimes(times)| async move {
+        member.clock.convert_monotonic_times(&times).await
     });
     member.tasks.spawn(run_sampling(member.clone(), list_members));
 }

@@ -28,6 +28,8 @@ pub(super) struct State {
     pub wall_offset_us: i64,
     /// The highest offset in the message of a peer that is ahead, until a later round has checked it.
     pub message_offset_us: Option<i64>,
+    /// A Unix time that had passed in the latest undisputed round, or 0 before the first.
+    pub last_undisputed_time_us: u64,
     /// The sample count of the latest complete round that had a quorum.
     reachable_node_count: usize,
     /// Whether the latest complete round had no quorum, and no round has had one since.
@@ -53,6 +55,7 @@ impl State {
             forward_step_time: None,
             wall_offset_us,
             message_offset_us: None,
+            last_undisputed_time_us: 0,
             reachable_node_count: usize::MAX,
             lacks_quorum: false,
             agreed_offset_us: None,

@@ -89,6 +89,8 @@ pub struct GroupValidator {
     has_last_page: bool,
     /// Whether a page has the marker of an import that has not finished.
     pub has_import_marker: bool,
+    /// Whether an entry has a `write_time_correction_us`.
+    pub has_time_corrections: bool,
 }
 
 impl GroupValidator {
@@ -99,6 +101,8 @@ impl GroupValidator {
                 (self.remaining_bytes, self.has_last_page) = (measure_page(page)?, page.is_last);
                 self.has_import_marker |=
                     page.entries.iter().any(|entry| entry.name.starts_with(MARKER_PREFIX));
+                self.has_time_corrections |=
+                    page.entries.iter().any(|entry| entry.write_time_correction_us != 0);
             }
             Part::Data(data) if data.len() as u64 <= self.remaining_bytes => {
                 self.remaining_bytes -= data.len() as u64;
@@ -128,6 +132,8 @@ pub struct StoredGroup {
     pub is_empty: bool,
     /// Whether it has the marker of an import that has not finished.
     pub has_import_marker: bool,
+    /// Whether an entry has a `write_time_correction_us`.
+    pub has_time_corrections: bool,
 }
 
 /// Reads and verifies frames.
@@ -197,6 +203,7 @@ impl DataReader {
             has_object_targets: false,
             is_empty: true,
             has_import_marker: false,
+            has_time_corrections: false,
         };
         let mut validator = GroupValidator::default();
         while !validator.is_complete() {
@@ -212,6 +219,7 @@ impl DataReader {
         }
         group.boundaries.push(self.position);
         group.has_import_marker = validator.has_import_marker;
+        group.has_time_corrections = validator.has_time_corrections;
         Ok(Some(group))
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -51,6 +51,7 @@ struct Exporter {
     group_count: AtomicU64,
     /// Includes the data of interrupted attempts.
     received_bytes: AtomicU64,
+    has_time_corrections: AtomicBool,
     progress: ProgressBar,
 }
 
@@ -63,7 +64,7 @@ impl ExportArguments {
         let directory = &self.output_directory;
         let _lock = lock_directory(directory)?;
         let mut manifest = self.open_manifest(&client, source_id)?;
-        let (mut ends, kept_groups) = scan_files(directory).await?;
+        let (mut ends, kept_groups) = scan_files(directory, &mut manifest).await?;
         groups.retain(|group| !kept_groups.contains(group));
         let kept_count = kept_groups.len();
         // The kept groups stay with the namespace overrides of the run that has exported them.
@@ -84,6 +85,7 @@ impl ExportArguments {
             next_index: AtomicUsize::default(),
             group_count: AtomicU64::default(),
             received_bytes: AtomicU64::default(),
+            has_time_corrections: AtomicBool::default(),
         });
         let mut workers = Vec::new();
         for (index, end) in ends.into_iter().enumerate() {
@@ -105,6 +107,7 @@ impl ExportArguments {
             &fetch_source_id(&exporter.client, self.namespace.as_deref()).await?,
         )?;
         manifest.source_id.clear();
+        manifest.has_time_corrections |= exporter.has_time_corrections.load(Relaxed);
         let file_bytes = ends.iter().map(|end| end.size).sum();
         manifest.files = Some(ends);
         manifest.store(directory)?;
@@ -187,6 +190,7 @@ impl ExportArguments {
                 overrides: BTreeMap::new(),
                 files: None,
                 source_id,
+                has_time_corrections: false,
             };
             return manifest.store(directory).map(|()| manifest);
         }
@@ -245,7 +249,11 @@ fn warn_of_incomplete_import(namespace: &str, group: &str) {
 
 /// Returns the end of the last intact group in each data file, and the groups up to there. It repeats
 /// the warnings about those groups, because a script may keep only the output of the successful run.
-async fn scan_files(directory: &Path) -> Result<(Vec<Position>, BTreeSet<(String, String)>)> {
+/// It sets `has_time_corrections` of `manifest` if one of them has any.
+async fn scan_files(
+    directory: &Path,
+    manifest: &mut Manifest,
+) -> Result<(Vec<Position>, BTreeSet<(String, String)>)> {
     let (mut ends, mut groups) = (Vec::new(), BTreeSet::new());
     let paths = (0..).map(|index| data_file::format_path(directory, index));
     for path in paths.take_while(|path| path.exists()) {
@@ -260,6 +268,7 @@ async fn scan_files(directory: &Path) -> Result<(Vec<Position>, BTreeSet<(String
             if group.has_import_marker {
                 warn_of_incomplete_import(&group.header.namespace, &group.header.group);
             }
+            manifest.has_time_corrections |= group.has_time_corrections;
             groups.insert((group.header.namespace, group.header.group));
             end = reader.position;
         }
@@ -341,6 +350,7 @@ impl Exporter {
             writer.write_part(part).await?;
         }
         ensure!(validator.is_complete(), "the stream of the node ends within the group");
+        self.has_time_corrections.fetch_or(validator.has_time_corrections, Relaxed);
         if validator.has_import_marker {
             self.progress.suspend(|| warn_of_incomplete_import(&request.namespace, &request.group));
         }

@@ -62,6 +62,7 @@ fn fuzz_export_manifest() {
     let path = directory.path().join(FILE_NAME);
     let manifest = Manifest {
         source_id: String::new(),
+        has_time_corrections: false,
         id: "id".into(),
         tenant: "tenant".into(),
         namespace: None,

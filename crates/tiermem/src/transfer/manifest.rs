@@ -19,8 +19,11 @@ pub const FILE_NAME: &str = "manifest.json";
 /// A killed export may leave this file.
 pub const TEMPORARY_FILE_NAME: &str = "manifest.json.tmp";
 const FORMAT_NAME: &str = "tiermem-export";
-/// Version 1 has no trimmed traces, and version 2 no search fields. Their readers would misread those.
-pub const FORMAT_VERSION: u64 = 3;
+/// Version 1 has no trimmed traces, version 2 no search fields, and version 3 no corrections of write
+/// times. Their readers would misread those.
+pub const FORMAT_VERSION: u64 = 4;
+/// A complete export without such corrections has this version, so that older programs can import it.
+const UNCORRECTED_FORMAT_VERSION: u64 = 3;
 
 /// The description of an export.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +41,9 @@ pub struct Manifest {
     /// The `NamePage::source_id` of the source, while the export is incomplete.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub source_id: String,
+    /// Whether a data file has a correction of a write time. It is stored as the format version.
+    #[serde(skip)]
+    pub has_time_corrections: bool,
 }
 
 /// [`Overrides`] in JSON.
@@ -88,9 +94,14 @@ impl Manifest {
 
     /// Replaces the manifest in `directory` atomically and durably.
     pub fn store(&self, directory: &Path) -> Result<()> {
+        // An older program that resumed the export would complete it with its own version.
+        let version = match self.has_time_corrections || self.files.is_none() {
+            true => FORMAT_VERSION,
+            false => UNCORRECTED_FORMAT_VERSION,
+        };
         let document = json!({
             "format": FORMAT_NAME,
-            "version": FORMAT_VERSION,
+            "version": version,
             "crc32": self.compute_checksum()?,
             "export": self,
         });

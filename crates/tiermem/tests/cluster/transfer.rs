@@ -358,7 +358,7 @@ async fn damaged_export_is_refused_before_any_write() {
         (data, |data| data.extend(data.clone()), damaged),
         (manifest, |data| data.truncate(50), damaged),
         (manifest, |data| replace_text(data, "source", "sourcf"), "the checksum does not match"),
-        (manifest, |data| replace_text(data, r#"version": 3"#, r#"version": 4"#), "version 4"),
+        (manifest, |data| replace_text(data, r#"version": 3"#, r#"version": 5"#), "version 5"),
     ];
     for (name, damage, expected) in cases {
         let path = fixture.get_path().join(name);
@@ -372,6 +372,56 @@ async fn damaged_export_is_refused_before_any_write() {
     fs::remove_file(fixture.get_path().join(data)).unwrap();
     expect_failure(fixture.run("import", &["--namespace=copy"]).await, &["cannot open", data]);
     assert!(list_groups(client, "copy").await.is_empty());
+}
+
+/// EXPORT-24. A reader of version 3 would ignore the correction.
+#[tokio::test]
+async fn export_that_may_have_a_corrected_write_time_has_version_4() {
+    use tiermem_client::api::{self, export_part::Part};
+
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    client.group("n", "g").commit().put("state", generate_data(0, 1 << 20)).await.unwrap();
+    let read_version = || {
+        let manifest = fs::read(fixture.get_path().join("manifest.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&manifest).unwrap()["version"].as_u64()
+    };
+    fixture.interrupt_export(&[]).await;
+    let incomplete_version = read_version();
+
+    // The resumed export keeps this group.
+    let fields = api::SearchFields { write_time_us: 900, ..Default::default() };
+    let fields = prost::Message::encode_to_vec(&fields);
+    let entry = api::ExportEntry {
+        name: "note".into(),
+        kind: Kind::Blob.into(),
+        size: fields.len() as u64,
+        search_field_size: fields.len() as u32,
+        write_time_correction_us: -200,
+        ..Default::default()
+    };
+    let header =
+        api::ExportHeader { namespace: "n".into(), group: "dated".into(), ..Default::default() };
+    let page = api::ExportPage { entries: vec![entry], is_last: true };
+    let (mut frames, mut hasher) = (Vec::new(), crc32fast::Hasher::new());
+    for part in [Part::Header(header), Part::Page(page), Part::Data(fields.into())] {
+        let message = prost::Message::encode_to_vec(&api::ExportPart { part: Some(part) });
+        hasher.update(&message);
+        frames.extend((message.len() as u32 + 4).to_be_bytes());
+        frames.extend(message);
+        frames.extend(hasher.clone().finalize().to_be_bytes());
+    }
+    fs::write(fixture.get_path().join("data-000.bin"), frames).unwrap();
+    expect_success(fixture.run("export", &[]).await);
+    assert_eq!([incomplete_version, read_version()], [Some(4); 2]);
+
+    // An import applies the correction, so older programs can read an export of the copy.
+    expect_success(fixture.run("import", &[]).await);
+    let fields = client.group("n", "dated").get_search_fields("note").await.unwrap().unwrap();
+    assert_eq!(fields.write_time_us, 700);
+    fs::remove_dir_all(fixture.get_path()).unwrap();
+    expect_success(fixture.run("export", &[]).await);
+    assert_eq!(read_version(), Some(3));
 }
 
 #[tokio::test]

@@ -33,6 +33,8 @@ use crate::node::Node;
 
 /// The version of the export format that added `ExportEntry.search_field_size`.
 const SEARCH_FORMAT_VERSION: u32 = 3;
+/// The version of the export format that added `ExportEntry.write_time_correction_us`.
+const TIME_CORRECTION_FORMAT_VERSION: u32 = 4;
 const PAGE_BYTES: u64 = 8 << 20;
 const PAGE_ENTRY_COUNT: usize = 1000;
 /// With the most metadata keys for each object, a listing still fits into one step of a read.
@@ -337,6 +339,7 @@ impl Pager {
                     object.name, self.format_version
                 )));
             }
+            self.check_write_time(&plan.response.objects[0])?;
             entry.size += u64::from(entry.search_field_size);
             return Ok((entry, plan.slices));
         }
@@ -360,6 +363,27 @@ impl Pager {
             }
             limit = fitting_count.max(1);
         }
+    }
+
+    /// Fails if an import would store a wrong write time for the search fields `fields`.
+    fn check_write_time(&self, fields: &api::Object) -> Result<()> {
+        if fields.has_provisional_write_time {
+            return Err(Error::unavailable(format!(
+                "object {:?} has a provisional write time, because the clocks of the nodes \
+                 disagree; synchronize them, or start the nodes that are down",
+                fields.name
+            )));
+        }
+        if fields.write_time_correction_us != 0
+            && self.format_version < TIME_CORRECTION_FORMAT_VERSION
+        {
+            return Err(Error::invalid_argument(format!(
+                "object {:?} has a write_time_correction_us, which the caller would ignore; set \
+                 format_version of the request to {TIME_CORRECTION_FORMAT_VERSION} (it is {})",
+                fields.name, self.format_version
+            )));
+        }
+        Ok(())
     }
 
     fn get_target(&self, name: &str) -> Result<Option<api::Target>> {

@@ -121,16 +121,21 @@ fn two_wrong_clocks_fail_no_commit_and_leave_no_wrong_write_time() -> Result<()>
     Ok(())
 }
 
-/// SEARCH-10: no node can measure the age of its reading any more.
-#[test]
-#[should_panic(expected = "times_us=[]")]
-fn write_time_is_corrected_after_all_nodes_of_the_dispute_have_restarted() {
+/// Stops two followers, and makes the clocks of the other two jump. Returns the leader and the followers.
+async fn start_dispute(scenario: &Scenario, error_seconds: i64) -> Result<(usize, Vec<usize>)> {
+    sleep_seconds(ERROR_SECONDS as u64).await;
+    let (leader, followers) = (scenario.find_leader()?, scenario.list_followers()?);
+    followers[..2].iter().for_each(|index| scenario.cluster.power_off(*index));
+    followers[2..].iter().for_each(|index| shift_both_clocks(scenario, *index, error_seconds));
+    sleep_seconds(12).await;
+    Ok((leader, followers))
+}
+
+/// Commits a document `delay_seconds` after the start of a dispute, and restarts all nodes.
+fn check_correction_after_restarts(delay_seconds: u64) -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
-        sleep_seconds(ERROR_SECONDS as u64).await;
-        let (leader, followers) = (scenario.find_leader()?, scenario.list_followers()?);
-        followers[..2].iter().for_each(|index| scenario.cluster.power_off(*index));
-        followers[2..].iter().for_each(|index| shift_both_clocks(scenario, *index, -ERROR_SECONDS));
-        sleep_seconds(12).await;
+        let (leader, _) = start_dispute(scenario, -ERROR_SECONDS).await?;
+        sleep_seconds(delay_seconds).await;
         let start_us = scenario.cluster.get_unix_time_us();
         scenario.connect_directly(leader)?.commit(build_commit(&create_model(1))).await?;
         scenario.cluster.power_off_all();
@@ -141,7 +146,132 @@ fn write_time_is_corrected_after_all_nodes_of_the_dispute_have_restarted() {
         ensure!(times_us.len() == 1, "times_us={times_us:?}");
         Ok(())
     })
-    .unwrap();
+}
+
+/// SEARCH-10: the wrong time precedes the last agreement of the clocks.
+#[test]
+fn write_time_is_corrected_after_all_nodes_of_the_dispute_have_restarted() -> Result<()> {
+    check_correction_after_restarts(0)
+}
+
+/// SEARCH-10: both times lie within the dispute, and no node can measure the age of its reading.
+#[test]
+#[should_panic(expected = "times_us=[]")]
+fn write_time_is_corrected_after_all_nodes_of_a_long_dispute_have_restarted() {
+    check_correction_after_restarts(ERROR_SECONDS as u64).unwrap();
+}
+
+/// SEARCH-31: the wrong time of a node equals a correct time that it reports later.
+#[test]
+fn node_whose_clock_is_set_during_a_dispute_confirms_no_wrong_time() -> Result<()> {
+    const SKEW_US: i64 = 20_000_000;
+    for restarts_node in [false, true] {
+        run_script_once(ClusterOptions::new(0), async |scenario| {
+            let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+            followers[..2].iter().for_each(|index| cluster.power_off(*index));
+            sleep_seconds(10).await;
+            for index in &followers[2..] {
+                cluster.power_off(*index);
+                cluster.get_machine(*index).set_clock_skew(SKEW_US);
+                cluster.power_on(*index);
+                sleep_seconds(10).await;
+            }
+            let client = scenario.connect_directly(scenario.find_leader()?)?;
+            let start_us = cluster.get_unix_time_us();
+            client.commit(build_commit(&create_model(1))).await?;
+            let provisional_us = search_around(&client, start_us).await?[0];
+            ensure!(provisional_us > start_us + 15_000_000, "provisional_us={provisional_us}");
+            cluster.get_machine(followers[2]).set_clock_skew(0);
+            if restarts_node {
+                cluster.power_off(followers[2]);
+                cluster.power_on(followers[2]);
+            }
+            sleep_seconds(30).await;
+            cluster.power_off(followers[3]);
+            followers[..2].iter().for_each(|index| cluster.power_on(*index));
+            sleep_seconds(30).await;
+            let client = scenario.connect_directly(scenario.find_leader()?)?;
+            let error_us = search_around(&client, start_us).await?[0].abs_diff(start_us);
+            ensure!(error_us < 2_000_000, "restarts_node={restarts_node}, error_us={error_us}");
+            cluster.heal();
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Builds a commit of documents with the given names and values of `write_time_us`.
+fn build_dated_commit(documents: &[(&str, u64)]) -> api::CommitRequest {
+    let model = Model::from_iter(documents.iter().map(|(name, _)| ((*name).into(), 1)));
+    let mut request = build_commit(&model);
+    for put in &mut request.puts {
+        let (_, write_time_us) = documents.iter().find(|(name, _)| *name == put.name).unwrap();
+        put.search.as_mut().unwrap().write_time_us = *write_time_us;
+    }
+    request
+}
+
+/// SEARCH-10 and SEARCH-32.
+#[test]
+fn disputed_times_are_corrected_between_and_beside_times_of_clients() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (leader, _) = start_dispute(scenario, ERROR_SECONDS).await?;
+        let (client, start_us) =
+            (scenario.connect_directly(leader)?, scenario.cluster.get_unix_time_us());
+        for _ in 0..260 {
+            client.commit(build_dated_commit(&[("a", start_us)])).await?;
+            client.commit(build_dated_commit(&[("b", 0)])).await?;
+        }
+        client.commit(build_dated_commit(&[("c", start_us), ("d", 0)])).await?;
+        let expected = start_us - 2_000_000..scenario.cluster.get_unix_time_us() + 2_000_000;
+        scenario.cluster.heal();
+        sleep_seconds(30).await;
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        let times_us = search_around(&client, start_us).await?;
+        let [a, b, c, d] = times_us[..] else { anyhow::bail!("times_us={times_us:?}") };
+        let is_correct = [a, c] == [start_us; 2] && expected.contains(&b) && expected.contains(&d);
+        ensure!(is_correct, "times_us={times_us:?}, expected={expected:?}");
+        let entries = export_entries(scenario, 4).await??;
+        let are_corrected = entries.iter().map(|entry| entry.write_time_correction_us != 0);
+        ensure!(are_corrected.eq([false, true, false, true]), "entries={entries:?}");
+        Ok(())
+    })
+}
+
+/// Returns the entries of the first page of an export of the group.
+async fn export_entries(
+    scenario: &Scenario,
+    format_version: u32,
+) -> Result<tiermem_proto::Result<Vec<api::ExportEntry>>> {
+    let (namespace, group) = (NAMESPACE.into(), GROUP.into());
+    let request = api::ExportGroupRequest { namespace, group, format_version };
+    let service = scenario.get_service(scenario.find_leader()?)?;
+    let parts = service.export_group(tiermem_proto::DEFAULT_TENANT, &request).await?;
+    match futures::TryStreamExt::try_collect::<Vec<_>>(parts).await.as_deref() {
+        Ok([_, api::export_part::Part::Page(page), ..]) => Ok(Ok(page.entries.clone())),
+        Ok(parts) => anyhow::bail!("parts={parts:?}"),
+        Err(error) => Ok(Err(error.clone())),
+    }
+}
+
+/// SEARCH-10 and EXPORT-24.
+#[test]
+fn export_refuses_a_write_time_that_an_import_would_store_wrongly() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (leader, _) = start_dispute(scenario, ERROR_SECONDS).await?;
+        scenario.connect_directly(leader)?.commit(build_commit(&create_model(1))).await?;
+        let disputed_kind = export_entries(scenario, 4).await?.err().map(|error| error.kind());
+        scenario.cluster.heal();
+        sleep_seconds(30).await;
+        let corrected_kind = export_entries(scenario, 3).await?.err().map(|error| error.kind());
+        let kinds = [disputed_kind, corrected_kind];
+        let expected = [ErrorKind::Unavailable, ErrorKind::InvalidArgument].map(Some);
+        ensure!(kinds == expected, "kinds={kinds:?}");
+        let correction_us = export_entries(scenario, 4).await??[0].write_time_correction_us;
+        let error_us = correction_us.abs_diff(-ERROR_SECONDS * 1_000_000);
+        ensure!(error_us < 2_000_000, "correction_us={correction_us}");
+        Ok(())
+    })
 }
 
 #[test]

@@ -48,17 +48,17 @@ pub(in crate::data) async fn encode_search_fields(
     if is_large {
         node.store.admission.check_delay(Resource::SearchSteps, flow)?;
     }
-    let untimed_count = inputs.iter().filter(|(_, fields)| fields.write_time_us == 0).count();
-    let (now_us, disputed_time) = match untimed_count {
-        0 => (0, None),
-        _ => fetch_write_time(node, shard, untimed_count == inputs.len()).await?,
+    let (now_us, disputed_time) = match inputs.iter().any(|(_, fields)| fields.write_time_us == 0) {
+        true => fetch_write_time(node, shard).await?,
+        false => (0, None),
     };
+    let is_time_disputed = disputed_time.is_some();
     let mut outputs = Vec::with_capacity(inputs.len());
     for batch in split_by_size(inputs, STEP_ATTRIBUTE_BYTES, |(_, fields)| {
         fields.attributes_json.len() as u32
     }) {
         let encode_fields = move |(name, fields): (String, api::SearchFields)| {
-            let encoded = encode_document(&name, &fields, now_us)?;
+            let encoded = encode_document(&name, &fields, now_us, is_time_disputed)?;
             let fields =
                 api::SearchFields { attributes_json: encoded.normalized_attributes, ..fields };
             Ok((fields, (encoded.data, encoded.document)))
@@ -72,19 +72,13 @@ pub(in crate::data) async fn encode_search_fields(
     Ok((documents, disputed_time))
 }
 
-/// A correction applies to a whole commit, so it needs the time to be `is_used_by_all_documents`.
-async fn fetch_write_time(
-    node: &Node,
-    shard: &Shard,
-    is_used_by_all_documents: bool,
-) -> Result<(u64, Option<Box<DisputedTime>>)> {
+async fn fetch_write_time(node: &Node, shard: &Shard) -> Result<(u64, Option<Box<DisputedTime>>)> {
     match node.member.clock.fetch_write_time().await? {
         WriteTime::Disputed { time, .. }
-            if is_used_by_all_documents
-                && node
-                    .member
-                    .check_index(shard.get_cluster_version())?
-                    .supports(Feature::DISPUTED_WRITE_TIMES) =>
+            if node
+                .member
+                .check_index(shard.get_cluster_version())?
+                .supports(Feature::DISPUTED_WRITE_TIMES) =>
         {
             Ok((time.time_us, Some(Box::new(time))))
         }

@@ -216,11 +216,8 @@ impl Search<'_> {
                         .get_search_state()
                         .get_time_correction_us(key.slot.version)
                 }));
-            let create = move || create_hits(batch, responses, parts);
-            let mut batch = self.decode_fields(batch_bytes as usize, create).await?;
-            for (hit, correction_us) in batch.iter_mut().zip(corrections_us) {
-                hit.write_time_us = hit.write_time_us.saturating_add_signed(correction_us);
-            }
+            let create = move || create_hits(batch, corrections_us, responses, parts);
+            let batch = self.decode_fields(batch_bytes as usize, create).await?;
             let text_bytes = batch
                 .iter()
                 .map(|hit| (hit.attributes_json.len() + hit.text.len()) as u64)
@@ -253,9 +250,11 @@ fn create_key_hit(groups: &[SearchedGroup], ranked: Ranked<DocumentKey>) -> api:
     }
 }
 
-/// `parts` are the search fields of `batch`, and then the data of `responses`.
+/// `parts` are the search fields of `batch`, and then the data of `responses`. `corrections_us` has
+/// one element for each hit, which applies if its write time is disputed.
 fn create_hits(
     batch: Vec<Ranked<DocumentKey>>,
+    corrections_us: Vec<i64>,
     mut responses: BTreeMap<usize, GroupResponse>,
     mut parts: Vec<bytes::Bytes>,
 ) -> Result<Vec<api::SearchHit>> {
@@ -264,9 +263,11 @@ fn create_hits(
         fill_response(response, data.by_ref().take(*slice_count).collect());
         response.objects.reverse();
     }
-    let create_hit = |(ranked, fields): (Ranked<DocumentKey>, _)| {
+    let create_hit = |((ranked, fields), correction_us): ((Ranked<DocumentKey>, _), i64)| {
         let Ranked { item: key, score, vector_score, text_score } = ranked;
-        let Document { attributes_json, text, write_time_us, .. } = decode_document(&fields)?;
+        let Document { attributes_json, text, write_time_us, has_disputed_time, .. } =
+            decode_document(&fields)?;
+        let correction_us = if has_disputed_time { correction_us } else { 0 };
         let group = responses.get_mut(&key.group_index).expect("each group of a hit is planned");
         Ok(api::SearchHit {
             group: group.name.clone(),
@@ -277,8 +278,8 @@ fn create_hits(
             text_score,
             attributes_json,
             text,
-            write_time_us,
+            write_time_us: write_time_us.saturating_add_signed(correction_us),
         })
     };
-    batch.into_iter().zip(parts).map(create_hit).collect()
+    batch.into_iter().zip(parts).zip(corrections_us).map(create_hit).collect()
 }
