@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::FusedFuture;
 use tiermem_proto::VOTER_COUNT;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -17,7 +18,7 @@ use crate::call::{Attempt, STALL_THRESHOLD};
 use crate::download::read_whole;
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
-use crate::{Client, Result};
+use crate::{Client, ErrorKind, Result};
 
 /// How long the selected seed may take to answer its probe before the other seeds are probed.
 const SEED_HEDGE_DELAY: Duration = Duration::from_millis(20);
@@ -63,14 +64,26 @@ impl Client {
             },
             () = self.wait_for_seed_stall(target, &attempt, start) => {}
         }
-        let deadline = attempt.progress.lock().last_time.unwrap_or(start) + self.options.timeout;
+        let get_deadline =
+            || attempt.progress.lock().last_time.unwrap_or(start) + self.options.timeout;
+        let deadline = get_deadline();
         let state = RetryState::new(Semantics::Read, None);
         let call = self.call_until(target, state, deadline, |attempt| read_whole(attempt, request));
-        tokio::select! {
+        let error = tokio::select! {
             biased;
-            Ok(response) = seed_read => Ok(response),
-            result = call => result,
+            Ok(response) = &mut seed_read => return Ok(response),
+            result = call => match result {
+                Err(error) if error.kind() == ErrorKind::Unavailable => error,
+                result => return result,
+            },
+        };
+        // On a slow link, the regular call times out behind the response of the seed.
+        while !seed_read.is_terminated() && Instant::now() < get_deadline() {
+            if let Ok(Ok(response)) = timeout_at(get_deadline(), &mut seed_read).await {
+                return Ok(response);
+            }
         }
+        Err(error)
     }
 
     /// Returns once another node can take the read while the seed has not answered its probe, or

@@ -65,6 +65,15 @@ async fn first_read_bypasses_a_seed_that_answers_only_probes() {
 }
 
 #[tokio::test]
+async fn first_read_that_makes_progress_outlasts_the_regular_call() {
+    let faults = [Fault::Throttle(Duration::from_millis(300)), Fault::Hang(|_| {})];
+    let cluster = start_cluster(faults).await;
+    // The 25 parts take 7.5 s.
+    cluster.state.lock().read_part_bytes = Some(10_000);
+    check_read(&cluster.connect().with_timeout(Duration::from_secs(5))).await.unwrap();
+}
+
+#[tokio::test]
 async fn first_read_from_a_unresponsive_cluster_names_the_seed_and_the_timeout() {
     let cluster = start_cluster([]).await;
     cluster.proxies[0].pause();
