@@ -22,4 +22,5 @@ Beyond the limit, polling clients reconnect often, and a request that is under w
 ## The backlog
 
 The listeners had the default backlog of 128 connections. A client that finds it full repeats its SYN only after 1, 3 and 7 s. They now take `net.core.somaxconn` (`listener_queues_a_burst_of_connections`).
-Whether that ends the timeouts is unknown: on the overloaded machine of the trial, the control of the script failed too. A random choice among the recently used connections made no difference there, and was not kept.
+That has not ended the timeouts. On the overloaded machine of the trial, the control of the script failed too. A random choice among the recently used connections made no difference there, and was not kept.
+With 1,200 clients and a limit of 512 connections, 15% of the reads failed with either backlog, and 0.1% without that limit. The bug is therefore still open.
