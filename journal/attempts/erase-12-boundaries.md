@@ -39,7 +39,7 @@ It printed `erased` in spite of such a boundary. The last poll now asks the node
 `retaining_shard_ids`. The command then warns, and does not print `erased`. `erase_without_an_address_is_not_confirmed_once_only_a_boundary_has_a_name` tests that.
 
 The cluster keeps no erased name, so it cannot tell such a boundary from one that an operator has typed with a name that no group ever had. The exit code therefore stays 0:
-with 1, each `erase` would fail for ever after a split at `users/m`. The Python call does not return the field.
+with 1, each `erase` would fail for ever after a split at `users/m`.
 
 The whole fix was examined again, and not built. Any replacement of the boundary hands keys to a neighbor, with the five effects above. The old text would also have to leave the
 ranges of manifests, lineages, releases and the backups of the map. The name therefore stays in the files.

@@ -454,7 +454,10 @@ impl Client {
 
     fn erase(&self, py: Python<'_>, max_wait: Duration) -> PyResult<Call> {
         let client = self.get_client(py)?;
-        Ok(Call::new(async move { Ok(client.erase_within(max_wait, |_| {}).await?.lost_nodes) }))
+        Ok(Call::new(async move {
+            let response = client.erase_within(max_wait, |_| {}).await?;
+            Ok((tiermem_client::format_boundary_warning(&response), response.lost_nodes))
+        }))
     }
 
     fn create_token(

@@ -3,6 +3,7 @@
 import multiprocessing
 
 import pytest
+from cluster import run_cluster, run_command
 
 import tiermem
 
@@ -16,6 +17,13 @@ def test_erase_waits_and_names_what_remains(client: tiermem.Client, namespace: s
         client.erase(timeout=0.1)
     assert client.erase(timeout=240) == []
     assert (deleted.get("state"), kept.get("state")) == (None, b"kept")
+
+
+def test_erase_warns_of_a_name_in_a_shard_boundary() -> None:
+    with run_cluster() as cluster, tiermem.Client(cluster.endpoints, timeout=60) as client:
+        run_command("shard", "split", "--at", "users/bela", "--endpoints", cluster.endpoints)
+        with pytest.warns(RuntimeWarning, match="the lower boundaries of the shards"):
+            assert client.erase(timeout=240) == []
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")

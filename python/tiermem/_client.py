@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import os
+import warnings
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from datetime import datetime, timedelta
 from typing import Any, TypeAlias, TypeVar
@@ -184,8 +185,12 @@ def erase(self: ClientBase, *, timeout: float | timedelta = math.inf) -> Operati
 
     It needs the admin role. After `timeout` seconds it raises `UnavailableError`, which names what
     the erasure still waits for. It returns the names of the lost nodes, which it cannot erase.
+    If a shard boundary may keep the start of an erased group name, it issues a `RuntimeWarning`.
     """
-    return run_call(self._native.erase(convert_timeout(timeout)))
+    warning, lost_nodes = yield from run_call(self._native.erase(convert_timeout(timeout)))
+    if warning:
+        warnings.warn(warning, RuntimeWarning, stacklevel=1)
+    return lost_nodes
 
 
 def create_token(

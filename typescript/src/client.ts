@@ -191,10 +191,14 @@ export class Client {
 
   /**
    * Waits until no disk has the data that was deleted before the call, and returns the lost nodes,
-   * whose disks it cannot reach. It needs the admin role.
+   * whose disks it cannot reach. It needs the admin role. If a shard boundary may keep the start of
+   * an erased group name, it emits a process warning with the code `TIERMEM_SHARD_BOUNDARY`.
    */
   async erase(options: { timeoutMs?: number } = {}): Promise<string[]> {
     const checkOptions = objectOf({ timeoutMs: optional(convertPositiveDuration, Infinity) });
-    return await awaitCall(this.#native.erase(checkOptions("options", options).timeoutMs));
+    const { timeoutMs } = checkOptions("options", options);
+    const [warning, lostNodes] = await awaitCall(this.#native.erase(timeoutMs));
+    if (warning) process.emitWarning(warning, { code: "TIERMEM_SHARD_BOUNDARY" });
+    return lostNodes;
   }
 }

@@ -93,7 +93,7 @@ export interface Client {
   ): Call<NamePage>;
   listNamespaces(prefix: string, cursor: string): Call<NamePage>;
   deleteNamespace(namespace: string, requestId?: string): Call<undefined>;
-  erase(timeoutUs: number): Call<string[]>;
+  erase(timeoutUs: number): Call<[warning: string | null, lostNodes: string[]]>;
   createToken(
     tenant: string,
     namespace: string | undefined,

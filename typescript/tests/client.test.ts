@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { PassThrough, Readable } from "node:stream";
 import { inspect } from "node:util";
 import { Worker } from "node:worker_threads";
-import { beforeEach, expect, onTestFinished, test } from "vitest";
+import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import * as tiermem from "../src/index.js";
 import { createTemporaryDirectory, getBinary, startCluster } from "./cluster.js";
 import { collectValues, createClient, createNamespace, createRange } from "./support.js";
@@ -375,4 +375,13 @@ test("with TLS, a token is limited, also in a worker thread, and an unknown outc
   const { traces } = await user.group("bela", "group").read([], { traces: { log: {} } });
   expect(traces.log?.records.map(String)).toEqual(["first", "second"]);
   expect(await admin.erase()).toEqual([]);
+
+  const env = { TIERMEM_ENDPOINTS: cluster.endpoints, TIERMEM_CREDENTIALS: directory };
+  execFileSync(getBinary(), ["shard", "split", "--at", "users/bela"], { env, stdio: "pipe" });
+  const emitWarning = vi.spyOn(process, "emitWarning").mockImplementation(() => {});
+  onTestFinished(() => emitWarning.mockRestore());
+  expect(await admin.erase()).toEqual([]);
+  expect(emitWarning).toHaveBeenCalledWith(expect.stringContaining("lower boundaries"), {
+    code: "TIERMEM_SHARD_BOUNDARY",
+  });
 });

@@ -10,6 +10,26 @@ use crate::{Client, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Returns a warning if a shard boundary keeps, or may keep, the start of an erased group name.
+pub fn format_boundary_warning(response: &EraseResponse) -> Option<String> {
+    if !response.retaining_shard_ids.is_empty() {
+        Some(format!(
+            "the lower boundaries of the shards {:?} keep the start of a group name that no \
+             remaining group has; `tiermem erase ADDRESS` checks one address, and only an export \
+             and import into a new cluster removes such a name",
+            response.retaining_shard_ids
+        ))
+    } else if !response.unchecked_shard_ids.is_empty() {
+        Some(format!(
+            "cannot check the lower boundaries of the shards {:?}, because their nodes are not \
+             upgraded or did not answer; repeat the erasure later",
+            response.unchecked_shard_ids
+        ))
+    } else {
+        None
+    }
+}
+
 impl Client {
     /// Erases every object, group and namespace that was deleted before the call from all files
     /// and from DRAM, and waits for that. It needs the admin role.

@@ -62,6 +62,7 @@ pub use client::{Client, ClientOptions};
 pub use cluster_time::ClusterTime;
 pub use commit::{CommitBuilder, CommitResult, Put};
 pub use download::{DataStream, Download};
+pub use erasure::format_boundary_warning;
 pub use group::Group;
 pub use late_commits::AbandonedWrites;
 pub use listing::NameStream;

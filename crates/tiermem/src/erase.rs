@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::TryStreamExt;
-use tiermem_client::Client;
+use tiermem_client::{Client, format_boundary_warning};
 use tiermem_proto::GroupKey;
 use tiermem_proto::boundary::{decode_group_name, resolve_in_namespace};
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
@@ -56,7 +56,7 @@ impl EraseArguments {
             None => "cannot confirm the erasure".into(),
         });
         let response = result?;
-        for name in response.lost_nodes {
+        for name in &response.lost_nodes {
             print_diagnostic(format_args!("warning: node {name:?} is lost; destroy its disk"));
         }
         // A repeated command finds no data either, so this is not a failure.
@@ -75,22 +75,13 @@ impl EraseArguments {
                  export and import into a new cluster removes it",
                 boundaries.join(", ")
             );
-        } else if !response.retaining_shard_ids.is_empty() {
+        } else if let Some(warning) = format_boundary_warning(&response) {
             // No operator can remove the cause, and it may be a typed boundary that no group ever had.
-            print_diagnostic(format_args!(
-                "warning: the lower boundaries of the shards {:?} keep the start of a group name \
-                 that no remaining group has; `tiermem erase ADDRESS` checks one address, and only \
-                 an export and import into a new cluster removes such a name",
-                response.retaining_shard_ids
-            ));
-            return print_line("removed, except for names in shard boundaries");
-        } else if !response.unchecked_shard_ids.is_empty() {
-            print_diagnostic(format_args!(
-                "warning: cannot check the lower boundaries of the shards {:?}, because their nodes \
-                 are not upgraded or did not answer; repeat the command later",
-                response.unchecked_shard_ids
-            ));
-            return print_line("removed; the shard boundaries were not checked");
+            print_diagnostic(format_args!("warning: {warning}"));
+            return print_line(match response.retaining_shard_ids.is_empty() {
+                true => "removed; the shard boundaries were not checked",
+                false => "removed, except for names in shard boundaries",
+            });
         }
         print_line("erased")
     }

@@ -288,10 +288,15 @@ impl Client {
     }
 
     #[napi]
-    pub fn erase<'env>(&self, env: &'env Env, timeout_us: f64) -> Result<Call<'env, Vec<String>>> {
+    pub fn erase<'env>(
+        &self,
+        env: &'env Env,
+        timeout_us: f64,
+    ) -> Result<Call<'env, (Option<String>, Vec<String>)>> {
         let timeout = Duration::from_micros(import_integer(timeout_us));
         self.run_call(env, async move |client| {
-            Ok(client.erase_within(timeout, |_| {}).await?.lost_nodes)
+            let response = client.erase_within(timeout, |_| {}).await?;
+            Ok((tiermem_client::format_boundary_warning(&response), response.lost_nodes))
         })
     }
 
