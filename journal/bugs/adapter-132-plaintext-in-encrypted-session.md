@@ -14,7 +14,13 @@
 
 An object that has appended an encrypted item now refuses plaintext too, which covers a history that was cleared or popped through it.
 
-No fix exists for an empty history and an object that has appended nothing. The constructor of `EncryptedSession` does not touch its session, and its `__getattr__` has returned before the method runs. The
-`TiermemSession` thus gets the same call, with the same stored state, as without encryption, and that call must succeed. The items stay readable through the inner session.
+For an empty history and an object that has appended nothing, the call itself is the same as without encryption, but the objects of the process are not. `replace_items` then searches the heap for an
+`EncryptedSession`, and refuses if a class below it has this object as an attribute, is a caller in this task, or runs its own `replace_items` in any task.
 
-`test_replacement_through_a_class_stores_no_plaintext_in_an_empty_session` has both cases, the second as an expected failure.
+**Tests.** `test_replacement_through_a_class_stores_no_plaintext_in_an_empty_session` and `test_replacement_in_another_task_stores_no_plaintext_in_an_empty_session`.
+
+**Cost.** One search of the heap for each replacement of an empty history, if the program has imported `EncryptedSession`. Such a class cannot seed another, unencrypted session with `replace_items`, and
+neither can other code while the `replace_items` of that class runs. `add_items` works.
+
+**No fix** exists if the class passes the items to another process, or to code that runs after its method has returned, and has no attribute with the session. Nothing then relates the call to an
+`EncryptedSession`, and the same call of a program without encryption must succeed. The items stay readable through the inner session. That case is an expected failure of the second test.

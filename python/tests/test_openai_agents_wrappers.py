@@ -180,18 +180,7 @@ def test_replacement_stores_no_plaintext_for_an_encrypted_session(
     assert asyncio.run(encrypted.get_items()) == [ITEM] * min(item_count, 1)
 
 
-@pytest.mark.parametrize(
-    "is_cleared",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="ADAPTER-132: it equals a plain call"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_cleared", [True, False])
 def test_replacement_through_a_class_stores_no_plaintext_in_an_empty_session(
     session: Any, is_cleared: bool
 ) -> None:
@@ -207,6 +196,49 @@ def test_replacement_through_a_class_stores_no_plaintext_in_an_empty_session(
     with suppress(InvalidArgumentError):
         asyncio.run(encrypted.replace_items([SUMMARY]))
     assert SUMMARY not in asyncio.run(session.get_items())
+
+
+@pytest.mark.parametrize(
+    ("is_deferred", "has_attribute"),
+    [
+        (False, False),
+        (True, True),
+        pytest.param(
+            True,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="ADAPTER-132: it equals a plain call"
+            ),
+        ),
+    ],
+)
+def test_replacement_in_another_task_stores_no_plaintext_in_an_empty_session(
+    session: Any, is_deferred: bool, has_attribute: bool
+) -> None:
+    deferred_items = []
+
+    class ReplacingSession(DelegatingSession):
+        async def replace_items(self, items: Any) -> None:
+            if is_deferred:
+                deferred_items.extend(items)
+            else:
+                await asyncio.create_task(session.replace_items(items))
+
+    inner: Any = ReplacingSession(lambda: session, asyncio.create_task)
+    inner.session = session if has_attribute else None
+    encrypted = EncryptedSession("chat", inner, encryption_key="key")
+    with suppress(InvalidArgumentError):
+        asyncio.run(encrypted.replace_items([SUMMARY]))
+        if is_deferred:
+            asyncio.run(session.replace_items(deferred_items))
+    assert SUMMARY not in asyncio.run(session.get_items())
+
+
+def test_encryption_of_another_session_refuses_no_replacement(session: Any, client: Client) -> None:
+    other = TiermemSession(session.session_id, client, namespace="other")
+    encrypted = EncryptedSession(session.session_id, other, encryption_key="key")
+    asyncio.run(session.replace_items([SUMMARY]))
+    assert (asyncio.run(session.get_items()), encrypted.underlying_session) == ([SUMMARY], other)
 
 
 @pytest.mark.parametrize("encryption", ["none", "inner", "outer"])

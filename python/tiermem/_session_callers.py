@@ -114,6 +114,35 @@ def is_lookup_by_encryption() -> bool:
     return "__getattr__" in _find_callers(ENCRYPTION_MODULE)
 
 
+def is_wrapped_by_encryption(session: object) -> bool:
+    """Return whether an `EncryptedSession` wraps `session` through classes of the application.
+
+    Such a class has `session` as an attribute, is a caller in the current task, or runs its own
+    `replace_items` in any task. The search reads the whole heap, because nothing refers from a
+    wrapped session to its wrapper.
+    """
+    if not (module := sys.modules.get(ENCRYPTION_MODULE)):
+        return False
+    classes = [module.EncryptedSession]
+    for encryption_class in classes:
+        classes += encryption_class.__subclasses__()
+    pending = [value for value in gc.get_referrers(*classes) if type(value) in classes]
+    frames = (frame for frame in _iterate_frames() if "self" in frame.f_code.co_varnames)
+    target_ids = {id(session), *(id(frame.f_locals.get("self")) for frame in frames)}
+    visited_ids = set(map(id, pending))
+    while pending:
+        for value in list(getattr(pending.pop(), "__dict__", {}).values()):
+            is_session = any(hasattr(type(value), name) for name in ("add_items", "__getattr__"))
+            if is_session and id(value) not in visited_ids:
+                if id(value) in target_ids or (
+                    _is_delegating_session(value) and _find_method_frame(value, "replace_items")
+                ):
+                    return True
+                visited_ids.add(id(value))
+                pending.append(value)
+    return False
+
+
 def find_compaction() -> Compaction | None:
     """Return the compaction, if any, among the callers in the current task."""
     if not (variables := _find_callers(COMPACTION_MODULE).get(_RUN_METHOD)):

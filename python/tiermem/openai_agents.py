@@ -184,6 +184,8 @@ class TiermemSession(SessionABC):
         if self._has_encrypting_wrapper:
             return True
         tail = await run_async(session_items.read_tail(self._group, 1))
+        if not tail.objects:
+            return callers.is_wrapped_by_encryption(self)
         # `replace_items` also replaces a history that the codec cannot decode.
         with suppress(Exception):
             return any(map(_is_envelope, _decode_items(self._item_codec, tail.items)))
