@@ -137,6 +137,36 @@ def test_import_of_a_dropped_batch_restores_the_order(
     assert asyncio.run(store.load(KEY)) == entries
 
 
+def create_transcript(names: str) -> list[Any]:
+    """Return a message for each letter, and a title, which has no `uuid`, for each digit."""
+    return [
+        create_chain(name)[0] if name.isalpha() else {"type": "custom-title", "customTitle": name}
+        for name in names
+    ]
+
+
+@pytest.mark.parametrize(
+    ("batches", "expected"),
+    [
+        pytest.param("1a 2 b13 1a2b13", "1a2b13", id="import"),
+        pytest.param("1a 2 b13 1a2 b1 3c", "1a2b13c", id="import in other batches"),
+        pytest.param("1a2b 1a2b 1a 2b", "1a2b", id="retry and import"),
+        pytest.param("a1 c3 a1b2c3 a1b2c3", "a1bc23", id="dropped title precedes the last one"),
+        pytest.param("a1 c a1b1c", "a1bc1", id="dropped title equals its predecessor"),
+        pytest.param("a1 2 a1", "a12", id="late retry"),
+        pytest.param("a1 2 b1 1", "a12b11", id="deliberate repetitions"),
+    ],
+)
+def test_repetition_in_other_batches_duplicates_no_entry(
+    store: TiermemSessionStore, batches: str, expected: str
+) -> None:
+    for names in batches.split():
+        asyncio.run(store.append(KEY, create_transcript(names)))
+    entries: Any = asyncio.run(store.load(KEY))
+    actual = "".join(entry.get("uuid") or entry["customTitle"] for entry in entries)
+    assert actual == expected
+
+
 def test_entries_with_a_cycle_of_parents_are_returned(store: TiermemSessionStore) -> None:
     entries = [create_entry(name) | {"parentUuid": parent} for name, parent in ["ab", "ba", "cc"]]
     asyncio.run(store.append(KEY, entries))

@@ -41,7 +41,11 @@ from ._adapter import (
     strip_format_version,
 )
 from ._arguments import check_string, create_type_error
-from ._claude_transcript import get_string_field, link_across_gaps, sort_after_parents
+from ._claude_transcript import (
+    link_across_gaps,
+    merge_batches,
+    sort_after_parents,
+)
 from ._client import AsyncClient, Client
 from ._errors import ConflictError, InvalidArgumentError, OutcomeUnknownError, TiermemError
 from ._group import GroupBase
@@ -87,7 +91,8 @@ class TiermemSessionStore(SessionStore):
     async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
         """Return a transcript. An entry with a repeated `uuid` replaces the earlier one.
 
-        A batch with a `uuid` that equals an earlier batch is a retry, and adds no entry.
+        A batch with a `uuid` that equals an earlier batch is a retry, and adds no entry. An entry
+        without a `uuid` that is repeated beside one with a `uuid`, as by an import, appears once.
 
         An entry follows its parent. If that was never stored, the preceding entry is its parent.
         """
@@ -96,18 +101,10 @@ class TiermemSessionStore(SessionStore):
         snapshot = await run_async(_group.read(group, selections, {name: None}))
         if name not in snapshot.traces:
             return None
-        entries: dict[str | int, SessionStoreEntry] = {}
-        identified_lines: set[bytes] = set()
-        for line in b"".join(snapshot.traces[name].records).splitlines():
+        lines = b"".join(snapshot.traces[name].records).splitlines()
+        for line in lines:
             check_format_version(snapshot.objects[name], line[0], _FORMAT_VERSION)
-            is_retry = line in identified_lines
-            for entry in json.loads(line[1:]):
-                if uuid := get_string_field(entry, "uuid"):
-                    entries[uuid] = entry
-                    identified_lines.add(line)
-                elif not is_retry:
-                    entries[len(entries)] = entry
-        transcript = sort_after_parents(list(entries.values()))
+        transcript = sort_after_parents(merge_batches([line[1:] for line in lines]))
         link_across_gaps(transcript)
         return transcript
 
