@@ -28,3 +28,5 @@ The machine was busy, and the cost of the copy is within that noise.
   next put cannot tell a reverted change from a new one. `durability="sync"` avoids the overlap. The expected failure is `test_checkpoint_lacks_a_change_that_the_next_node_reverts`, which replaces a test that
   asserted the wrong result.
 - **Cost:** A subclass of `EncryptedSerializer` with its own `dumps_typed` now belongs to the last row, so it stores an item that cannot be pickled again in each put.
+- **No refusal either:** `put` receives the same object whether a node has returned `"busy"` or has set it temporarily. The task writes are saved in the background too, and a reducer may change them, so they are
+  no reference. The saver would have to refuse every mutable value under the default durability.

@@ -28,3 +28,11 @@ The shard cannot tell the attempt of a dead client from that of a live one, so i
 - If a deletion comes between each observation and its attempt, the shard must either starve the client (CLIENT-29) or apply an attempt that preceded a deletion. A tolerance in versions
   in place of the omission would not help, because the deletion can be the only later write.
 - An HTTP caller sends no observed version, and does not expect a refusal of a true condition.
+
+A further review asked whether a refusal could replace each remainder. None was built.
+
+| Remainder | A refusal would |
+|---|---|
+| After four refusals | Fail the calls that share a lock object, which is CLIENT-29. An attempt that the shard may not refuse is the only way to guarantee progress. |
+| HTTP | Answer a true condition with an error that no released caller retries. The request has no version from which a node could tell its age (CLIENT-25). |
+| A stream of over 64 MiB | Be possible, but not exact. The client could fetch a shard version before the `End` part, and send it in that part. A false positive of the filter would then rarely fail an upload whose condition holds, and whose source cannot be read again. It needs a read that returns the version of a shard, which does not exist. |

@@ -24,3 +24,6 @@
 
 **No fix for a repair at cluster version 5.** The ledger, the source and the versions are then exactly those after a deletion in tiermem, which a rerun must leave alone without failing (LM6). The source keeps
 the data, and the rerun warns. The expected failure is `test_copy_that_a_repair_of_version_5_has_dropped_is_a_failure`.
+
+A refusal does not help either. The repair may precede an upgrade, and a ledger entry has no cluster version, so the rerun would have to fail for every copy that the application has deleted, in every cluster. Such a
+repair cannot be made to leave a trace, because the nodes of version 5 must apply its log entry alike. The warning had named only the application and a TTL as causes; it now names the repair too.

@@ -31,3 +31,9 @@ replaces `test_imported_branches_of_format_1_are_ordered_by_id`, which asserted 
 | Choose the latest by a run with a `checkpoint_id` | LangGraph reads the latest checkpoint even then, so the thread stayed unusable. Hence `set_latest_checkpoint`. |
 | Refuse for any write without a run ID on a continued checkpoint | It refused a new input after an unanswered interrupt in the fixtures. An interrupted run stores no child, so that write is another run's. |
 | Refuse each unknown run ID while any thread has a pending answer without one | Not built. It needs a scan of the namespace, and one abandoned thread would fail every repeated deletion. |
+
+## Why the remainder has no fix
+
+Take two source databases. In one, run A has answered an interrupt; in the other, run B has. Their rows are equal, so `delete_for_runs(["A"])` has the same input in both, and must delete the answer in only one.
+A refusal is right only if it applies to both, and thus to every run ID, in every thread with such an answer. A deletion would then fail because of unrelated threads until each is resumed or deleted, and
+`unattributed_writes="delete"`, its only other way out, would delete the answers of all those threads. That trades a kept answer for lost ones. The migration names these threads instead.

@@ -263,7 +263,7 @@ def search(
         text: Rank the objects with any of these words by BM25. With `vector`, both rankings are
             merged by reciprocal rank fusion. Without either, hits are in name order.
         filter: Select by attributes, such as `{"topic": "travel", "rank": {"$gte": 2}}`.
-        limit: The number of hits, at most 10,000.
+        limit: The number of hits, at most 100,000.
         offset: The number of best hits to skip, at most 100,000.
         metric: The similarity. The score of "l2" is the negated distance.
         exact: If false, a vector search is faster, and may miss some of the best objects.

@@ -176,7 +176,7 @@ export interface SearchOptions {
   text?: string;
   /** Selects objects by their attributes, before `offset` and `limit`. */
   filter?: Record<string, unknown>;
-  /** From 1 to 10,000. The default is 10. */
+  /** From 1 to 100,000. The default is 10. */
   limit?: number;
   offset?: number;
   /** The default is "cosine". */

@@ -130,7 +130,10 @@ class TiermemStore(BaseStore):
         self._sweeper: tuple[threading.Event, threading.Thread] | None = None
 
     def batch(self, ops: Iterable[Op]) -> list[Result]:
-        """Run the reads of `ops`, and then their puts with one commit for each namespace."""
+        """Run the reads of `ops`, and then their puts.
+
+        The puts to one namespace are one commit, up to 4,000 puts and 48 MiB.
+        """
         model = self.embeddings
         embedder = _Embedder(model.embed_documents, model.embed_query) if model else None
         return run_blocking(self._run_batch(list(ops), embedder))

@@ -112,7 +112,10 @@ export class TiermemStore extends BaseStore {
     this.indexConfig = index;
   }
 
-  /** Runs the reads of `operations`, and then their puts with one commit for each namespace. */
+  /**
+   * Runs the reads of `operations`, and then their puts. The puts to one namespace are one commit, up
+   * to 5,000 puts and 48 MiB.
+   */
   async batch<Operations extends Operation[]>(
     operations: Operations,
   ): Promise<OperationResults<Operations>> {

@@ -137,7 +137,8 @@ def _run_migration(arguments: argparse.Namespace) -> int:
             if ledger.absent_copy_names:
                 print(
                     f"warning: {len(ledger.absent_copy_names)} copies in namespace {namespace!r} "
-                    "were deleted by the application or a TTL, and stay deleted; if they are "
+                    "were deleted by the application, a TTL, or `shard repair --accept-data-loss` "
+                    "below cluster version 6, and stay deleted; if they are "
                     f"needed, {RECOPY_INSTRUCTIONS}",
                     file=sys.stderr,
                 )
