@@ -16,6 +16,9 @@ A clear is decided before any change, and is final ([`replacement-guard.ts`](../
 | Outside a run, the calls could be those of `OpenAIResponsesCompactionSession` behind a queue. | The clear is applied only if no other object has written. |
 | Anything else, including a repetition of a refused clear without a read, which the SDK never makes | The clear is applied. |
 
+Outside a run, `getItems`, `addItems`, `getItems` and `clearSession` are both a reset by the only writer and a compaction that lacks a concurrent append through the same object. The clear is applied. If the very next call
+appends a compaction item, the items appended between the two reads are stored after it.
+
 A run that has not read its input resumes a stored call, and has the view of that call. With a run context, the approvals of the context select the call (JS-58).
 A failed compaction also no longer replaces the view of its context, with which a retry of the same `RunState` restored a cleared history.
 If the application encrypts whole items, no call is recognizable. A resumed run then counts as having seen all items, as after an approval in [JS-35](js-35-resumed-run-restores-history.md).
@@ -32,14 +35,15 @@ They also found an older bug of a direct session: after a concurrent clear, the 
 | The script of JS-55 | It omitted the SDK's second read, so its calls up to the clear were those of the script of JS-56, with the opposite expectation. |
 | The script of JS-47 | It compares the items from the compaction item on, because the earlier ones now stay. |
 | "a reset after a concurrent append stays in effect" | Its second round made the calls of a compaction from the SDK's cache. The new tests also cover JS-56, and the refusal below. |
-| "keeps an item that is appended through the same object", for the SDK's compaction session behind a queue | **It passed, and is now an expected failure.** Only the undo made it pass; see the second row below. |
+| "keeps an item that is appended through the same object", for the SDK's compaction session behind a queue | It required the undo and an error. It now requires the item after the summary. |
 
 ## Cost
 
 - An application's clear is refused once, with `ConflictError`, if the runner has never used the object directly, the object has read twice (or cleared and read), and another object has written meanwhile.
   These are the calls of JS-39. So is a clear that follows a read within a trace, if a queue hides its caller and no earlier read has the stored items.
 - Through a wrapper without a queue, the items before a compaction item stay stored, as OA10 says for a direct session.
-- A read without a run context captures its call stack. If a minifier renames the functions of the SDK, each wrapper counts as one with a queue.
+- A program that makes those five calls itself gets these items again after its summary, without an error. Before, it got `ConflictError`, and its clear was undone.
+- Each `getItems` captures its call stack. If a minifier renames the functions of the SDK, each wrapper counts as one with a queue.
 - The source has not become shorter.
 
 ## What remains of ADAPTER-92 in TypeScript
@@ -49,12 +53,11 @@ It needs a wrapper that hides the call stack. In each row, a correct program mak
 | Loss | The program with the same calls |
 |---|---|
 | A crash or an outage after the clear loses the history. | A reset, which must be durable. |
-| Outside a run, the SDK's compaction session deletes an item that was appended through the same object during its model call. | `getItems`, `addItems`, `getItems`, `clearSession` by the only writer. |
 | A new object reads, and then serves a run that resumes after a rejection. The compaction deletes an item that was appended during the interruption. | A new run after an abandoned tool call. |
 | Concurrent runs share the object, so one can be judged by the read of another. | One run, and a read by the application. |
 | The wrapper encrypts whole items, and another writer appends while a run awaits an approval. | The same without that writer. |
 | The wrapper retries a refused clear, or uses several session objects. | A repeated reset, or one by a new object. |
 
-The first three rows are expected failures. Without a queue, the fourth and fifth delete nothing, but can leave an item before the compaction item, where the model does not get it.
+The first two rows are expected failures. Without a queue, the third and fourth delete nothing, but can leave an item before the compaction item, where the model does not get it.
 
 **Rejected.** Refusing every wrapper breaks programs of 95fe88a6 with one writer, and misses queues. Deleting only the seen items leaves items after a reset without an error.

@@ -3,15 +3,19 @@
 import {
   Agent,
   MemorySession,
+  OutputGuardrailTripwireTriggered,
+  RunContext,
   Runner,
   RunState,
   setTraceProcessors,
   tool,
   Usage,
+  withTraceContext,
 } from "@openai/agents-core";
+import { OpenAIResponsesCompactionSession } from "@openai/agents-openai";
 import { beforeEach, describe, expect, test } from "vitest";
 import { ConflictError, OutcomeUnknownError } from "../src/index.js";
-import { TiermemSession } from "../src/openai-agents/index.js";
+import { TiermemCompactionSession, TiermemSession } from "../src/openai-agents/index.js";
 import { createNamespace, createRange, createWrapper, InstrumentedClient } from "./support.js";
 
 const SEED_COUNT = Number(process.env.TIERMEM_TEST_SEED_COUNT ?? 4);
@@ -54,8 +58,11 @@ type Turn = {
   tracingDisabled?: boolean;
   duringModelCall?: () => Promise<unknown>;
   duringApproval?: () => Promise<unknown>;
-  duringTool?: () => Promise<unknown>;
+  duringTool?: (context) => Promise<unknown>;
   isRetried?: boolean;
+  /** An output guardrail blocks the first answer, and the run is resumed. */
+  isBlocked?: boolean;
+  context?: object;
 };
 
 async function runTurn(getSession, turn: Turn): Promise<void> {
@@ -74,13 +81,14 @@ async function runTurn(getSession, turn: Turn): Promise<void> {
     const summary = { type: "compaction", encrypted_content: JSON.stringify(listMessages(input)) };
     return {
       usage: new Usage(),
+      responseId: `response ${index}`,
       output: index === compactionIndex ? [summary, ...output] : output,
     };
   }
   async function* getStreamedResponse(request) {
     yield { type: "response_done", response: { id: "id", ...(await getResponse(request)) } };
   }
-  const execute = async () => String(await turn.duringTool?.());
+  const execute = async (_, context) => String(await turn.duringTool?.(context));
   const tools = ["search", "book"].map((name) =>
     tool({
       name,
@@ -90,14 +98,28 @@ async function runTurn(getSession, turn: Turn): Promise<void> {
       execute,
     }),
   );
-  const agent = new Agent({ name: "agent", model: { getResponse, getStreamedResponse }, tools });
+  let checkCount = 0;
+  const checkOutput = async () => ({ tripwireTriggered: checkCount++ === 0, outputInfo: {} });
+  const agent = new Agent({
+    name: "agent",
+    model: { getResponse, getStreamedResponse },
+    tools,
+    outputGuardrails: turn.isBlocked ? [{ name: "review", execute: checkOutput }] : [],
+  });
   async function runAgent(input) {
     const runner = new Runner({ tracingDisabled: turn.tracingDisabled ?? true });
-    const result = await runner.run(agent, input, { session: getSession(), stream: turn.stream });
+    const result = await runner.run(agent, input, {
+      session: getSession(),
+      stream: turn.stream,
+      context: turn.context,
+    });
     await result.completed;
     return result;
   }
-  let result = await runAgent(question);
+  let result = await runAgent(question).catch((error) => {
+    if (!(error instanceof OutputGuardrailTripwireTriggered)) throw error;
+    return runAgent(error.state);
+  });
   while (result.interruptions.length > 0) {
     await turn.duringApproval?.();
     // With any session that has transactions, the SDK refuses some serialized states with results.
@@ -305,6 +327,74 @@ describe.each(["delegating", "queued"])(
     });
   },
 );
+
+describe.each([true, false])("with tracingDisabled %s, a compaction after", (tracingDisabled) => {
+  describe.each(["a nested run", "a blocked output", "a blocked output and a new object"])(
+    "%s",
+    (name) => {
+      async function runChangedTurn(change) {
+        await addNote("secret");
+        const [session, changes] = [createSession(), [change]];
+        const nested = { question: "nested", compactionIndex: -1, tracingDisabled };
+        await runTurn(name.endsWith("new object") ? createSession : () => session, {
+          question: "question",
+          decisions: [["none"]],
+          tracingDisabled,
+          duringModelCall: async () => await changes.pop()?.(),
+          ...(name === "a nested run"
+            ? { duringTool: (context) => runTurn(() => session, { ...nested, context }) }
+            : { isBlocked: true }),
+        });
+      }
+      const nestedMessages = name === "a nested run" ? ["nested"] : [];
+
+      test("is stored without another writer", async () => {
+        await runChangedTurn(() => {});
+        expect(await readMessages()).toEqual(["secret", "question", ...nestedMessages]);
+      });
+
+      test("hides no item", async () => {
+        await runChangedTurn(addNote);
+        expect(await readMessages()).toEqual(["secret", "question", "note", ...nestedMessages]);
+      });
+
+      test("does not restore a cleared history", async () => {
+        const outcome = runChangedTurn(() => createSession().clearSession());
+        await expect.soft(outcome).rejects.toThrow(ConflictError);
+        expect(await readMessages()).not.toContain("secret");
+      });
+    },
+  );
+});
+
+// No call relates the read of a model input to one of two runs that share a context and an object.
+test.fails("JS-62: an overlapping run with the same context hides no item", async () => {
+  const [session, context] = [createSession(), new RunContext({})];
+  const changes = [
+    async () => {
+      await addNote();
+      await withTraceContext(null, () =>
+        runTurn(() => session, { question: "other", compactionIndex: -1, context }),
+      );
+    },
+  ];
+  const duringModelCall = async () => await changes.pop()?.();
+  await runTurn(() => session, { question: "question", context, duringModelCall });
+  expect(await readMessages()).toContain("note");
+});
+
+test("an automatic compaction keeps the call that a run resumes", async () => {
+  const compact = async () => ({ output: [{ type: "compaction", encrypted_content: "[]" }] });
+  const createCompactor = (underlyingSession) =>
+    new OpenAIResponsesCompactionSession({
+      underlyingSession,
+      client: { responses: { compact } },
+      shouldTriggerCompaction: ({ sessionItems }) => sessionItems.at(-1).type === "function_call",
+    });
+  const session = new TiermemCompactionSession("chat", client, { namespace, createCompactor });
+  await runTurn(() => session, { question: "question", decisions: [["approve"]] });
+  expect(await readMessages()).toEqual(["question"]);
+});
 
 test("a read before a rejection hides no item from the run of a delegating class", async () => {
   const session = createTarget("delegating");

@@ -584,12 +584,17 @@ describe.each([
     expect((await otherSession.getItems())[0]).toEqual(SUMMARY);
   });
 
-  // ADAPTER-92: outside a run, these calls equal a reset by the only writer, which must be final.
-  const testSharedObject = source === "the SDK's compaction session" ? test.fails : test;
-  testSharedObject("keeps an item that is appended through the same object", async () => {
+  test("keeps an item that is appended through the same object", async () => {
     const change = () => session.addItems(createItems("concurrent"));
-    await expect.soft(compact(createWrapper(session), change)).rejects.toThrow(ConflictError);
-    expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
+    const outcome = compact(createWrapper(session), change);
+    // Outside a run, the clear equals a reset by the only writer, so it is not refused.
+    if (source === "the SDK's compaction session") {
+      await outcome;
+      expect(await otherSession.getItems()).toEqual([SUMMARY, ...createItems("concurrent")]);
+    } else {
+      await expect.soft(outcome).rejects.toThrow(ConflictError);
+      expect(await readTexts()).toEqual(["compaction", "a", "concurrent"]);
+    }
   });
 
   test("keeps an item that is appended after the last read", async () => {

@@ -16,6 +16,7 @@ import {
   type ItemVersion,
   planReplacement,
 } from "./history.js";
+import { findUnpairedIds } from "./pending-calls.js";
 import { getRunContext } from "./run-context.js";
 import { TiermemSession, type TiermemSessionOptions } from "./session.js";
 
@@ -81,6 +82,10 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
           0,
         )
       : 0;
+    // The run that resumes a call of the last turn needs that call, with its view.
+    const turnIndex = items.findLastIndex((item) => "role" in item && item.role === "user");
+    const lastTurn = items.slice(Math.max(turnIndex, startIndex));
+    if (ownership && findUnpairedIds(lastTurn).pendingIds.size > 0) return null;
     const copy = new MemorySession({
       sessionId: this.group.name,
       initialItems: items.slice(startIndex),

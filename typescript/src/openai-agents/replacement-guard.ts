@@ -5,12 +5,14 @@
  * - If its call stack shows that it is the runner's, it deletes nothing.
  * - If it may be the SDK's, whose call stack a queue hides, it is refused unless the summary covers
  *   exactly the stored items.
- * - Any other clear deletes all items.
+ * - Any other clear deletes all items. If the very next call appends a compaction item, the items that
+ *   this object appended between its last two reads follow it, because the summary may lack them.
  */
 
 import { getCurrentTrace } from "@openai/agents-core";
-import type { Tail } from "./history.js";
+import type { EncodedItem, Tail } from "./history.js";
 import { restorePendingView, restoreView } from "./pending-calls.js";
+import { captureCallStack } from "./run-context.js";
 import { createView, EMPTY_VIEW, listUnseenItems, type View } from "./run-views.js";
 
 type ClearAction = "skip" | "delete" | "refuse";
@@ -22,16 +24,8 @@ type Run = {
   /** The calls whose results the run has appended. */
   resumedIds?: Set<string>;
   /** Set from the runner's clear until its append. */
-  replacement?: { view?: View };
+  replacement?: { view?: View; laterItems?: EncodedItem[] };
 };
-
-export function captureCallStack(): string {
-  const { stackTraceLimit } = Error;
-  Error.stackTraceLimit = Infinity;
-  const { stack } = new Error();
-  Error.stackTraceLimit = stackTraceLimit;
-  return String(stack);
-}
 
 /** Tracks the calls of one session object that have no run context. */
 export class ReplacementGuard {
@@ -42,7 +36,11 @@ export class ReplacementGuard {
   #input?: { view: View; run?: Run; isRunnerRead: boolean };
   /** The group version of the first read or the last clear, which only own commits advance. */
   #knownVersion?: number;
-  #readVersion?: number;
+  #read?: { version: number; isRunnerRead: boolean };
+  /** The version of the read before the last one, unless it was the input of a run. */
+  #summaryVersion?: number;
+  /** Until the call after a clear, the items that this object had appended since that read. */
+  #laterItems: EncodedItem[] = [];
   /** The SDK needs one read or clear for its summary, and a later read for its rollback. */
   #snapshotCount = 0;
   #commitCount = 0;
@@ -64,7 +62,9 @@ export class ReplacementGuard {
     if (commitCount !== this.#commitCount) return tail;
     this.#snapshotCount++;
     this.#lastCall = "read";
-    this.#readVersion = tail.version;
+    this.#laterItems = [];
+    this.#summaryVersion = this.#read?.isRunnerRead ? undefined : this.#read?.version;
+    this.#read = { version: tail.version, isRunnerRead };
     this.#knownVersion ??= tail.version;
     if (!run?.clearAction && (!this.#input || (isRunnerRead && !this.#input.isRunnerRead)))
       this.#input = { view: createView(tail.objects), run, isRunnerRead };
@@ -77,10 +77,20 @@ export class ReplacementGuard {
     this.#lastCall = "commit";
     this.#input = undefined;
     this.#hasRefusal = false;
+    this.#laterItems = [];
   }
 
-  recordClear(version: number): void {
+  /** Returns whether a summary can lack items that this object has appended. */
+  hasLaterItems(): boolean {
+    const version = this.#summaryVersion ?? this.#knownVersion;
+    return !this.hasRunContext && this.#lastCall === "read" && version !== this.#knownVersion;
+  }
+
+  recordClear({ objects }: Tail, version: number): void {
+    const summaryVersion = (this.hasLaterItems() ? this.#summaryVersion : undefined) ?? Infinity;
     this.recordCommit(version, version);
+    this.#laterItems = objects.filter((object) => object.version > summaryVersion);
+    this.#read = this.#summaryVersion = undefined;
     if (this.#snapshotCount > 1) this.#lastCall = "clear";
     this.#knownVersion = version;
     this.#snapshotCount = 1;
@@ -94,7 +104,7 @@ export class ReplacementGuard {
     return isInput ? input.view : restorePendingView(tail);
   }
 
-  /** `tail` has the items only if `run` has read. */
+  /** `tail` has the items if `run` has read. */
   decideClear(stack: string, run: Run | undefined, tail: Tail): ClearAction {
     const isRunnerCall = stack.includes("replaceSessionItemsWithRecovery");
     const isRunnerClear = isRunnerCall && (this.hasRunContext || this.#snapshotCount > 0);
@@ -130,7 +140,7 @@ export class ReplacementGuard {
   recordRefusal(): void {
     this.#lastCall = "refusal";
     this.#hasRefusal = true;
-    this.#knownVersion = this.#readVersion;
+    this.#knownVersion = this.#read?.version;
   }
 
   /** Returns the view that the next append covers, if it may complete a replacement. */
@@ -138,7 +148,10 @@ export class ReplacementGuard {
     const replacement = run?.replacement;
     if (run) run.replacement = undefined;
     return (
-      replacement ?? (hasSummary && this.#lastCall === "clear" ? { view: EMPTY_VIEW } : undefined)
+      replacement ??
+      (hasSummary && this.#lastCall === "clear"
+        ? { view: EMPTY_VIEW, laterItems: this.#laterItems }
+        : undefined)
     );
   }
 }

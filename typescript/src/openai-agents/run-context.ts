@@ -66,3 +66,11 @@ export function getRunContext(session: object, name: MethodName): object | undef
   const call = calls.getStore();
   return call?.session === session && call.name === name ? call.runContext : undefined;
 }
+
+export function captureCallStack(): string {
+  const { stackTraceLimit } = Error;
+  Error.stackTraceLimit = Infinity;
+  const { stack } = new Error();
+  Error.stackTraceLimit = stackTraceLimit;
+  return String(stack);
+}

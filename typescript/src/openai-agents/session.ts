@@ -33,8 +33,8 @@ import {
   restorePendingView,
   restoreView,
 } from "./pending-calls.js";
-import { captureCallStack, ReplacementGuard } from "./replacement-guard.js";
-import { captureRunContexts, getRunContext } from "./run-context.js";
+import { ReplacementGuard } from "./replacement-guard.js";
+import { captureCallStack, captureRunContexts, getRunContext } from "./run-context.js";
 import { listUnseenItems, planInsertion, RunViews, type View } from "./run-views.js";
 
 export interface TiermemSessionOptions {
@@ -63,7 +63,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   /** With it, the runner tells the session which calls belong to one run. */
   readonly acceptsRunContext = true;
   protected readonly group: Group;
-  protected readonly views = new RunViews();
+  protected readonly views: RunViews;
   readonly #client: Client;
   readonly #guard = new ReplacementGuard();
   /** The runs whose next append starts with a compaction item, which a subclass may encrypt. */
@@ -73,6 +73,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     checkName("sessionId", sessionId);
     this.#client = checkClient(client);
     this.group = client.group(checkOptions("options", options).namespace, sessionId);
+    this.views = new RunViews(JSON.stringify([this.group.namespace, sessionId]));
     captureRunContexts(this, new.target !== TiermemSession);
   }
 
@@ -126,11 +127,13 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const [stack, run] = [captureCallStack(), this.#guard.getRun()];
     refuseSdkCompaction(stack);
     const action = await this.runMutation(async () => {
-      const tail = run?.hasRead
-        ? await readTail(this.group)
-        : { version: (await this.group.stat()).version, objects: [] };
+      const tail =
+        run?.hasRead || this.#guard.hasLaterItems()
+          ? await readTail(this.group)
+          : { version: (await this.group.stat()).version, objects: [] };
       const action = this.#guard.decideClear(stack, run, tail);
-      if (action === "delete") this.#guard.recordClear(await clearGroup(this.group, tail.version));
+      if (action === "delete")
+        this.#guard.recordClear(tail, await clearGroup(this.group, tail.version));
       return action;
     });
     if (action === "refuse") this.#refuseDeletion("clearSession");
@@ -175,24 +178,35 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const suffix = encodeItems("expectedSuffix", isAppend ? [] : transaction.expectedSuffix);
     const items = encodeItems("items", isAppend ? transaction.items : transaction.replacement);
     const digest = computeDigest(transaction.type + digestItems(suffix) + digestItems(items));
-    const isApplied = await this.runMutation(async () => {
-      const tail = await readTail(this.group, suffix.length || 1);
+    // The runner stores an output that a guardrail has blocked or accepted with its compaction item.
+    const hasSummary = runContext && items.some((item) => decodeItem(item).type === "compaction");
+    const covered =
+      hasSummary && this.views[isAppend ? "getCurrentView" : "getCoveredView"](runContext);
+    if (hasSummary) this.views.setCurrentView(runContext, covered || undefined);
+    const error = await this.runMutation(async () => {
+      const tail = await readTail(this.group, hasSummary ? Infinity : suffix.length || 1);
       const appliedDigest = (await this.group.get(name))?.toString();
-      if (appliedDigest === digest) return true;
+      if (appliedDigest === digest) return undefined;
       if (appliedDigest !== undefined) {
         throw new InvalidArgumentError(
           `operationId ${JSON.stringify(operationId)} was applied with a different transaction`,
         );
       }
-      if (!hasSuffix(tail, suffix)) return false;
-      const commit = planReplacement(tail, suffix.length, items);
+      if (!hasSuffix(tail, suffix))
+        return new ConflictError(
+          `the history in ${this.group} does not end with the expected items`,
+        );
+      const plan = hasSummary
+        ? covered && planInsertion(tail, covered, items, suffix.length)
+        : { count: suffix.length, seen: items, unseen: [] };
+      if (!plan) return this.#createSummaryError();
+      const commit = planReplacement(tail, plan.count, [...plan.seen, ...plan.unseen]);
       commit.puts.set(name, { data: digest });
-      const stored = (await this.commitItems(commit)).items;
-      this.views.recordCommit(runContext, stored.slice(0, -1), commit.deleteRanges[0]?.start);
-      return true;
+      const stored = (await this.commitItems(commit)).items.slice(0, plan.seen.length);
+      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start);
+      return undefined;
     });
-    if (!isApplied)
-      throw new ConflictError(`the history in ${this.group} does not end with the expected items`);
+    if (error) throw error;
   }
 
   protected async appendItems(
@@ -220,8 +234,10 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const run = runContext ? undefined : this.#guard.getRun();
     const hasSummary = !runContext && items.some(({ type }) => type === "compaction");
     const replacement = this.#guard.takeReplacement(run, hasSummary);
-    if (replacement)
-      return await this.#insertCompaction(encoded, pendingIds, () => replacement.view);
+    if (replacement) {
+      const batch = [...encoded, ...(replacement.laterItems ?? [])];
+      return await this.#insertCompaction(batch, pendingIds, () => replacement.view);
+    }
     if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
     const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
     const stored = await this.runMutation(async () => {
@@ -272,13 +288,15 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       const commit = planReplacement(tail, plan.count, [...batch, ...plan.unseen]);
       return (await this.commitItems(commit)).items.slice(0, batch.length);
     });
-    if (!seen) {
-      throw new ConflictError(
-        `the model has compacted items of ${this.group} that another writer has removed or ` +
-          "compacted, or that the session cannot identify, so its turn is not stored; start a new run",
-      );
-    }
+    if (!seen) throw this.#createSummaryError();
     return seen;
+  }
+
+  #createSummaryError(): ConflictError {
+    return new ConflictError(
+      `the model has compacted items of ${this.group} that another writer has removed or ` +
+        "compacted, or that the session cannot identify, so its turn is not stored; start a new run",
+    );
   }
 
   protected readHistory(limit?: number): Promise<Tail> {
@@ -288,8 +306,9 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   protected async readForRun(limit: number, runContext: object | undefined): Promise<Tail> {
     if (!runContext) return await this.#guard.recordRead(() => this.readHistory(limit));
     this.#guard.hasRunContext = true;
+    const stack = captureCallStack();
     const tail = await this.readHistory(limit);
-    this.views.recordRead(runContext, tail.objects);
+    this.views.recordRead(runContext, tail.objects, stack);
     return tail;
   }
 
