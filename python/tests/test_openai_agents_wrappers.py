@@ -9,11 +9,12 @@ from typing import Any
 from unittest import mock
 
 import pytest
-from agents import Agent, Runner
+from agents import Agent, Runner, RunState, SessionSettings, function_tool
 from agents.extensions.memory import EncryptedSession
 from agents.memory import OpenAIResponsesCompactionSession
-from agents.testing import ScriptedModel, assistant_message
+from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
 from cryptography.fernet import InvalidToken
+from openai.types.responses import Response, ResponseCompactionItem, ResponseCompletedEvent
 from session_classes import DISPATCHERS, DelegatingSession
 
 from tiermem import (
@@ -25,7 +26,7 @@ from tiermem import (
     _group,
     _session_items,
 )
-from tiermem.openai_agents import TiermemSession
+from tiermem.openai_agents import CompactionRefusedError, TiermemSession
 
 SUMMARY = {"type": "compaction", "encrypted_content": "summary"}
 ITEM: Any = {"role": "user", "content": "from another writer"}
@@ -232,6 +233,60 @@ def test_replacement_in_another_task_stores_no_plaintext_in_an_empty_session(
         if is_deferred:
             asyncio.run(session.replace_items(deferred_items))
     assert SUMMARY not in asyncio.run(session.get_items())
+
+
+def test_manual_compaction_respects_the_limit_of_an_outer_encrypted_session(session: Any) -> None:
+    encrypted = EncryptedSession("chat", wrap_session(session), encryption_key="key")
+    encrypted.session_settings = SessionSettings(limit=2)
+    asyncio.run(encrypted.add_items([ITEM] * 3))
+    with pytest.raises(CompactionRefusedError, match="limit 2 hides"):
+        asyncio.run(encrypted.run_compaction({"force": True}))
+    assert asyncio.run(encrypted.get_items(10)) == [ITEM] * 3
+
+
+@pytest.mark.parametrize("mode", ["plain", "streamed", "encrypted", "compacting", "resumed"])
+@pytest.mark.parametrize("change", ["none", "append", "clear"])
+def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
+    session: Any, client: Client, group: Group, mode: str, change: str
+) -> None:
+    other: Any = TiermemSession(group.name, client, namespace=group.namespace)
+    if mode == "encrypted":
+        session, other = (EncryptedSession("chat", s, "key") for s in (session, other))
+    elif mode == "compacting":
+        session = wrap_session(session, is_enabled=False)
+
+    @function_tool(needs_approval=mode == "resumed")
+    async def change_session() -> None:
+        if change != "none":
+            await (other.clear_session() if change == "clear" else other.add_items([ITEM]))
+
+    summary = ResponseCompactionItem(id="summary", type="compaction", encrypted_content="summary")
+    step: Any = [summary, assistant_message("answer")]
+    if mode == "streamed":
+        response = Response.model_construct(id="response", output=step, status="completed")
+        event = ResponseCompletedEvent(
+            type="response.completed", response=response, sequence_number=0
+        )
+        step = ModelStep.stream([event])
+    model = ScriptedModel([[function_call("change_session", {}, call_id="call")], step])
+    agent = Agent(name="agent", model=model, tools=[change_session])
+
+    async def run_agent() -> Any:
+        await session.add_items([{"role": "user", "content": "secret"}])
+        if mode == "streamed":
+            async for _ in Runner.run_streamed(agent, "question", session=session).stream_events():
+                pass
+        elif (result := await Runner.run(agent, "question", session=session)).interruptions:
+            state = await RunState.from_string(agent, result.to_state().to_string())
+            state.approve(state.get_interruptions()[0])
+            await Runner.run(agent, state, session=session)
+        return await other.get_items()
+
+    items = asyncio.run(run_agent())
+    # A deserialized run has not read the history, so it is unknown what its model has seen.
+    has_summary = any(item.get("type") == "compaction" for item in items)
+    assert has_summary == (change == "none" and mode != "resumed")
+    assert (items[-1]["role"], ITEM in items) == ("assistant", change == "append")
 
 
 def test_encryption_of_another_session_refuses_no_replacement(session: Any, client: Client) -> None:

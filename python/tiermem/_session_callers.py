@@ -12,7 +12,9 @@ import gc
 import inspect
 import itertools
 import sys
+import weakref
 from collections.abc import Awaitable, Callable, Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from types import FrameType
 from typing import Any, NamedTuple, TypeAlias
@@ -33,6 +35,9 @@ _RUN_METHOD = "_run_compaction_locked"
 _READ_METHODS = ("get_items", "_ensure_compaction_candidates")
 _READ_ROLLBACK_METHOD = "_read_rollback_items"
 _REPLACE_METHOD = "_replace_underlying_session_items"
+
+# The functions of the runner that read and append are in the second module since SDK 0.32.
+_RUNNER_MODULES = ("agents.run_internal.session_persistence", "agents.run_internal.session_storage")
 
 _SESSION_METHODS = {"get_items", "add_items", "pop_item", "clear_session"}
 
@@ -63,6 +68,7 @@ class Compaction(NamedTuple):
         model_exchange: For an automatic one, the input and output items of the response.
         decryptors: Of each calling `EncryptedSession`, innermost first, the function that decrypts
             an item. It returns `None` for an expired one.
+        outer_settings: The settings with which an `EncryptedSession` around `wrapper` reads.
     """
 
     wrapper: Any
@@ -72,6 +78,23 @@ class Compaction(NamedTuple):
     response_id: str | None
     model_exchange: ModelExchange
     decryptors: list[Callable[[Any], Any]]
+    outer_settings: Any
+
+
+@dataclass
+class RunHistory:
+    """The history that the run of `context` has read or stored, which ends at `tail_id`.
+
+    Attributes:
+        tail_id: `None` once another writer has changed that history, or if the run has not read it.
+    """
+
+    context: weakref.ref[Any] | None = None
+    tail_id: int | None = None
+
+
+_run_histories: ContextVar[dict[tuple[str, str], RunHistory]] = ContextVar("run_histories")
+"""By namespace and session ID. A nested or concurrent run has its own task, and thus its value."""
 
 
 @dataclass
@@ -160,7 +183,48 @@ def find_compaction() -> Compaction | None:
         if frame.f_globals.get("__name__") == ENCRYPTION_MODULE
         and frame.f_code.co_name == "_get_compaction_snapshot"
     ]
-    return Compaction(wrapper, is_automatic, is_due, is_forced, response_id, exchange, decryptors)
+    settings = getattr(wrapper, "session_settings", None) if variables.get("read_items") else None
+    return Compaction(
+        wrapper, is_automatic, is_due, is_forced, response_id, exchange, decryptors, settings
+    )
+
+
+def begin_run_history(group: GroupBase) -> RunHistory | None:
+    """Return a new history if the caller is the runner, and reads the input of a model."""
+    variables = _find_runner_calls().get("_session_get_items", {})
+    if not variables.get("for_run_input") or variables["wrapper"] is None:
+        return None
+    history = RunHistory(weakref.ref(variables["wrapper"]))
+    key = group.namespace, group.name
+    histories = {k: h for k, h in _run_histories.get({}).items() if h.context and h.context()}
+    _run_histories.set(histories | {key: history})
+    return history
+
+
+def find_run_append(group: GroupBase, item_count: int) -> tuple[RunHistory, set[int]]:
+    """Return the history of the appending run, and the indexes of its model's compaction items."""
+    calls = _find_runner_calls()
+    if not (variables := calls.get("_append_session_batch") or calls.get("_session_add_items")):
+        return RunHistory(), set()
+    history = _run_histories.get({}).get((group.namespace, group.name))
+    if not (history and history.context and history.context() is variables["wrapper"]):
+        history = RunHistory()
+    # These are the items before an encryption. A compaction item of the input has no other copy.
+    items = variables["items"] if len(variables["items"]) == item_count else []
+    run_input = calls.get("save_result_to_session", {}).get("original_input")
+    input_items = run_input if isinstance(run_input, list) else []
+    input_contents = [i.get("encrypted_content") for i in input_items if isinstance(i, dict)]
+    return history, {
+        index
+        for index, item in enumerate(items)
+        if item.get("type") == "compaction" and item.get("encrypted_content") not in input_contents
+    }
+
+
+def _find_runner_calls() -> _Calls:
+    """Return the innermost calls of the runner's persistence, by function name."""
+    frames = [f for f in _iterate_frames() if f.f_globals.get("__name__") in _RUNNER_MODULES]
+    return {frame.f_code.co_name: frame.f_locals for frame in reversed(frames)}
 
 
 def check_read(group: GroupBase, limit: int | None) -> None:

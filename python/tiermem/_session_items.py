@@ -12,7 +12,7 @@ from __future__ import annotations
 
 import json
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -136,16 +136,27 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
             return None
 
 
-def append_values(group: GroupBase, values: list[bytes]) -> Operation[tuple[int, int]]:
-    """Return the results of `Tail.compute_id` directly before and after the commit."""
+def append_values(
+    group: GroupBase,
+    values: list[bytes],
+    summary_indexes: Collection[int] = (),
+    covered_tail_id: int | None = None,
+) -> Operation[tuple[int, int]]:
+    """Return the results of `Tail.compute_id` directly before and after the commit.
+
+    The values at `summary_indexes` are omitted unless the history ends at `covered_tail_id`.
+    """
     backoff = Backoff(group)
     while True:
         version, newest = yield from _read_newest_object(group)
+        tail_id = newest.compute_id() if newest else 0
+        omitted_indexes = () if tail_id == covered_tail_id else summary_indexes
+        if not (kept := [v for index, v in enumerate(values) if index not in omitted_indexes]):
+            return tail_id, tail_id
         with suppress(ConflictError):
-            puts = _assign_names(values, int(newest.name) + 1 if newest else 0)
+            puts = _assign_names(kept, int(newest.name) + 1 if newest else 0)
             result = yield from _group.commit(group, puts, if_version=version)
-            appended = StoredItem(result.version, max(puts))
-            return newest.compute_id() if newest else 0, appended.compute_id()
+            return tail_id, StoredItem(result.version, max(puts)).compute_id()
         yield from backoff.wait()
 
 

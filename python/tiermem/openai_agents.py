@@ -113,23 +113,32 @@ class TiermemSession(SessionABC):
             )
         # The SDK compacts after a run only if its read, appends and snapshot agree on the tail ID.
         run_tail = _compaction_tail.get()
-        if limit == 0 and not run_tail:
+        run_history = callers.begin_run_history(self._group)
+        if limit == 0 and not run_tail and not run_history:
             return []
         item_count = None if limit is None or limit < 0 else max(limit, 1)
         tail = await run_async(session_items.read_tail(self._group, item_count))
         if run_tail:
             run_tail.row_id = tail.compute_id()
+        if run_history:
+            run_history.tail_id = tail.compute_id()
         return [] if limit == 0 else _decode_items(self._item_codec, tail.items)
 
     @check_on_call(lambda self: callers.check_append(self._group))
     async def add_items(self, items: list[TResponseInputItem]) -> None:
-        """Append `items` atomically."""
+        """Append `items` atomically.
+
+        The compaction item of a run's model is omitted if another writer has changed the history
+        during that run, because it would restore removed items, or hide new ones.
+        """
         callers.check_append(self._group)
         items = _check_items(items)
         self._has_encrypting_wrapper |= any(map(_is_envelope, items))
         if values := _encode_items(self._item_codec, items):
-            append = session_items.append_values(self._group, values)
+            history, indexes = callers.find_run_append(self._group, len(values))
+            append = session_items.append_values(self._group, values, indexes, history.tail_id)
             previous_id, tail_id = await self._run_mutation(append)
+            history.tail_id = tail_id if history.tail_id == previous_id else None
             if run_tail := _compaction_tail.get():
                 run_tail.row_id = tail_id if run_tail.row_id == previous_id else _UNVERIFIED_TAIL_ID
 
@@ -333,10 +342,11 @@ class TiermemSession(SessionABC):
         objects, exchange = history.objects, self._latest_exchange
         advice = "Omit response_id, and use the mode input or auto"
         if compaction.response_id is None:
-            limit = resolve_session_limit(None, self.session_settings)
-            if limit is None or not 0 <= limit < len(objects):
+            settings = self.session_settings, compaction.outer_settings
+            limits = [resolve_session_limit(None, value) for value in settings]
+            if not (hiding := [n for n in limits if n is not None and 0 <= n < len(objects)]):
                 return objects
-            reason = f"the default limit {limit} hides some of its {len(objects)} items"
+            reason = f"the default limit {hiding[0]} hides some of its {len(objects)} items"
             advice = "Compact it through a TiermemSession without a limit"
         elif (
             exchange
