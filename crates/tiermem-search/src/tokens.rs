@@ -62,11 +62,41 @@ fn fold_letter(character: char) -> char {
     }
 }
 
-/// Whether `word` is one letter of a script that has no spaces between its words.
-fn is_unspaced_letter(word: &str) -> bool {
-    word.starts_with(|character| {
-        CodePointMapData::<LineBreak>::new().get(character) == LineBreak::ComplexContext
-            || CodePointMapData::<Script>::new().get(character) == Script::Hiragana
+/// Whether `character` is of a script that has no spaces between its words, other than Chinese.
+fn is_unspaced_letter(character: char) -> bool {
+    const SCRIPTS: [Script; 7] = [
+        Script::Hiragana,
+        Script::Katakana,
+        Script::Bopomofo,
+        Script::Yi,
+        Script::Javanese,
+        Script::Balinese,
+        Script::Buginese,
+    ];
+    // The marks for a long vowel and for a repetition belong to both kana scripts, and so have neither.
+    matches!(character, 'ー' | '〱'..='〵')
+        || CodePointMapData::<LineBreak>::new().get(character) == LineBreak::ComplexContext
+        || SCRIPTS.contains(&CodePointMapData::<Script>::new().get(character))
+}
+
+/// Splits `word`, which is at the offset `start`, around each letter of a script without spaces. Unicode
+/// keeps runs of some of them together, such as katakana. A letter keeps its combining marks.
+fn split_word(mut start: usize, mut word: &str) -> impl Iterator<Item = Range<usize>> {
+    let is_separate_word = |character: char| {
+        !character.is_ascii()
+            && (is_unspaced_letter(character)
+                || CodePointMapData::<Script>::new().get(character) == Script::Han)
+    };
+    std::iter::from_fn(move || {
+        let mut characters = word.char_indices();
+        let is_first_separate = is_separate_word(characters.next()?.1);
+        let boundary = characters.find(|(_, character)| {
+            (is_first_separate || is_separate_word(*character))
+                && !GeneralCategoryGroup::Mark.contains(get_category(*character))
+        });
+        let length = boundary.map_or(word.len(), |(offset, _)| offset);
+        (start, word) = (start + length, &word[length..]);
+        Some(start - length..start)
     })
 }
 
@@ -94,9 +124,10 @@ impl NormalizedText {
     /// The byte range of each word, and the bigram that it ends, if any.
     fn list_words(&self) -> impl Iterator<Item = (Range<usize>, Option<Range<usize>>)> {
         let mut previous_letter: Option<Range<usize>> = None;
-        self.0.unicode_word_indices().map(move |(start, word)| {
-            let range = start..start + word.len();
-            let letter = is_unspaced_letter(word).then(|| range.clone());
+        let words = self.0.unicode_word_indices().flat_map(|(start, word)| split_word(start, word));
+        words.map(move |range| {
+            let letter =
+                self.0[range.clone()].starts_with(is_unspaced_letter).then(|| range.clone());
             let pair = std::mem::replace(&mut previous_letter, letter.clone()).zip(letter);
             let adjacent_pair = pair.filter(|(first, second)| first.end == second.start);
             (range, adjacent_pair.map(|(first, second)| first.start..second.end))
@@ -172,5 +203,28 @@ mod tests {
             assert_eq!(text.list_query_terms(), Vec::from_iter(frequencies.into_keys()));
         }
         assert_eq!(NormalizedText::new("さくら ดี").list_query_terms(), ["ดี", "くら", "さく"]);
+    }
+
+    /// SEARCH-34.
+    #[test]
+    fn word_within_a_run_of_a_script_without_spaces_is_found() {
+        let cases = [
+            ("ミニトマトが好き", "トマト", true),
+            ("アイスコーヒーが好き", "ｺｰﾋｰ", true),
+            ("カメラ", "カ", true),
+            ("時々Python", "python", true),
+            ("ㄋㄧㄏㄠ", "ㄏㄠ", true),
+            ("ꆈꌠꉙ", "ꆈꌠ", true),
+            ("ꦲꦏ꧀ꦱꦫꦗꦮ", "ꦗꦮ", true),
+            ("マトリクス", "トマ", false),
+            ("パン", "ハン", false),
+        ];
+        for (text, query, expected) in cases {
+            let (text, terms) =
+                (NormalizedText::new(text), NormalizedText::new(query).list_query_terms());
+            let tokens = text.count_document_tokens();
+            let is_found = terms.iter().all(|term| tokens.contains_key(term.as_str()));
+            assert_eq!((terms.is_empty(), is_found), (false, expected), "{terms:?} in {tokens:?}");
+        }
     }
 }
