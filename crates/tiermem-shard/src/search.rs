@@ -460,14 +460,16 @@ impl Writer<'_> {
         Ok(())
     }
 
-    /// Has no effect after a removal, or in the archive. It skips a page whose segments take no new
-    /// reference.
+    /// Has no effect after a removal, or before cluster version 7 in the archive. It skips a page whose
+    /// segments take no new reference.
     pub(crate) fn store_search_pages(&mut self, write: PageWrite) -> Result<()> {
         let PageWrite { group, created_version, removal_count, pages, time } = write;
+        let accepts_archived_group =
+            self.extension.cluster_version.supports(Feature::SEARCH_PAGE_FORMAT_4);
         let is_unchanged = |record: &GroupRecord| {
             record.created_version == created_version
                 && record.get_search_state().removal_count == removal_count
-                && record.placement.tier == DurableTier::Nvme
+                && (accepts_archived_group || record.placement.tier == DurableTier::Nvme)
         };
         let Some(mut record) = self.get_group(&group)?.filter(is_unchanged) else { return Ok(()) };
         let (indexed, position) = (record.get_index_entries(), record.get_search_position());

@@ -136,6 +136,43 @@ fn archived_page_of_format_3_serves_only_searches_without_text() -> Result<()> {
     })
 }
 
+/// SEARCH-29.
+#[test]
+fn text_search_replaces_an_archived_page_of_format_3_without_a_promotion() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let leader = scenario.find_leader()?;
+        let (mut model, client) = (create_model(100), scenario.connect_directly(leader)?);
+        client.commit(build_commit(&model)).await?;
+        sleep_seconds(5).await;
+        let (service, group) =
+            (scenario.get_service(leader)?, GroupKey::new(DEFAULT_TENANT, NAMESPACE, GROUP));
+        let (page, node) = (list_pages(scenario).remove(0), service.get_node()?);
+        let priority = tiermem_storage::scheduler::Priority::Foreground;
+        let expected = node.store.fetch_payloads(&[(&group, &page)], priority).await.remove(0)?;
+        store_page(scenario, GROUP, [&[3], &expected[1..]].concat().into()).await?;
+        move_group(scenario, Tier::Archive).await?;
+        let rows = || anyhow::Ok(node.replicas.find_led_shard(&group)?.take_snapshot().rows);
+        let old_record = query::get_group(&rows()?, &group)?.context("the group is absent")?;
+        for _ in 0..2 {
+            let (namespace, text) = (NAMESPACE.into(), Some("secret7x".into()));
+            let request =
+                api::SearchRequest { namespace, text, no_touch: true, ..Default::default() };
+            ensure!(client.search(request).await?.hits.len() == 1);
+            sleep_seconds(60).await;
+        }
+        let [page] = &list_pages(scenario)[..] else { anyhow::bail!("the page count is not 1") };
+        let actual = node.store.fetch_payloads(&[(&group, page)], priority).await.remove(0)?;
+        ensure!(actual == expected && page.is_cold(), "format={}, page={page:?}", actual[0]);
+        let record = query::get_group(&rows()?, &group)?.context("the group is absent")?;
+        let [old, new] =
+            [old_record, record].map(|r| (r.placement.tier, r.placement.last_access_time));
+        ensure!(old == new, "old={old:?}, new={new:?}");
+        delete_object(scenario, &mut model, "0007").await?;
+        wait_for_erasure(scenario).await?;
+        check_search(&client, &model, 100).await.map(drop)
+    })
+}
+
 #[test]
 fn group_that_is_searched_before_and_after_the_upgrade_gets_pages() -> Result<()> {
     let mut options = ClusterOptions::new(0);

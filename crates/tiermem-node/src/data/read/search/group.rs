@@ -19,7 +19,7 @@ use tiermem_search::{
 };
 use tiermem_shard::query::{self, Slice};
 use tiermem_shard::search::scan_documents;
-use tiermem_shard::{GroupRecord, Slot};
+use tiermem_shard::{DurableTier, GroupRecord, Slot};
 use tiermem_storage::index::Keyspace;
 use tokio::time::Instant;
 
@@ -237,9 +237,11 @@ impl SearchedGroup {
         let Some(data) = parts.ok().flatten().and_then(|mut parts| parts.pop()) else {
             return Ok(None);
         };
-        // A page in the archive gets no replacement, so it stays while it serves any search.
+        let is_archived = is_archived || self.record.placement.tier == DurableTier::Archive;
         if !has_documents(&data, span) || !has_current_format(&data) && !is_archived {
             node.page_writer.replace_page(&source, slot);
+        } else if !self.is_page_usable(&data, span) {
+            node.page_writer.schedule_archived_page(&source, slot);
         }
         if !self.is_page_usable(&data, span) {
             return Ok(None);
@@ -330,7 +332,7 @@ impl SearchedGroup {
 }
 
 impl Reader {
-    fn list_documents(&self, rows: &Keyspace, slots: Range<Slot>) -> Result<Vec<Slice>> {
+    pub(super) fn list_documents(&self, rows: &Keyspace, slots: Range<Slot>) -> Result<Vec<Slice>> {
         self.node.member.check_index(scan_documents(rows, &self.group, slots).collect())
     }
 

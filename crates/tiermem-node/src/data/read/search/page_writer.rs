@@ -2,11 +2,13 @@
 //!
 //! The schedule is in memory. After a change of the leader, the next commit or search renews it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tiermem_admission::{FlowId, Resource};
 use tiermem_holder::{Pin, get_copy_count, is_only_in_archive};
@@ -17,7 +19,7 @@ use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{GroupKey, Result};
 use tiermem_replica::Shard;
 use tiermem_search::{PageBuilder, PagePlan, plan_stored_page};
-use tiermem_shard::search::{NewPage, PageWrite};
+use tiermem_shard::search::{NewPage, PageWrite, StoredPage, list_stored_pages};
 use tiermem_shard::{Command, DurableTier, GroupRecord, NewPayload, Slot, query};
 use tiermem_storage::Payload;
 use tiermem_storage::index::Keyspace;
@@ -41,23 +43,34 @@ const ENTRY_PAGE_COUNT: usize = 16;
 const MIGRATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SCHEDULED_COUNT: usize = 1 << 16;
 const CONCURRENT_GROUP_COUNT: usize = 4;
+/// The pages of one group whose documents are read from the archive at a time.
+const CONCURRENT_REBUILD_COUNT: usize = 4;
+
+/// An encoded page, and the slots of its documents, of which there is at least one.
+type BuiltPage = (Bytes, Vec<Slot>);
 
 /// Schedules and writes the pages of the groups that a node leads.
 pub struct PageWriter {
     scheduled: Mutex<BTreeSet<GroupKey>>,
     /// The stored pages of another format that are being dropped.
     outdated_pages: Mutex<BTreeSet<(GroupKey, Slot)>>,
+    /// The archived pages of another format that wait for a replacement. Each group has one task.
+    archived_pages: Mutex<BTreeMap<GroupKey, BTreeSet<Slot>>>,
     running: Semaphore,
+    /// Separate from `running`, so that a slow archive does not delay the pages of other groups.
+    rebuilding: Semaphore,
     is_eager: AtomicBool,
 }
 
 impl Default for PageWriter {
     fn default() -> Self {
-        let (scheduled, outdated_pages, is_eager) = Default::default();
+        let (scheduled, outdated_pages, archived_pages, is_eager) = Default::default();
         Self {
             scheduled,
             outdated_pages,
+            archived_pages,
             running: Semaphore::new(CONCURRENT_GROUP_COUNT),
+            rebuilding: Semaphore::new(1),
             is_eager,
         }
     }
@@ -125,19 +138,54 @@ impl PageWriter {
             });
         }
     }
+
+    /// Replaces the archived page in `slot`, which has another format. It is not dropped first, because
+    /// it still serves some searches, and [`Self::schedule_group`] skips archived documents.
+    pub(super) fn schedule_archived_page(&self, reader: &Reader, slot: Slot) {
+        let mut groups = self.archived_pages.lock();
+        if let Some(slots) = groups.get_mut(&reader.group) {
+            slots.insert(slot);
+        } else if reader.can_store_pages() && groups.len() < MAX_SCHEDULED_COUNT {
+            groups.insert(reader.group.clone(), [slot].into());
+            let reader = Reader { flow: select_flow(&reader.group), ..reader.clone() };
+            reader.node.member.tasks.clone().spawn_background(async move {
+                while let Some(slots) = reader.node.page_writer.take_archived_pages(&reader.group) {
+                    // After an error, the next load of those pages schedules them again.
+                    if let Err(error) = Box::pin(reader.replace_archived_pages(slots)).await {
+                        tracing::debug!(kind = ?error.kind(), "cannot replace index pages");
+                    }
+                }
+            });
+        }
+    }
+
+    /// Returns the slots for one entry, or `None` if the task of `group` must end.
+    fn take_archived_pages(&self, group: &GroupKey) -> Option<Vec<Slot>> {
+        let mut groups = self.archived_pages.lock();
+        let pending = groups.get_mut(group)?;
+        let slots = std::iter::from_fn(|| pending.pop_first()).take(ENTRY_PAGE_COUNT);
+        let slots = Vec::from_iter(slots);
+        if slots.is_empty() {
+            groups.remove(group);
+            return None;
+        }
+        Some(slots)
+    }
+}
+
+fn select_flow(group: &GroupKey) -> FlowId {
+    FlowId::of_tenant(&group.decode_names()[0]).to_stream_flow()
 }
 
 /// Returns the version that the group had at the start.
 async fn write_group(node: &Arc<Node>, group: &GroupKey) -> Result<(Reader, Option<u64>)> {
     let shard = node.replicas.find_led_shard(group)?;
-    let flow = FlowId::of_tenant(&group.decode_names()[0]).to_stream_flow();
+    let flow = select_flow(group);
     let reader = Reader { node: node.clone(), shard, group: group.clone(), touch_time: None, flow };
     let version = reader.read_current_state()?.map(|(_, record)| record.version);
     let mut cursor = reader.can_store_pages().then(Slot::default);
     while cursor.is_some() {
-        while reader.is_migrating()? {
-            tokio::time::sleep(MIGRATION_POLL_INTERVAL).await;
-        }
+        reader.wait_for_migration().await?;
         let _permit = node.page_writer.running.acquire().await;
         // Erasure waits for the attempt, so it finds the copies of pages that the shard refuses.
         let _attempt = node.migrator.get_leadership(&reader.shard)?.begin_payload_write().await?;
@@ -157,6 +205,13 @@ impl Reader {
         Ok(self.node.migrator.get_leadership(&self.shard)?.is_migrating(&self.group))
     }
 
+    async fn wait_for_migration(&self) -> Result<()> {
+        while self.is_migrating()? {
+            tokio::time::sleep(MIGRATION_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     fn read_current_state(&self) -> Result<Option<(Keyspace, GroupRecord)>> {
         let rows = self.shard.take_snapshot().rows;
         let record = self.node.member.check_index(query::get_group(&rows, &self.group))?;
@@ -174,23 +229,86 @@ impl Reader {
 
     /// Proposes the pages of one entry, and advances `cursor`, which is `None` at the end.
     async fn write_pages(&self, cursor: &mut Option<Slot>) -> Result<()> {
-        let Self { node, shard, group, .. } = self;
         let is_on_nvme =
             |(_, record): &(_, GroupRecord)| record.placement.tier == DurableTier::Nvme;
         let Some((rows, record)) = self.read_current_state()?.filter(is_on_nvme) else {
             *cursor = None;
             return Ok(());
         };
-        let quota = CommitQuota::find(node, &group.decode_names()[0]);
-        let (pin, mut pages, mut bytes) = (Pin::new(&node.store, []), Vec::new(), 0);
-        let initial_cursor = *cursor;
+        let (initial_cursor, mut pages) = (*cursor, Vec::new());
         for _ in 0..ENTRY_PAGE_COUNT {
             let Some(start) = *cursor else { break };
             let (data, slots);
             (data, slots, *cursor) = self.build_page(&rows, &record, start).await?;
-            let (Some(&first_slot), Some(&last_slot)) = (slots.first(), slots.last()) else {
-                continue;
-            };
+            pages.extend((!slots.is_empty()).then_some((data, slots)));
+        }
+        drop(rows);
+        if !self.store_pages(&record, pages).await? {
+            *cursor = initial_cursor;
+        }
+        Ok(())
+    }
+
+    /// Builds the stored pages in `slots` again from their documents, and stores them in one entry.
+    async fn replace_archived_pages(&self, slots: Vec<Slot>) -> Result<()> {
+        let Self { node, shard, group, .. } = self;
+        let _permit = node.page_writer.rebuilding.acquire().await;
+        let Some((rows, record)) = self.read_current_state()? else { return Ok(()) };
+        let mut old_pages = node.member.check_index(list_stored_pages(&rows, group, &record))?;
+        old_pages.retain(|page| slots.contains(&page.slot));
+        if let Some(quota) = CommitQuota::find(node, &group.decode_names()[0]) {
+            quota.check_space(node, old_pages.iter().map(|page| u64::from(page.size)).sum())?;
+        }
+        let builds = old_pages.into_iter().map(|page| self.rebuild_page(&rows, &record, page));
+        let builds = stream::iter(Vec::from_iter(builds)).buffered(CONCURRENT_REBUILD_COUNT);
+        let pages = builds.try_concat().await?;
+        drop(rows);
+        let get_removal_position = |record: &GroupRecord| {
+            (record.created_version, record.get_search_state().removal_count)
+        };
+        loop {
+            self.wait_for_migration().await?;
+            // An erasure does not wait for the reads above, so no copy may follow a removal during them.
+            let _attempt = node.migrator.get_leadership(shard)?.begin_payload_write().await?;
+            let position = self.read_current_state()?.map(|(_, now)| get_removal_position(&now));
+            if position != Some(get_removal_position(&record))
+                || self.store_pages(&record, pages.clone()).await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns pages for the documents of `page`, except for those that are too large for any.
+    async fn rebuild_page(
+        &self,
+        rows: &Keyspace,
+        record: &GroupRecord,
+        page: StoredPage,
+    ) -> Result<Vec<BuiltPage>> {
+        let (reader, step_rows) = (self.clone(), rows.clone());
+        let list = move || reader.list_documents(&step_rows, page.slots);
+        let slices = run_step(&self.node, self.flow, list).await?;
+        let mut documents = self.fetch_documents(rows, record, slices).await?.unwrap_or_default();
+        let build = move || {
+            let mut pages = Vec::new();
+            while !documents.is_empty() {
+                let (data, count) = PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
+                let slots = Vec::from_iter(documents.drain(..count.max(1)).map(|(slot, _)| slot));
+                pages.extend((count > 0).then_some((data, slots)));
+            }
+            Ok(pages)
+        };
+        run_step(&self.node, self.flow, build).await
+    }
+
+    /// Proposes `built_pages`, which stem from `record`. Returns `false` if a migration prevents that.
+    async fn store_pages(&self, record: &GroupRecord, built_pages: Vec<BuiltPage>) -> Result<bool> {
+        let Self { node, shard, group, .. } = self;
+        let quota = CommitQuota::find(node, &group.decode_names()[0]);
+        let (pin, mut pages, mut bytes) = (Pin::new(&node.store, []), Vec::new(), 0);
+        for (data, slots) in built_pages {
+            let (first_slot, last_slot) = (slots[0], slots[slots.len() - 1]);
             bytes += data.len() as u64;
             quota.iter().try_for_each(|quota| quota.check_space(node, bytes))?;
             let payload = self.write_copies(data).await?;
@@ -202,14 +320,12 @@ impl Reader {
                 payload,
             });
         }
-        drop(rows);
         if pages.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         reach_failpoint(node.member.id, "SearchPages.after_copies").await;
         if self.is_migrating()? {
-            *cursor = initial_cursor;
-            return Ok(());
+            return Ok(false);
         }
         let command = Command::StoreSearchPages(PageWrite {
             group: group.clone(),
@@ -224,7 +340,7 @@ impl Reader {
             }
             None => shard.propose(&command).await,
         }
-        .map(drop)
+        .map(|_| true)
     }
 
     /// Returns the next page from `start`, the slots of its documents, and the start of the page after
@@ -235,7 +351,7 @@ impl Reader {
         rows: &Keyspace,
         record: &GroupRecord,
         start: Slot,
-    ) -> Result<(bytes::Bytes, Vec<Slot>, Option<Slot>)> {
+    ) -> Result<(Bytes, Vec<Slot>, Option<Slot>)> {
         let (reader, state) = (self.clone(), (rows.clone(), record.clone()));
         let plan = move || {
             reader.node.member.check_index(plan_stored_page(
@@ -269,7 +385,7 @@ impl Reader {
         run_step(&self.node, self.flow, build).await
     }
 
-    async fn write_copies(&self, data: bytes::Bytes) -> Result<NewPayload> {
+    async fn write_copies(&self, data: Bytes) -> Result<NewPayload> {
         let Self { node, shard, group, .. } = self;
         let (id, size, checksum) =
             (node.store.allocate_payload_id(), data.len() as u32, compute_checksum(&data));
