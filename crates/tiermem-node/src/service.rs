@@ -96,7 +96,7 @@ impl NodeService {
         request: &api::CommitRequest,
     ) -> Result<api::CommitResponse> {
         let mut commit =
-            PendingCommit::begin(self.get_node()?.clone(), caller.into(), request).await?;
+            PendingCommit::begin(self.get_node()?.clone(), caller.into(), request, false).await?;
         commit.admit_call(tiermem_proto::limits::count_operations(request)).await?;
         if is_planted(Bug::LeakedCancelledCommit) {
             return Box::pin(crate::planted::leak_if_cancelled(commit.finish(None))).await;

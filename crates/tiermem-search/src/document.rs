@@ -14,18 +14,28 @@ pub struct EncodedDocument {
     pub data: Bytes,
     /// Their description in the commit.
     pub document: NewDocument,
-    /// One JSON text for equal attributes, whatever their key order and spacing.
-    pub normalized_attributes: String,
+    /// Whether `data` has a write time. It must not be stored without one.
+    pub has_write_time: bool,
 }
 
-/// Encodes the `fields` of the object `name`, which have passed `limits::validate_commit`. `now_us`
-/// is their write time, unless they have one. `is_time_disputed` describes `now_us`.
+impl EncodedDocument {
+    /// Sets the write time of fields that have none.
+    pub fn append_write_time(&mut self, write_time_us: u64, has_disputed_time: bool) {
+        // A decoder merges concatenated messages.
+        let suffix = Document { write_time_us, has_disputed_time, ..Document::default() };
+        self.data = [&self.data[..], &suffix.encode_to_vec()].concat().into();
+        let (shape, size) = (&mut self.document.shape, self.data.len() as u32);
+        *shape = DocumentShape { size, has_disputed_time, ..*shape };
+        self.has_write_time = true;
+    }
+}
+
+/// Encodes the `fields` of the object `name`, which have passed `limits::validate_commit`. The second
+/// result is one JSON text for equal attributes, whatever their key order and spacing.
 pub fn encode_document(
     name: &str,
     fields: &api::SearchFields,
-    now_us: u64,
-    is_time_disputed: bool,
-) -> Result<EncodedDocument> {
+) -> Result<(EncodedDocument, String)> {
     let mut attributes =
         attributes::parse_attributes(&fields.attributes_json).map_err(|error| {
             Error::invalid_argument(format!(
@@ -35,22 +45,16 @@ pub fn encode_document(
     attributes.sort_all_objects();
     let stored = api::SearchFields {
         name: name.to_owned(),
-        write_time_us: if fields.write_time_us == 0 { now_us } else { fields.write_time_us },
         allow_mixed_dimensions: false,
         ..fields.clone()
     };
-    let has_disputed_time = is_time_disputed && fields.write_time_us == 0;
-    let mut data = stored.encode_to_vec();
-    // A decoder merges concatenated messages.
-    data.extend(Document { has_disputed_time, ..Document::default() }.encode_to_vec());
+    let data = Bytes::from(stored.encode_to_vec());
     let dimension_count = fields.embeddings.first().map_or(0, |first| first.values.len() as u32);
-    let shape = DocumentShape { size: data.len() as u32, dimension_count, has_disputed_time };
+    let shape =
+        DocumentShape { size: data.len() as u32, dimension_count, has_disputed_time: false };
     let document = NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions };
-    Ok(EncodedDocument {
-        data: data.into(),
-        document,
-        normalized_attributes: attributes.to_string(),
-    })
+    let has_write_time = fields.write_time_us != 0;
+    Ok((EncodedDocument { data, document, has_write_time }, attributes.to_string()))
 }
 
 /// A `SearchFields` message whose embeddings remain slices of the stored bytes.

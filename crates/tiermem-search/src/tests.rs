@@ -21,7 +21,7 @@ struct Fixture {
 impl Fixture {
     fn new(fields: &[SearchFields], page_length: usize, removed: &[usize]) -> Self {
         let documents = Vec::from_iter(fields.iter().zip(0..).map(|(fields, ordinal)| {
-            let data = encode_document(&format!("{ordinal:05}"), fields, 1, false).unwrap().data;
+            let data = encode_document(&format!("{ordinal:05}"), fields).unwrap().0.data;
             (Slot { version: 1, ordinal }, data)
         }));
         let key = GroupKey::new("t", "n", "g");

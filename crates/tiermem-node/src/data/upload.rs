@@ -23,7 +23,7 @@ impl CommitUpload {
         caller: Caller<'_>,
         header: &api::CommitRequest,
     ) -> Result<Self> {
-        let mut commit = PendingCommit::begin(node, caller, header).await?;
+        let mut commit = PendingCommit::begin(node, caller, header, true).await?;
         commit.admit_stream()?;
         Ok(Self { commit, operation_count: limits::count_operations(header), staging_error: None })
     }

@@ -76,6 +76,7 @@ impl PendingCommit {
         node: Arc<Node>,
         caller: Caller<'_>,
         request: &api::CommitRequest,
+        is_stream: bool,
     ) -> Result<Self> {
         limits::validate_commit(request)?;
         let (tenant, scope) = (caller.tenant, TenantScope::resolve(&node, caller)?);
@@ -86,7 +87,7 @@ impl PendingCommit {
         let mut commit = Self {
             request_id: None,
             fences: Fences::take_from_request(&target, &mut header)?,
-            values: Values::take_from_request(&target, tenant, &mut header).await?,
+            values: Values::take_from_request(&target, tenant, &mut header, is_stream).await?,
             header,
             staging: Staging::default(),
             quota: CommitQuota::find(&target.node, tenant),
@@ -221,6 +222,11 @@ impl PendingCommit {
     async fn write_remaining_payloads(&mut self) -> Result<Reservations> {
         let CommitTarget { node, shard, group, .. } = &self.target;
         super::long_names::check_commit(node, shard, group, &self.header)?;
+        if self.values.has_deferred_documents() {
+            self.stage_full_batches(1).await?;
+            self.staging.complete_batches(0, &mut self.values).await?;
+            Box::pin(self.values.queue_deferred_documents(&self.target)).await?;
+        }
         let quota_reservation = match &self.quota {
             Some(quota) => {
                 Some(quota.reserve_space(&self.target.node, self.measure_stored_bytes()?)?)
@@ -260,6 +266,7 @@ impl PendingCommit {
             }
         };
         values.record_batch(last, locations?);
+        values.prepend_deferred_payloads();
         Ok((quota_reservation, attachment))
     }
 

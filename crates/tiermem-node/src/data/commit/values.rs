@@ -10,6 +10,7 @@ use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::limits::{self, MAX_PAYLOAD_BYTES};
 use tiermem_proto::{Location, Result, api, codec};
 use tiermem_replica::Shard;
+use tiermem_search::EncodedDocument;
 use tiermem_shard::search::NewDocument;
 use tiermem_shard::{NewPayload, ObjectKind};
 use tiermem_storage::Payload;
@@ -17,7 +18,7 @@ use tiermem_storage::segment::SegmentWrite;
 
 use super::CommitTarget;
 use super::operation_order::ValueOrder;
-use crate::data::read::search::encode_search_fields;
+use crate::data::read::search::{assign_write_times, encode_search_fields};
 
 /// Smaller than for values, because a read of the newest records fetches whole payloads.
 const TRACE_PAYLOAD_BYTES: usize = 256 << 10;
@@ -72,32 +73,47 @@ pub(in crate::data) struct Values {
     /// The payloads to write through to DRAM.
     cached: Vec<Payload>,
     cached_bytes: usize,
+    /// The search fields of a stream that wait for the time of its end, in the order of their puts.
+    deferred_documents: Vec<EncodedDocument>,
+    /// The indexes of their values.
+    deferred_indexes: Vec<usize>,
     /// The write time of the documents, if the clocks disagree.
     pub(super) disputed_time: Option<Box<tiermem_proto::DisputedTime>>,
 }
 
 impl Values {
-    /// Moves the data out of `request`, and normalizes its attributes.
+    /// Moves the data out of `request`, and normalizes its attributes. With `is_stream`, search fields
+    /// that need the current time wait for [`Self::queue_deferred_documents`].
     pub(super) async fn take_from_request(
         target: &CommitTarget,
         tenant: &str,
         request: &mut api::CommitRequest,
+        is_stream: bool,
     ) -> Result<Self> {
         let (mut documents, mut disputed_time) = (Vec::new(), None);
         if request.puts.iter().any(|put| put.search.is_some()) {
             let (CommitTarget { node, shard, .. }, flow) = (target, FlowId::of_tenant(tenant));
-            (documents, disputed_time) =
-                Box::pin(encode_search_fields(node, shard, flow, request)).await?;
+            documents = Box::pin(encode_search_fields(node, shard, flow, request)).await?;
+            if !is_stream {
+                disputed_time = Box::pin(assign_write_times(node, shard, &mut documents)).await?;
+            }
         }
+        let defers_documents = documents.iter().any(|document| !document.has_write_time);
         let mut documents = documents.into_iter();
         let value_count = request.puts.len() + request.appends.len();
         let mut values =
             Self { hashers: Vec::with_capacity(value_count), disputed_time, ..Self::default() };
         for put in &mut request.puts {
             let index = values.add_value(put.kind().into());
-            if let Some((fields, document)) = put.search.as_ref().and_then(|_| documents.next()) {
-                values.values[index].document = Some(document);
-                values.queue_bytes(index, fields);
+            if let Some(encoded) = put.search.as_ref().and_then(|_| documents.next()) {
+                values.values[index].document = Some(encoded.document);
+                if defers_documents {
+                    values.values[index].size += encoded.data.len() as u64;
+                    values.deferred_documents.push(encoded);
+                    values.deferred_indexes.push(index);
+                } else {
+                    values.queue_bytes(index, encoded.data);
+                }
             }
             values.add_bytes(index, std::mem::take(&mut put.data));
         }
@@ -106,6 +122,35 @@ impl Values {
             values.add_records(index, std::mem::take(&mut append.records));
         }
         Ok(values)
+    }
+
+    /// Whether search fields wait for [`Self::queue_deferred_documents`].
+    pub(super) fn has_deferred_documents(&self) -> bool {
+        !self.deferred_documents.is_empty()
+    }
+
+    /// Gives the current time to the deferred search fields, and queues them. All received bytes must
+    /// have been cut, so that the fields of each value become one further payload.
+    pub(super) async fn queue_deferred_documents(&mut self, target: &CommitTarget) -> Result<()> {
+        assert!(self.received.is_empty(), "received_bytes={}", self.received_bytes);
+        let mut documents = std::mem::take(&mut self.deferred_documents);
+        self.disputed_time =
+            assign_write_times(&target.node, &target.shard, &mut documents).await?;
+        for (index, encoded) in self.deferred_indexes.clone().into_iter().zip(documents) {
+            let value = &mut self.values[index];
+            let undated = value.document.replace(encoded.document);
+            value.size -= undated.map_or(0, |document| u64::from(document.shape.size));
+            self.queue_bytes(index, encoded.data);
+        }
+        Ok(())
+    }
+
+    /// Makes the payload with the deferred search fields the first of each such value. All batches
+    /// must have been recorded.
+    pub(super) fn prepend_deferred_payloads(&mut self) {
+        for index in std::mem::take(&mut self.deferred_indexes) {
+            self.values[index].payloads.rotate_right(1);
+        }
     }
 
     /// The puts, then the appends.

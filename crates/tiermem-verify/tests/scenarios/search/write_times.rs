@@ -274,6 +274,41 @@ fn export_refuses_a_write_time_that_an_import_would_store_wrongly() -> Result<()
     })
 }
 
+/// SEARCH-35.
+#[test]
+fn streamed_commit_has_the_write_time_of_its_end() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (leader, start_us) = (scenario.find_leader()?, scenario.cluster.get_unix_time_us());
+        let mut header = build_dated_commit(&[("a", 0), ("b", start_us), ("c", 0), ("d", 0)]);
+        header.puts[3].data.clear();
+        // The commit sorts its puts by name.
+        header.puts.reverse();
+        let mut upload =
+            scenario.get_service(leader)?.begin_commit(DEFAULT_TENANT, &header).await?;
+        let part = bytes::Bytes::from_iter((0..3 << 19).map(|index: u32| (index % 251) as u8));
+        for _ in 0..3 {
+            upload.add_put_data(3, part.clone()).await?;
+            sleep_seconds(10).await;
+        }
+        let end_us = scenario.cluster.get_unix_time_us();
+        upload.finish().await?;
+        let (namespace, client) = (NAMESPACE.into(), scenario.connect_directly(leader)?);
+        let hits =
+            client.search(api::SearchRequest { namespace, ..Default::default() }).await?.hits;
+        let value = format_value(1).into_bytes();
+        let streamed_value = [&value[..], &part, &part, &part].concat();
+        let expected =
+            [(end_us, &streamed_value[..]), (start_us, &value), (end_us, &value), (end_us, &[])];
+        ensure!(hits.len() == expected.len(), "hit_count={}", hits.len());
+        for (hit, (time_us, data)) in hits.into_iter().zip(expected) {
+            let (object, error_us) = (hit.object.unwrap(), hit.write_time_us.abs_diff(time_us));
+            ensure!(error_us < 2_000_000, "name={}, error_us={error_us}", object.name);
+            ensure!(object.data == data && hit.text == "SECRET1X", "name={}", object.name);
+        }
+        Ok(())
+    })
+}
+
 #[test]
 fn two_voters_of_a_core_commit_documents() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {

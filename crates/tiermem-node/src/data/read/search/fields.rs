@@ -1,14 +1,12 @@
 //! Prepares the search fields of a commit.
 
-use bytes::Bytes;
 use tiermem_admission::{FlowId, Resource, SMALL_CALL_BYTES};
 use tiermem_member::WriteTime;
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::search_limits::MAX_WRITE_TIME_US;
 use tiermem_proto::{DisputedTime, Error, Result, api};
 use tiermem_replica::Shard;
-use tiermem_search::encode_document;
-use tiermem_shard::search::NewDocument;
+use tiermem_search::{EncodedDocument, encode_document};
 use tiermem_transport::split_by_size;
 
 use super::run_step;
@@ -20,14 +18,13 @@ const MAX_DIRECT_ATTRIBUTE_BYTES: u64 = SMALL_CALL_BYTES / 8;
 const STEP_ATTRIBUTE_BYTES: u64 = SMALL_CALL_BYTES;
 
 /// Encodes, for each put of `request` with search fields, the bytes that precede its data in its first
-/// payload. They have the time of this attempt, so the digest of the commit must not cover them. It
-/// normalizes the attributes in `request` for that digest. The second result is that time, if it is disputed.
+/// payload. It normalizes the attributes in `request` for the digest of the commit.
 pub(in crate::data) async fn encode_search_fields(
     node: &Node,
     shard: &Shard,
     flow: FlowId,
     request: &mut api::CommitRequest,
-) -> Result<(Vec<(Bytes, NewDocument)>, Option<Box<DisputedTime>>)> {
+) -> Result<Vec<EncodedDocument>> {
     let (mut inputs, mut attribute_bytes) = (Vec::new(), 0);
     for put in &mut request.puts {
         let Some(fields) = &mut put.search else { continue };
@@ -48,20 +45,13 @@ pub(in crate::data) async fn encode_search_fields(
     if is_large {
         node.store.admission.check_delay(Resource::SearchSteps, flow)?;
     }
-    let (now_us, disputed_time) = match inputs.iter().any(|(_, fields)| fields.write_time_us == 0) {
-        true => fetch_write_time(node, shard).await?,
-        false => (0, None),
-    };
-    let is_time_disputed = disputed_time.is_some();
     let mut outputs = Vec::with_capacity(inputs.len());
     for batch in split_by_size(inputs, STEP_ATTRIBUTE_BYTES, |(_, fields)| {
         fields.attributes_json.len() as u32
     }) {
         let encode_fields = move |(name, fields): (String, api::SearchFields)| {
-            let encoded = encode_document(&name, &fields, now_us, is_time_disputed)?;
-            let fields =
-                api::SearchFields { attributes_json: encoded.normalized_attributes, ..fields };
-            Ok((fields, (encoded.data, encoded.document)))
+            let (document, attributes_json) = encode_document(&name, &fields)?;
+            Ok((api::SearchFields { attributes_json, ..fields }, document))
         };
         let step = move || batch.into_iter().map(encode_fields).collect::<Result<Vec<_>>>();
         outputs.extend(if is_large { run_step(node, flow, step).await? } else { step()? });
@@ -69,7 +59,24 @@ pub(in crate::data) async fn encode_search_fields(
     let (all_fields, documents): (Vec<_>, _) = outputs.into_iter().unzip();
     let targets = request.puts.iter_mut().filter_map(|put| put.search.as_mut());
     targets.zip(all_fields).for_each(|(target, fields)| *target = fields);
-    Ok((documents, disputed_time))
+    Ok(documents)
+}
+
+/// Gives the current time to those `documents` that have no write time, and returns it if it is
+/// disputed. It differs between attempts, so the digest of the commit must not cover it.
+pub(in crate::data) async fn assign_write_times(
+    node: &Node,
+    shard: &Shard,
+    documents: &mut [EncodedDocument],
+) -> Result<Option<Box<DisputedTime>>> {
+    if documents.iter().all(|document| document.has_write_time) {
+        return Ok(None);
+    }
+    let (now_us, disputed_time) = fetch_write_time(node, shard).await?;
+    for document in documents.iter_mut().filter(|document| !document.has_write_time) {
+        document.append_write_time(now_us, disputed_time.is_some());
+    }
+    Ok(disputed_time)
 }
 
 async fn fetch_write_time(node: &Node, shard: &Shard) -> Result<(u64, Option<Box<DisputedTime>>)> {

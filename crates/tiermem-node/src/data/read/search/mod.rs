@@ -23,7 +23,7 @@ use tiermem_shard::{GroupRecord, query};
 use tiermem_storage::index::Keyspace;
 use tokio::sync::oneshot;
 
-pub(in crate::data) use self::fields::encode_search_fields;
+pub(in crate::data) use self::fields::{assign_write_times, encode_search_fields};
 use self::group::SearchedGroup;
 use self::memory::SearchMemory;
 use self::page_scan::PageVisitor;
