@@ -350,15 +350,29 @@ impl NodeService {
                  archive services of the source in --archive"
             )));
         }
-        if stated_count == 0
-            && read_source_version(packs, options)
+        if stated_count == 1
+            || read_source_version(packs, options)
                 .await?
-                .is_some_and(|version| !version.supports(Feature::ARCHIVE_SERVICE_RECORDS))
+                .is_none_or(|version| version.supports(Feature::ARCHIVE_SERVICE_RECORDS))
         {
+            return Ok(());
+        }
+        if stated_count == 0 {
             return Err(Error::invalid_argument(format!(
                 "the backup is of cluster version 4, which has not recorded its archive services, and a \
                  missing one would hide newer backups; check that the nodes reach all of them with their \
                  volumes, and pass their number as --archive-service-count (the nodes use {listed_count})"
+            )));
+        }
+        // A service whose volume is not mounted answers as an empty one.
+        if !options.accepts_data_loss
+            && let found_count = packs.count_services_with_backups(listed_count).await?
+            && found_count < stated_count as usize
+        {
+            return Err(Error::invalid_argument(format!(
+                "--archive-service-count is {stated_count}, but only {found_count} of the archive services \
+                 have backups; mount the volumes of the others. If you have checked that those never \
+                 got a backup, pass {found_count}; if they are lost for good, use --accept-data-loss"
             )));
         }
         Ok(())
