@@ -155,7 +155,10 @@ impl ClusterMap {
             Command::Drain(node) => self.drain(node)?,
             Command::ChangeShards { map_version, changes } => {
                 for (shard, change) in changes {
-                    if self.get_shard_version(shard) <= map_version {
+                    let is_unsafe = matches!(change, ShardChange::StartMove(change)
+                        if self.extension.cluster_version.supports(Feature::PLANNED_STOP_GUARDS)
+                            && self.shards.get(&shard).is_some_and(|shard| self.endangers_planned_stop(&shard.replicas, change)));
+                    if self.get_shard_version(shard) <= map_version && !is_unsafe {
                         self.change_shard(shard, change);
                     }
                 }

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tiermem_proto::NodeId;
 use tiermem_proto::codec::version::Feature;
+use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 
 use crate::{ClusterMap, Command, NodeState, ReplicaMove, ShardAssignment};
 
@@ -69,6 +69,30 @@ impl ClusterMap {
     /// Whether an operator has announced a stop of `node`.
     pub fn has_planned_stop(&self, node: NodeId) -> bool {
         self.extension.outages.planned_stops.contains_key(&node)
+    }
+
+    /// Whether `change` would leave the group with `replicas` no quorum during the planned stop of its target.
+    /// The nodes that stop together have the same end time. The repair of a failed source loses no voter.
+    pub fn endangers_planned_stop(&self, replicas: &[NodeId], change: ReplicaMove) -> bool {
+        let stops = &self.extension.outages.planned_stops;
+        let Some(end_time_us) = stops.get(&change.target) else { return false };
+        let is_absent = |node: NodeId| {
+            let is_draining =
+                self.nodes.get(&node).is_some_and(|node| node.state == NodeState::Draining);
+            stops.get(&node) == Some(end_time_us) || !self.is_up(node) && !is_draining
+        };
+        let absent_count = replicas.iter().filter(|node| is_absent(**node)).count();
+        !is_absent(change.source) && absent_count >= VOTER_COUNT / 2
+    }
+
+    /// Finds a group that has no quorum without `nodes` once its moves have ended.
+    pub fn find_dependent_shard(&self, nodes: &BTreeSet<NodeId>) -> Option<ShardId> {
+        let count_replicas =
+            |replicas: &[NodeId]| replicas.iter().filter(|node| nodes.contains(node)).count();
+        let mut shards = self.shards.iter();
+        shards
+            .find(|(_, shard)| count_replicas(&shard.replicas) > VOTER_COUNT / 2)
+            .map(|(id, _)| *id)
     }
 
     /// Whether `node` has missed its heartbeats for `cluster.failure_timeout`.

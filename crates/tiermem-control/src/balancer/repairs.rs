@@ -166,6 +166,8 @@ impl<'a> Planner<'a> {
         let (is_awaited, is_urgent) = (map.is_awaited(source), !is_draining(map, source));
         let had_excess = map.count_zone_excess(shard.replicas.iter().copied()) > 0;
         let mut zone_excesses = BTreeMap::new();
+        let is_unsafe =
+            |target| map.endangers_planned_stop(&shard.replicas, ReplicaMove { source, target });
         let rank_target = |(&target, &replica_count): (&NodeId, &usize)| {
             let excess = *zone_excesses
                 .entry(get_zone(target))
@@ -177,9 +179,24 @@ impl<'a> Planner<'a> {
                 let is_busy = is_urgent && self.is_node_limit_reached(target, unit_size);
                 let lacks_space = self.round.exhausted_nodes.contains(&target);
                 let is_unavailable = !self.round.is_available(target);
-                ((excess, is_unavailable, lacks_space, is_busy, replica_count), target)
+                (
+                    (
+                        excess,
+                        is_unsafe(target),
+                        is_unavailable,
+                        lacks_space,
+                        is_busy,
+                        replica_count,
+                    ),
+                    target,
+                )
             })
         };
-        self.replica_counts.iter().filter_map(rank_target).min().map(|(_, target)| target)
+        self.replica_counts
+            .iter()
+            .filter_map(rank_target)
+            .min()
+            .map(|(_, target)| target)
+            .filter(|target| !is_unsafe(*target))
     }
 }

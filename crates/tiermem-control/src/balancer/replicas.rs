@@ -146,6 +146,9 @@ impl Planner<'_> {
     /// Returns whether the move separates zones and its gain, or `None` if it must not happen.
     fn rate_move(&self, unit: &Unit, change: ReplicaMove) -> Option<(bool, f64)> {
         let (map, weight, excess) = (self.round.map, unit.weight, unit.zone_excess);
+        if map.endangers_planned_stop(&unit.replicas, change) {
+            return None;
+        }
         let Distribution { nodes, mean, .. } = &self.distribution;
         let (source, target) = (nodes[&change.source], nodes[&change.target]);
         let crosses_mean = weight.dot(source - *mean) > 0.0 && weight.dot(*mean - target) > 0.0;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tiermem_control::{Command, OutageCommand};
+use tiermem_control::{ClusterMap, Command, OutageCommand};
 use tiermem_member::create_unconfirmed_error;
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{Error, Result, api};
+use tiermem_proto::{Error, ErrorKind, Result, api};
 use tiermem_replica::{submit, submit_and_broadcast};
 
 use super::changes::submit_change;
@@ -52,7 +52,26 @@ pub(crate) async fn plan_stop(node: &Arc<Node>, request: &api::PlanStopRequest) 
     let nodes = request.names.iter().map(|name| map.resolve_node(name)).collect::<Result<_>>()?;
     let time_us = node.member.get_confirmed_time_us().ok_or_else(create_unconfirmed_error);
     let end_time_us = if duration.is_zero() { 0 } else { time_us? + request.duration_us };
-    let command = Command::Outage(OutageCommand::PlanStop { nodes, end_time_us });
-    // A stopping node must know the others, so that it passes no leadership to them.
-    submit_and_broadcast(&node.replicas, command).await.map(drop)
+    let check_quorums = |map: &ClusterMap| match map.find_dependent_shard(&nodes) {
+        Some(shard) if end_time_us > 0 => Err(Error::new(
+            ErrorKind::Conflict,
+            format!(
+                "shard {shard} has, or is moving to, a majority of voters on {:?}; stop fewer nodes together",
+                request.names
+            ),
+        )),
+        _ => Ok(()),
+    };
+    let submit_stop = |end_time_us| {
+        let command = OutageCommand::PlanStop { nodes: nodes.clone(), end_time_us };
+        // A stopping node must know the others, so that it passes no leadership to them.
+        submit_and_broadcast(&node.replicas, Command::Outage(command))
+    };
+    check_quorums(&map)?;
+    // A move may have started before the planned stop was committed.
+    let result = check_quorums(&submit_stop(end_time_us).await?);
+    if result.is_err() {
+        submit_stop(0).await?;
+    }
+    result
 }

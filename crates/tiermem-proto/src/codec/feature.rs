@@ -171,6 +171,9 @@ impl Feature {
     /// Restore: a node reports the shards whose backups lack payloads.
     pub const INCOMPLETE_BACKUP_REPORTS: Self = Self(ClusterVersion::V7);
 
+    /// Control: `ChangeShards` skips a move that was planned before a planned stop, and would make it unsafe.
+    pub const PLANNED_STOP_GUARDS: Self = Self(ClusterVersion::V7);
+
     /// Control: the first change of the time scale records `creation_time_us` in the map.
     pub const CREATION_TIME: Self = Self(ClusterVersion::V7);
 

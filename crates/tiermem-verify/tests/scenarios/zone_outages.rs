@@ -332,3 +332,18 @@ fn planned_stop_defers_the_rebuild_of_warm_copies() -> Result<()> {
         wait_until("the copies are rebuilt after the planned stop", 60, is_rebuilt).await
     })
 }
+
+/// ZONE-8. The check uses the desired replicas, which include the targets of the moves.
+#[test]
+fn planned_stop_of_a_majority_is_refused() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        sleep_seconds(5).await;
+        let service = scenario.get_service(0)?;
+        let names = (2..5).map(|index| scenario.cluster.get_machine(index).name()).collect();
+        let result =
+            service.plan_stop(&api::PlanStopRequest { names, duration_us: 60_000_000 }).await;
+        ensure!(format!("{result:?}").contains("a majority of voters"), "result={result:?}");
+        ensure!(service.get_map()?.extension.outages.planned_stops.is_empty(), "a stop is planned");
+        Ok(())
+    })
+}

@@ -157,6 +157,50 @@ fn planned_stop_keeps_all_replicas_until_it_expires() {
     assert_eq!(outage.list_running_voter_counts(), [4].into());
 }
 
+/// Returns a model of eight nodes, those with a planned stop, and a move to one of them that was planned before it.
+/// They have two voters of each group.
+fn plan_stop_after_joins() -> (Model, BTreeSet<NodeId>, Command) {
+    let mut model = Model::new(5, 8, 1);
+    model.map.apply(Command::ActivateVersion(ClusterVersion::V7)).unwrap();
+    model.add_nodes(3);
+    let nodes = BTreeSet::from_iter((4..=8).map(NodeId));
+    let change =
+        ShardChange::StartMove(crate::ReplicaMove { source: NodeId(1), target: NodeId(6) });
+    let earlier_plan = Command::ChangeShards {
+        map_version: model.map.version,
+        changes: vec![(ShardId(1), change)],
+    };
+    let stop = OutageCommand::PlanStop { nodes: nodes.clone(), end_time_us: 10 };
+    model.map.apply(Command::Outage(stop)).unwrap();
+    (model, nodes, earlier_plan)
+}
+
+/// ZONE-8
+#[test]
+fn no_move_gives_the_nodes_of_a_planned_stop_a_majority() {
+    for cause in ["balance", "drain", "earlier plan"] {
+        let (mut model, nodes, earlier_plan) = plan_stop_after_joins();
+        match cause {
+            "drain" => model.map.apply(Command::Drain(NodeId(1))).unwrap(),
+            "earlier plan" => model.map.apply(earlier_plan).unwrap(),
+            _ => {}
+        }
+        model.run_until_stable();
+        assert_eq!(model.map.find_dependent_shard(&nodes), None, "cause: {cause}");
+        model.map.apply(Command::Outage(OutageCommand::ExpireStops { time_us: 10 })).unwrap();
+        model.run_until_stable();
+        assert!(model.map.find_dependent_shard(&nodes).is_some(), "cause: {cause}");
+    }
+}
+
+#[test]
+fn planned_stop_delays_no_repair_of_a_lost_node() {
+    let (mut model, ..) = plan_stop_after_joins();
+    model.map.apply(Command::DeclareLost { node: NodeId(1), accept_data_loss: false }).unwrap();
+    model.run_until_stable();
+    assert!(model.map.shards.values().all(|shard| !shard.replicas.contains(&NodeId(1))));
+}
+
 /// Returns a model in which a zone has just been declared lost.
 fn lose_zone(node_count: usize, shard_count: u32, progress: RepairProgress) -> OutageModel {
     let mut outage = OutageModel::new(node_count, shard_count);
