@@ -13,3 +13,6 @@ nodes have a majority of the desired replicas of a group. The repair of a failed
 **Cost.** With fewer than three zones, growth or a drain can wait until the planned stop ends; `--defer-repairs 0s` ends it. `node restart` fails, before it stops a batch, if such a move has just begun.
 
 **Limits.** Without `--defer-repairs`, the cluster does not know of the approval. At cluster version 6, a plan that is being proposed while the stop is committed still takes effect.
+
+**Open.** With the fix, the script passed twice and failed once. In that run, `can-stop --zone` named four of the five nodes of the zone, and the script stopped all five. The fifth had just joined, and the likely
+cause is that the answering node had an earlier map. The command should select the nodes from the map of the control leader, and again after `--wait`.
