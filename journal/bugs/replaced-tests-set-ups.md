@@ -10,6 +10,7 @@ A run of all scripts of fixed bugs found these. No check, limit or workload has 
 `scrub_replaces_a_truncated_segment` failed once in CI under load, because the segment that it had chosen before a restart no longer existed. The likely cause is a surplus copy on a slow
 disk (ATTACHMENTS-2), which the node then deletes. The test now chooses its segment after the restart. Its checks are unchanged.
 A model tester found that slightly weaker: it may truncate a surplus copy, whose deletion needs no scrub.
+It now also requires `damaged_file_count` of the scrub to rise, which 95fe88a6 did not check. If the truncated file goes without that, it truncates another copy, but never while the previous one exists. It ignores spare files.
 
 `restore_drill_keeps_the_packs_of_the_original` failed once on a saturated disk, with four objects in place of three. One of six further runs there had an empty object with the key of an
 earlier upload attempt, and eight runs on a tmpfs passed. Such a tombstone stays by design, so the test no longer counts empty objects. It still requires the deletion of the pack of the copy.

@@ -170,7 +170,8 @@ async fn scrub_replaces_a_truncated_segment() {
         let mut paths = directories
             .iter()
             .flat_map(|directory| std::fs::read_dir(directory).unwrap())
-            .map(|entry| entry.unwrap().path());
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.extension().is_some_and(|extension| extension == "segment"));
         paths.find(|path| {
             std::fs::read(path).is_ok_and(|file| file.windows(data.len()).any(|w| w == data))
         })
@@ -184,14 +185,25 @@ async fn scrub_replaces_a_truncated_segment() {
     cluster.kill_all();
     cluster.launch_healthy().await;
 
-    // A slow disk causes a surplus copy, whose segment can be deleted at any time.
     let truncate_segment = async || {
         let path = find_segment(&data)?;
         std::fs::File::options().write(true).open(&path).ok()?.set_len(50_000).unwrap();
         Some(path)
     };
-    let path = wait_until("the truncation", truncate_segment, Option::is_some).await.unwrap();
-    wait_until("the segment is replaced", async || path.exists(), |exists| !exists).await;
+    let count_damaged_segments = async || {
+        let nodes = cluster.get_status().await.unwrap().nodes.into_iter();
+        nodes.filter_map(|node| node.scrub?.segments).map(|c| c.damaged_file_count).sum::<u64>()
+    };
+    // A slow disk causes a surplus copy, whose segment is deleted without a scrub. Each segment is gone
+    // before the next truncation, so at most one referenced copy is damaged at a time.
+    for attempt_count in 1.. {
+        let path = wait_until("the truncation", truncate_segment, Option::is_some).await.unwrap();
+        wait_until("the segment is replaced", async || path.exists(), |exists| !exists).await;
+        if count_damaged_segments().await > 0 {
+            break;
+        }
+        assert!(attempt_count < 5, "the scrub has reported none of {attempt_count} truncations");
+    }
     assert_eq!(group.get("state").await.unwrap(), Some(data));
 }
 
