@@ -70,6 +70,7 @@ impl TargetManager {
             return Err(Error::new(ErrorKind::Conflict, message));
         }
         self.engine.refresh_targets(group).await?;
+        self.engine.wait_for_payload_targets(group).await?;
         // No touch from before the request may be persisted after it and end the hold.
         let suspended_touches = SuspendedTouches::new(&self.engine, group);
         drop(self.engine.touches.flush_lock.lock().await);

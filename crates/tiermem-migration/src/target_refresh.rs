@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result};
+use tiermem_shard::erasure::get_garbage_queue;
 use tiermem_shard::{Command, query};
 
-use crate::engine::Engine;
+use crate::engine::{Engine, PAGE_LENGTH};
 use crate::leadership::Leadership;
 
 const COLLECTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,6 +34,30 @@ impl Engine {
             .is_some_and(|current| current.may_count_deleted_targets(record.version))
         {
             tokio::time::sleep(COLLECTION_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns once the payloads of `group` have the targets that were set on objects before the call.
+    /// A later copy of such a target would end the hold of a move.
+    pub async fn wait_for_payload_targets(&self, group: &GroupKey) -> Result<()> {
+        let get_queue =
+            || self.member.check_index(get_garbage_queue(&self.shard.take_snapshot().rows));
+        // The entry of the objects queues those of their traces, which queue no further ones.
+        let mut scan_start = 0;
+        for _ in 0..2 {
+            let (queue, mut last_sequence) = (get_queue()?, None);
+            for start in (queue.start.max(scan_start)..queue.end).step_by(PAGE_LENGTH) {
+                let sequences = start..queue.end.min(start + PAGE_LENGTH as u64);
+                let found =
+                    query::find_target_copy(&self.shard.take_snapshot().rows, group, sequences);
+                last_sequence = self.member.check_index(found)?.or(last_sequence);
+                tokio::task::yield_now().await;
+            }
+            while last_sequence >= Some(get_queue()?.start) {
+                tokio::time::sleep(COLLECTION_POLL_INTERVAL).await;
+            }
+            scan_start = queue.end;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use tiermem_placement::plan_touch;
 use tiermem_placement::reconciler::{Task, TaskReport};
 use tiermem_proto::{AgingTime, GroupKey, Result};
 use tiermem_shard::parts::PayloadTouch;
+use tiermem_shard::query::inherit_namespace_target;
 use tiermem_shard::{Command, DurableTier, GroupRecord, Slot};
 
 use crate::engine::Engine;
@@ -184,6 +185,8 @@ impl TouchRecorder {
         drop(payloads);
         let (view, slots) = (self.engine.take_view()?, Vec::from_iter(reads.slots));
         let (context, previous_count) = (view.get_context(), entry.len());
+        let record = &mut record.clone();
+        self.engine.member.check_index(inherit_namespace_target(&view.rows, group, record))?;
         let touch = plan_payload_touch(&view.rows, group, record, &slots, time, &context);
         entry.extend(self.engine.member.check_index(touch)?);
         entry.extend(

@@ -12,7 +12,7 @@ use crate::keys::{self, Key, KeyReader, RowRange, Table};
 pub use crate::range_scan::needs_long_scan;
 pub use crate::read::{ReadPlan, ReadPlanner, Slice, plan_read};
 use crate::request_results::RequestBucket;
-use crate::rows::{self, Collector, NamespaceRow, get_row, get_shard_row};
+use crate::rows::{self, Collector, Garbage, GarbageKind, NamespaceRow, get_row, get_shard_row};
 use crate::split;
 use crate::{
     FileRecord, GroupRecord, OverrideAddress, Overrides, PayloadRecord, RequestKey, SegmentFence,
@@ -52,6 +52,27 @@ pub fn inherit_namespace_target(
         record.update_requirement(&get_shard(index)?.kind_targets, record.placement.due_time);
     }
     Ok(is_outdated)
+}
+
+/// The last of the `sequences` in the garbage queue that copies a target to the payloads of `group`.
+pub fn find_target_copy(
+    index: &dyn IndexRead,
+    group: &GroupKey,
+    sequences: std::ops::Range<u64>,
+) -> Result<Option<u64>> {
+    let (start, end) = (keys::encode_garbage(sequences.start), keys::encode_garbage(sequences.end));
+    let mut last_sequence = None;
+    for row in (RowRange { start, end }).scan(index) {
+        let (key, value) = row?;
+        if let GarbageKind::StaleObjectTargets { group: owner, .. }
+        | GarbageKind::StaleChunkTargets { group: owner, .. } =
+            codec::decode::<Garbage>(&value)?.kind
+            && owner == *group
+        {
+            last_sequence = Some(KeyReader::new(&key).read_integer()?);
+        }
+    }
+    Ok(last_sequence)
 }
 
 /// Reads one payload. It may belong to a deleted object that has not been collected.

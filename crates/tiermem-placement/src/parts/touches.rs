@@ -29,8 +29,13 @@ pub fn needs_payload_touch(
 ) -> bool {
     let state = &payload.extension;
     let target = resolve_target(record, policy, payload.kind, state.target);
-    if state.is_requested || returns_whole(record) || target == Some(Target::PinArchive) {
+    if returns_whole(record) {
         return false;
+    }
+    // Such a read promotes nothing now, but its time decides after the removal of an archive pin.
+    if state.is_requested || target == Some(Target::PinArchive) {
+        let access_time = payload.write_time.max(state.access_time);
+        return time.duration_since(access_time) > policy.get_part_granularity(None);
     }
     if state.is_on_probation {
         // A second read ends the probation. After an eviction, the payload has moved twice today.
@@ -87,7 +92,9 @@ pub fn plan_payload_touch(
         // The following siblings come first, because a value or a listing is read forward.
         let (earlier, later) = rows.split_at(rows.partition_point(|(slot, _)| *slot < first));
         for (slot, payload) in later.iter().chain(earlier.iter().rev()) {
+            let target = resolve_target(record, policy, payload.kind, payload.extension.target);
             if !slots.contains(slot)
+                && target != Some(Target::PinArchive)
                 && is_stale(payload)
                 && take_bytes(&mut remaining_bytes, payload.usage().cold_bytes)
             {
