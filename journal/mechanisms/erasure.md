@@ -17,6 +17,8 @@ deadline, and at once if it was down for longer than that interval:
 5. It truncates the Raft log, rewrites the log and the index, and deletes its `quarantine` directory once all its replicas are active.
    A follower that is down at that time later needs a snapshot.
 
+A node with copies of a shard that it has left has the leader of that shard do step 1. If no member has space, the node rewrites its segments with deleted data on its own disk.
+
 The leader of each shard does step 3 for packs, a third of the deadline after a deletion. Files are
 deleted only under the [deletion rule](../../docs/internals/architecture.md#deleting-files), so erasure cannot lose other
 data. A pass of a shard covers only the packs and backups that existed at its start, and the shard records those bounds and the packs that it has selected.

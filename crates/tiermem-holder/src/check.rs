@@ -117,7 +117,7 @@ async fn check_shard(
 }
 
 /// The end of the last payload that the segment still has.
-async fn measure_valid_length(store: &PayloadStore, segment: SegmentId) -> Result<u64> {
+pub(crate) async fn measure_valid_length(store: &PayloadStore, segment: SegmentId) -> Result<u64> {
     match store.segments.read_directory(segment, Priority::Repair).await {
         Ok(entries) => Ok(find_end_offset(&entries)),
         // A damaged file keeps its references until repair has replaced its copies, and stays readable.
@@ -147,6 +147,7 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
     let mut read_segment = None;
     loop {
         let mut segments = store.segments.list_segments();
+        store.valid_lengths.retain_segments(&segments);
         segments.retain(|segment| !segment.is_open);
         let sizes = BTreeMap::from_iter(segments.iter().map(|s| (s.id, s.physical_bytes)));
         if schedule.update_segments(&sizes.keys().copied().collect(), Instant::now()) {
@@ -174,6 +175,7 @@ pub(crate) async fn run_scrub(store: Arc<PayloadStore>) {
             Err(StorageError::NotFound(_)) => 0,
             Err(_) => continue,
         };
+        store.valid_lengths.record_length(id, valid_length);
         valid_lengths.insert(FileId::Segment(id), valid_length);
         if report_damage(&store, &valid_lengths).await.is_ok() {
             valid_lengths.clear();
@@ -187,6 +189,7 @@ fn update_counters(store: &PayloadStore, update: impl FnOnce(&mut ScrubCounters)
 
 /// Has the shards replace their copies in `segment`, in which a read has failed.
 pub(crate) async fn report_unreadable_segment(store: Arc<PayloadStore>, segment: SegmentId) {
+    store.valid_lengths.record_length(segment, 0);
     // After a failure, the next read or the scrub repeats the report.
     let _ = report_damage(&store, &BTreeMap::from([(FileId::Segment(segment), 0)])).await;
 }

@@ -23,7 +23,7 @@ use crate::hedging::{HEDGE_RETRY_INTERVAL, Transfer};
 use crate::store::PayloadStore;
 use crate::timeouts::{compute_hedge_delay, compute_transfer_timeout};
 
-const SEGMENT_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const SEGMENT_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A responsive holder almost always answers before the archive would, so a read from it is hedged
 /// to the archive only after this time; see `journal/design/recall.md`.

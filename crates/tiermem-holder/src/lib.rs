@@ -22,6 +22,7 @@ mod space_wait;
 mod store;
 mod timeouts;
 mod unlocated;
+mod valid_lengths;
 
 use std::sync::Arc;
 
@@ -48,6 +49,7 @@ pub fn start_holder(store: &Arc<PayloadStore>) {
     unlocated::register_calls(store);
     pins::register_calls(store);
     replicate::register_calls(store);
+    valid_lengths::register_calls(store);
     let tasks = &store.member.tasks;
     tasks.spawn_background(check::run_restart_check(store.clone()));
     tasks.spawn_background(check::run_scrub(store.clone()));

@@ -95,7 +95,7 @@ async fn take_needed_segments(
     if earlier.is_empty() {
         return earlier;
     }
-    let Ok(payloads) = EarlierPayloads::collect(store) else { return earlier };
+    let Ok(payloads) = EarlierPayloads::collect(store).await else { return earlier };
     let mut needed = Vec::new();
     for (id, candidate) in earlier {
         match payloads.allows_deletion(store, id, &candidate.ranges).await {

@@ -23,6 +23,7 @@ use crate::pins::PackPins;
 use crate::scrub::ScrubState;
 use crate::space_wait::SpaceWaiters;
 use crate::unlocated::{NodeBacklog, RunningWriteBacks};
+use crate::valid_lengths::ValidLengths;
 
 /// The tiers of one node, and the way to the copies on the other nodes.
 pub struct PayloadStore {
@@ -51,6 +52,7 @@ pub struct PayloadStore {
     pub(crate) space_waiters: SpaceWaiters,
     /// The counters and the archive budget of the scrubs.
     pub scrub: ScrubState,
+    pub(crate) valid_lengths: ValidLengths,
     pub(crate) check_request: Notify,
     next_payload_sequence: AtomicU64,
 }
@@ -97,6 +99,7 @@ impl PayloadStore {
             hedging: Hedging::default(),
             space_waiters: SpaceWaiters::default(),
             scrub: ScrubState::default(),
+            valid_lengths: ValidLengths::default(),
             check_request: Notify::new(),
             admission,
             next_payload_sequence: AtomicU64::new(0),

@@ -84,23 +84,14 @@ struct Item {
     task: CopyTask,
     data: Option<Bytes>,
     added: Vec<Location>,
-    /// The new holders on which its copy leaves the last space to commits.
-    deferring_holders: Vec<NodeId>,
+    /// Its local copies leave the last space of their holders to commits.
+    can_defer: bool,
 }
 
 impl Item {
     /// Holders copy the other payloads among themselves.
     fn passes_through_leader(&self) -> bool {
         self.task.additions.upload || is_only_in_archive(&self.task.payload)
-    }
-
-    /// A copy from the erased segment of another node returns no space to `holder`. It must therefore
-    /// not use the part of the reserve with which `holder` compacts its own segments.
-    fn limit_priority(&self, priority: Priority, holder: NodeId, topology: &Topology) -> Priority {
-        let copies = &self.task.payload.locations;
-        let is_transfer = copies.iter().any(|copy| topology.erased.contains(&copy.file))
-            && copies.iter().all(|copy| copy.holder() != Some(holder));
-        if is_transfer && priority == Priority::Eviction { Priority::Rebalance } else { priority }
     }
 
     fn get_payload(&self) -> Option<Payload> {
@@ -256,13 +247,9 @@ impl<'a> Copier<'a> {
         }
         let create_item = |task: CopyTask| {
             // A compaction frees more space than it takes.
-            let can_defer = |holder: &NodeId| {
-                self.purpose != Purpose::SegmentCompaction
-                    && topology.can_defer_copy_to(&task.payload, *holder)
-            };
-            let deferring_holders =
-                task.additions.holders.iter().copied().filter(can_defer).collect();
-            Item { task, data: None, added: Vec::new(), deferring_holders }
+            let can_defer = self.purpose != Purpose::SegmentCompaction
+                && topology.can_defer_copy(&task.payload);
+            Item { task, data: None, added: Vec::new(), can_defer }
         };
         let mut items: Vec<Item> = tasks.into_iter().map(create_item).collect();
         let loaded = || items.iter().filter(|item| item.passes_through_leader());
@@ -289,7 +276,7 @@ impl<'a> Copier<'a> {
         {
             item.data = value.map_err(|error| self.record_error(error)).ok();
         }
-        self.write_local_copies(&mut items, priority, topology).await;
+        self.write_local_copies(&mut items, priority).await;
         let permits = (upload_permit, memory_permit);
         let pack_sizes = self.upload_pack(&mut items, permits).await.into_iter().collect();
         for Item { task: CopyTask { group, payload, .. }, added, .. } in &items {
@@ -371,34 +358,23 @@ impl<'a> Copier<'a> {
         Some((pack, size))
     }
 
-    async fn write_local_copies(
-        &self,
-        items: &mut [Item],
-        priority: Priority,
-        topology: &Topology,
-    ) {
-        let mut targets: BTreeMap<(NodeId, bool, Priority), Vec<usize>> = BTreeMap::new();
+    async fn write_local_copies(&self, items: &mut [Item], priority: Priority) {
+        let mut targets: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
         for (index, item) in items.iter().enumerate() {
             if item.data.is_some() || !item.passes_through_leader() {
                 for holder in &item.task.additions.holders {
-                    let priority = item.limit_priority(priority, *holder, topology);
-                    targets
-                        .entry((*holder, item.data.is_some(), priority))
-                        .or_default()
-                        .push(index);
+                    targets.entry((*holder, item.data.is_some())).or_default().push(index);
                 }
             }
         }
         let shared: &[Item] = items;
-        let write_to_holder =
-            |((holder, _, priority), indexes): ((NodeId, bool, Priority), Vec<usize>)| async move {
-                let runs = split_by_size(indexes, TRANSFER_BYTES, |index| {
-                    shared[*index].task.payload.size
-                });
-                let writes =
-                    stream::iter(runs).map(|run| self.write_run(holder, shared, run, priority));
-                writes.buffer_unordered(TRANSFER_CONCURRENCY).concat().await
-            };
+        let write_to_holder = |((holder, _), indexes): ((NodeId, bool), Vec<usize>)| async move {
+            let runs =
+                split_by_size(indexes, TRANSFER_BYTES, |index| shared[*index].task.payload.size);
+            let writes =
+                stream::iter(runs).map(|run| self.write_run(holder, shared, run, priority));
+            writes.buffer_unordered(TRANSFER_CONCURRENCY).concat().await
+        };
         let written = join_all(targets.into_iter().map(write_to_holder)).await;
         for (index, location) in written.into_iter().flatten() {
             items[index].added.push(location);
@@ -453,7 +429,7 @@ impl<'a> Copier<'a> {
             Some(_) => Vec::new(),
             None => items.iter().map(|i| (i.task.group.clone(), i.task.payload.clone())).collect(),
         };
-        let can_defer = items.iter().all(|item| item.deferring_holders.contains(&holder));
+        let can_defer = items.iter().all(|item| item.can_defer);
         let call = async {
             match writes {
                 Some(writes) => migrator.store.write_payloads(holder, writes, priority).await,
@@ -464,7 +440,10 @@ impl<'a> Copier<'a> {
             let mut contact_time = Instant::now();
             while contact_time.elapsed() < INACTIVITY_TIMEOUT {
                 tokio::time::sleep(TICK).await;
-                if migrator.member.get_peer_health(holder).is_responsive {
+                // A former member sends no Raft messages.
+                if migrator.member.get_peer_health(holder).is_responsive
+                    || self.engine.former_holders.is_confirmed(holder)
+                {
                     contact_time = Instant::now();
                 }
             }

@@ -95,8 +95,8 @@ impl Leadership {
 
     /// Serves [`CompactForErasure`].
     pub fn compact_for_erasure(&self, call: CompactForErasure) -> Result<bool> {
-        let CompactForErasure { request, ignores_space_limit } = call;
-        if ignores_space_limit {
+        let CompactForErasure { request, allows_local_rewrite } = call;
+        if allows_local_rewrite {
             self.engine.erased_segments.insert(request.file);
         }
         self.compact(request.file, request.groups);
@@ -120,6 +120,13 @@ impl Leadership {
         let lacks_locations =
             self.components.repairer.has_unconfirmed_attachments().unwrap_or(true);
         self.components.repairer.count_pending_repairs().unwrap_or(1) + u64::from(lacks_locations)
+    }
+
+    /// Whether all pending repairs are moves of verified copies, while a member has no space for them.
+    pub fn has_only_deferred_moves(&self) -> bool {
+        let repairer = &self.components.repairer;
+        repairer.has_only_deferred_moves().unwrap_or(false)
+            && !repairer.has_unconfirmed_attachments().unwrap_or(true)
     }
 
     /// Whether the repair is copying payloads.

@@ -143,6 +143,25 @@ impl Repairer {
         })
     }
 
+    /// Whether all files to repair are intact segments of verified former members.
+    pub(crate) fn has_only_deferred_moves(&self) -> Result<bool> {
+        let verified_nodes = self.engine.former_holders.list_verified_nodes();
+        if verified_nodes.is_empty() {
+            return Ok(false);
+        }
+        let view = self.engine.take_view()?;
+        self.forget_restored_groups(&view)?;
+        let members = &self.engine.shard.get_membership().members;
+        let deferred_sources = self.list_deferred_sources(&view);
+        let is_intact = |node: &NodeId| match view.topology.retained.contains(node) {
+            true => members.contains_key(node),
+            false => verified_nodes.contains(node) && deferred_sources.contains(node),
+        };
+        Ok(view.topology.damaged.is_empty()
+            && self.repaired_groups.lock().is_empty()
+            && self.list_referenced_holders(&view)?.iter().all(is_intact))
+    }
+
     pub(crate) fn count_pending_repairs(&self) -> Result<u64> {
         // The heartbeats and the metrics of an idle node ask for this count of every shard.
         let position =

@@ -212,9 +212,6 @@ impl Nodes<'_> {
         topology.retained.extend(returning.filter(|id| !lost.contains(id)));
         for &ReplicaMove { source, target } in shard.iter().flat_map(|shard| &shard.moves) {
             topology.successors.insert(source, target);
-            if map.is_up(source) && topology.running.contains(&source) {
-                topology.rebalanced.insert(source);
-            }
             // The copies of a draining member are safe, so they can wait for its successor.
             let is_waiting = members.contains(&source)
                 && map.is_up(target)

@@ -219,6 +219,7 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
     // A leader that has not started its engine yet does not know what awaits repair.
     let repair_count =
         node.migrator.get_leadership(shard).map_or(1, |engine| engine.count_pending_repairs());
+    let has_pending_checks = status.pending_repair_count > 0 || unchecked_count > 0;
     status.pending_repair_count +=
         unchecked_count as u64 + repair_count.max(record.damaged_file_count);
     if let Ok(leadership) = node.migrator.get_leadership(shard) {
@@ -236,7 +237,10 @@ fn describe_replica(node: &Node, shard: &Shard) -> api::ReplicaStatus {
             }
         }
         status.min_copy_count = leadership.count_min_copies().ok();
-        status.lacks_repair_space = leadership.get_repair_progress() == RepairProgress::LacksSpace;
+        status.has_only_deferred_moves =
+            repair_count > 0 && !has_pending_checks && leadership.has_only_deferred_moves();
+        status.lacks_repair_space = !status.has_only_deferred_moves
+            && leadership.get_repair_progress() == RepairProgress::LacksSpace;
     }
     status.group_count = record.group_count;
     let extension = node.member.check_index(query::get_shard_extension(&snapshot.rows));

@@ -36,9 +36,6 @@ pub struct Topology {
     /// The node that replaces each node that has left the shard. It takes over its copies, or else
     /// the other members would get two thirds of them.
     pub successors: BTreeMap<NodeId, NodeId>,
-    /// The keys of `successors` that are up and not draining, such as the substitute of a node that has
-    /// returned. The move of their copies returns as much space to commits as it takes.
-    pub rebalanced: BTreeSet<NodeId>,
     /// Nodes that are short of space, and get a copy only if no other node can.
     pub full: BTreeSet<NodeId>,
     /// Nodes that are slow, or have more than their share by capacity. They rank before `full` ones.
@@ -51,7 +48,7 @@ pub struct Topology {
     pub zones: HolderZones,
     /// Files that are missing or corrupt.
     pub damaged: BTreeSet<FileId>,
-    /// Segments with deleted data. Their compaction does not wait for exhausted nodes.
+    /// Segments with deleted data. If no member has space, a former member rewrites them on its own disk.
     pub erased: BTreeSet<FileId>,
 }
 
@@ -92,18 +89,6 @@ impl Topology {
         let mut holders = payload.locations.iter().filter_map(Location::holder);
         (holders.any(|node| !self.retained.contains(&node)) || self.needs_rebuild(payload))
             && !self.is_endangered(payload)
-    }
-
-    /// Whether a new copy of `payload` on `target` waits while `target` is exhausted. The successor of a
-    /// rebalanced node takes its copies with the space of commits, or else that move would never end.
-    pub fn can_defer_copy_to(&self, payload: &PayloadRecord, target: NodeId) -> bool {
-        let holders = || payload.locations.iter().filter_map(Location::holder);
-        let is_successor = holders()
-            .filter(|node| self.rebalanced.contains(node) && !self.retained.contains(node))
-            .filter_map(|node| self.successors.get(&node))
-            // A successor that already has a copy cannot take another, so any member replaces it.
-            .any(|successor| *successor == target || holders().any(|node| node == *successor));
-        self.can_defer_copy(payload) && (!is_successor || self.reserve_only.contains(&target))
     }
 
     /// Whether `payload` has an intact archive copy.
@@ -310,17 +295,16 @@ pub fn plan_additions(
     if missing_count == 0 || payload.is_unlocated() || (needs_restore && !goal.restore) {
         return Additions { upload, ..Additions::default() };
     }
-    // A former member cannot rewrite its own segment, so an erasure needs the space of another node.
-    let is_erased = (copies.iter()).any(|copy| {
-        goal.compacted.contains(&copy.2.file) && topology.erased.contains(&copy.2.file)
-    });
+    let can_defer = !topology.exhausted.is_empty() && topology.can_defer_copy(payload);
     // A node that replaces its own copy needs no further space.
     let lacks_space = |node: &NodeId| {
-        !is_erased
-            && topology.exhausted.contains(node)
-            && get_condition(*node).is_none()
-            && topology.can_defer_copy_to(payload, *node)
+        can_defer && topology.exhausted.contains(node) && get_condition(*node).is_none()
     };
+    let mut erasing_former_members = copies.iter().filter_map(|(_, node, copy)| {
+        let is_erased = goal.compacted.contains(&copy.file) && topology.erased.contains(&copy.file);
+        (is_erased && topology.running.contains(node) && !topology.retained.contains(node))
+            .then_some(*node)
+    });
     for _ in 0..missing_count {
         let add_holder = |node: &NodeId| holders.iter().copied().chain([*node]);
         let candidates = topology.eligible.iter().copied().filter(|node| {
@@ -355,7 +339,7 @@ pub fn plan_additions(
                 rank_holder(group, payload.id, payload.size, *node, warm_holder),
             )
         });
-        holders.extend(best);
+        holders.extend(best.or_else(|| erasing_former_members.next()));
     }
     let holders = holders.split_off(intact_count);
     Additions { upload, lacks_holders: holders.len() < missing_count, holders }

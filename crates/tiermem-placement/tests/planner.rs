@@ -201,23 +201,13 @@ fn repair_among_full_nodes_selects_a_holder_with_space() {
         successors: [(NodeId(6), NodeId(5))].into(),
         ..full
     };
-    let rebalanced = Topology { rebalanced: build_nodes(&[6]), ..draining.clone() };
-    let full_successor = Topology { reserve_only: build_nodes(&[5]), ..rebalanced.clone() };
     // (name, holders, topology, expected new holders)
-    let cases: [(_, _, _, &[u32]); 8] = [
+    let cases: [(_, _, _, &[u32]); 5] = [
         ("holder of the damaged copy", [1, 2, 3], damaged, &[1]),
         ("only one node is below 90%", [1, 2, 3], exhausted, &[5]),
         ("only one node has space for commits", [1, 2, 3], reserve_only.clone(), &[4]),
         ("two nodes have used their reserve", [1, 2, 3], refusing, &[5]),
-        ("drain waits", [1, 2, 6], draining, &[]),
-        ("successor takes the copy", [1, 2, 6], rebalanced.clone(), &[5]),
-        ("successor keeps its reserve", [1, 2, 6], full_successor, &[]),
-        (
-            "successor has a copy",
-            [1, 5, 6],
-            Topology { reserve_only: build_nodes(&[2, 3]), ..rebalanced },
-            &[4],
-        ),
+        ("move waits", [1, 2, 6], draining, &[]),
     ];
     for group in ["a", "b", "c", "d", "e", "f"] {
         for (case_name, holders, topology, expected) in &cases {

@@ -37,6 +37,11 @@ pub fn is_archive_failure(condition: &HealthCondition) -> bool {
     ["archive_read_failing", "archive_unverified"].contains(&condition.code.as_str())
 }
 
+/// The pending checks and repairs of the shard of `replica`, without the moves of intact copies that wait for space.
+pub fn count_required_repairs(replica: &ReplicaStatus) -> u64 {
+    if replica.has_only_deferred_moves { 0 } else { replica.pending_repair_count }
+}
+
 /// The nodes that do not work, although the cluster map counts their copies as readable.
 pub fn list_undetected_failures(nodes: &[NodeStatus]) -> BTreeSet<u32> {
     let running = nodes.iter().filter(|node| ["up", "draining"].contains(&node.state.as_str()));

@@ -3,6 +3,7 @@
 //! A fence is stored for each boot of each holder, and only grows. No order of delayed or
 //! duplicated commands and membership changes can therefore reopen a released segment.
 
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::{Bug, is_planted};
 use tiermem_proto::{BootId, FileId, GroupKey, Location, NodeId, PackId, SegmentId};
 use tiermem_storage::{Result, StorageError};
@@ -127,6 +128,21 @@ impl Writer<'_> {
             file.is_open = Some(is_open);
         }
         Ok(file.is_open == Some(true) && !file.current.is_some_and(|record| record.is_damaged))
+    }
+
+    /// Whether a copy in `segment` may replace the one that `payload` has on the same former member.
+    /// The shard then depends on no further node, and the fences of a former member are stored too.
+    pub fn can_replace_former_copy(
+        &mut self,
+        segment: SegmentId,
+        payload: &PayloadRecord,
+    ) -> Result<bool> {
+        let SegmentId { node, boot, sequence } = segment;
+        Ok(self.extension.cluster_version.supports(Feature::FORMER_MEMBER_ERASURE)
+            && !self.membership.members.contains_key(&node)
+            && payload.locations.iter().any(|copy| copy.holder() == Some(node))
+            && !get_fence(&self.rows, node, boot)?.covers(sequence)
+            && !self.get_file(FileId::Segment(segment))?.is_some_and(|file| file.is_damaged))
     }
 
     /// Adds `fence` to the stored fence of its boot, and returns the result.

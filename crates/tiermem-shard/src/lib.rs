@@ -8,9 +8,9 @@
 //! - Versions and epochs come from one counter and are never reused.
 //! - No change leaves a payload with fewer than three local copies on distinct nodes, unless it
 //!   has an archive copy, or awaits its locations.
-//! - A new reference to a segment needs a holder that has rejoined with the segment's boot and has
-//!   not fenced it. A new reference to a pack needs the open attempt that wrote it. A fenced file
-//!   without references is thus released for ever.
+//! - A new reference to a segment needs a holder that has not fenced it. The holder must have rejoined
+//!   with the segment's boot, or be a former member that replaces its own copy. A new reference to a pack
+//!   needs the open attempt that wrote it. A fenced file without references is thus released for ever.
 //!
 //! The private module `keys` describes the row layout.
 

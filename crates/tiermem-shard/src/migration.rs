@@ -201,7 +201,10 @@ impl Writer<'_> {
         // A location that the payload has already is no new reference, so a duplicate succeeds.
         for location in subtract(locations, &payload.locations) {
             let is_allowed = match location.file {
-                FileId::Segment(segment) => self.can_reference_segment(segment)?,
+                FileId::Segment(segment) => {
+                    self.can_reference_segment(segment)?
+                        || self.can_replace_former_copy(segment, payload)?
+                }
                 FileId::Pack(pack) => {
                     let end = location.offset.checked_add(payload.size.into());
                     pack.epoch == epoch

@@ -1,13 +1,15 @@
 //! Asks the leader of a shard of which this node has no replica whether a segment has deleted data.
 //!
 //! A pass normally has all copies of such a shard moved. While the members lack the space for that,
-//! it keeps the segments in which every payload of that shard still exists.
+//! it keeps the segments in which every payload of that shard still exists, and has the others
+//! rewritten on this node. [`wait_for_deletions`] ensures that such a rewrite copies no deleted data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tiermem_proto::{Error, GroupKey, PayloadId, Result, ShardId};
+use tiermem_proto::{Error, GroupKey, KeyRange, PayloadId, Result, ShardId};
 use tiermem_replica::{SCAN_TIMEOUT, Shard};
 use tiermem_shard::erasure::get_garbage_queue;
 use tiermem_shard::{Slot, query};
@@ -18,6 +20,8 @@ use tokio::time::{sleep, timeout};
 
 use super::POLL_INTERVAL;
 use super::live_bytes::PAYLOAD_PAGE_LENGTH;
+use super::replicas::get_open_attempts;
+use super::trims::rewrite_trimmed_payloads;
 use crate::store::PayloadStore;
 
 /// The reply is false only if no deletion or trim before the call has affected one of `payloads`.
@@ -36,13 +40,77 @@ impl PeerCall for FindDeadPayload {
     }
 }
 
+/// Succeeds once no migration in `range` can copy data that was deleted or trimmed before the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct WaitForDeletions {
+    shard: ShardId,
+    range: KeyRange,
+}
+
+impl PeerCall for WaitForDeletions {
+    const NAME: &str = "WaitForDeletions";
+    type Reply = ();
+
+    fn select_lane(&self) -> Lane {
+        Lane::Background
+    }
+}
+
 pub(super) fn register_calls(store: &Arc<PayloadStore>) {
+    store.member.calls.register(store, |store, call: WaitForDeletions| async move {
+        let result = timeout(SCAN_TIMEOUT, wait_for_shard_deletions(&store, call)).await;
+        result.unwrap_or_else(|_| {
+            Err(Error::internal(format!("the wait for deletions has exceeded {SCAN_TIMEOUT:?}")))
+        })
+    });
     store.member.calls.register(store, |store, call: FindDeadPayload| async move {
         let result = timeout(SCAN_TIMEOUT, find_dead_payload(&store, call)).await;
         result.unwrap_or_else(|_| {
             Err(Error::internal(format!("the payload scan has exceeded {SCAN_TIMEOUT:?}")))
         })
     });
+}
+
+/// Lists the shards of `entries` that have no replica on this node.
+pub(super) fn list_shards(
+    store: &PayloadStore,
+    entries: &[DirectoryEntry],
+) -> Vec<(ShardId, KeyRange)> {
+    let map = store.member.get_map();
+    let shards = BTreeSet::from_iter(entries.iter().map(|e| map.find_shard(e.group.as_bytes())));
+    let former_shards = shards.into_iter().filter(|id| store.replicas.get_shard(*id).is_none());
+    former_shards.filter_map(|id| Some((id, map.shards.get(&id)?.range.clone()))).collect()
+}
+
+/// Has the leaders of `shards` do the steps that precede the erasure of segments on a member.
+pub(super) async fn wait_for_deletions(
+    store: &PayloadStore,
+    shards: &BTreeMap<ShardId, KeyRange>,
+) -> Result<()> {
+    store.erasure.set_activity("waits until its former shards have collected their deleted data");
+    let calls = shards.iter().map(|(&shard, range)| {
+        let call = WaitForDeletions { shard, range: range.clone() };
+        store.replicas.call_leader_within(shard, call, SCAN_TIMEOUT)
+    });
+    join_all(Vec::from_iter(calls)).await.into_iter().collect()
+}
+
+async fn wait_for_shard_deletions(store: &PayloadStore, call: WaitForDeletions) -> Result<()> {
+    let shard = store.replicas.get_led_shard(call.shard)?;
+    shard.take_linearizable_snapshot().await?;
+    let snapshots = vec![shard.take_snapshot().rows];
+    rewrite_trimmed_payloads(store, snapshots, SCAN_TIMEOUT / 2).await?;
+    drop(take_collected_snapshot(store, &shard).await?);
+    let get_attempts = || store.member.check_index(get_open_attempts(&shard.take_snapshot().rows));
+    let end = get_attempts()?.end;
+    while get_attempts()?.start < end {
+        sleep(POLL_INTERVAL).await;
+    }
+    let range = store.member.check_index(query::get_shard(&shard.take_snapshot().rows))?.range;
+    match range == call.range {
+        true => Ok(()),
+        false => Err(Error::unavailable(format!("shard {} has split", shard.id))),
+    }
 }
 
 /// Whether the leaders report that a payload of `entries` no longer exists, or has trimmed records.

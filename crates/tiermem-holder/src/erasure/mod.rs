@@ -256,7 +256,7 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
     replicas::wait_for_collection(store).await?;
     replicas::wait_for_attachments(store).await?;
     replicas::redact_results(store).await?;
-    futures::try_join!(
+    let (former_result, ()) = futures::try_join!(
         segments::erase_segments(store, &deletions),
         exports::end_exports(store, &deletions)
     )?;
@@ -275,7 +275,7 @@ async fn run_pass(store: &Arc<PayloadStore>, is_forced: bool) -> Result<()> {
             store.erasure.progress.lock().caught_up_time = Some(check_time);
         }
     }
-    rewrite_result.map(drop)
+    rewrite_result.and(former_result)
 }
 
 /// Returns once the rewrites have succeeded, or another pass is requested or due. An earlier repetition

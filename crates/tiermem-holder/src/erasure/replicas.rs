@@ -79,12 +79,14 @@ pub(super) async fn wait_for_collection(store: &PayloadStore) -> Result<()> {
         .await?;
     }
     // A migration may copy the payloads of a deleted range or trace until they are collected.
-    wait_for_progress(store, "ended its running migrations", |rows| {
-        let shard = query::get_shard(rows)?;
-        let end = shard.counter + 1;
-        Ok(shard.open_attempts.first().map_or(end, |epoch| epoch.0)..end)
-    })
-    .await
+    wait_for_progress(store, "ended its running migrations", get_open_attempts).await
+}
+
+/// The epochs from that of the oldest open attempt to the next one.
+pub(super) fn get_open_attempts(rows: &Keyspace) -> tiermem_storage::Result<std::ops::Range<u64>> {
+    let shard = query::get_shard(rows)?;
+    let end = shard.counter + 1;
+    Ok(shard.open_attempts.first().map_or(end, |epoch| epoch.0)..end)
 }
 
 /// Waits until the replicas neither pin nor write the attachments of their applied entries.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::version::Feature;
-use tiermem_proto::{FileId, GroupKey, Result, SegmentId, ShardId};
+use tiermem_proto::{Error, FileId, GroupKey, KeyRange, Result, SegmentId, ShardId};
 use tiermem_shard::Command;
 use tiermem_storage::scheduler::Priority;
 use tiermem_storage::{DirectoryEntry, StorageError};
@@ -55,8 +55,8 @@ fn build_requests(store: &PayloadStore, file: FileId, entries: &[DirectoryEntry]
 pub struct CompactForErasure {
     /// The segment and its groups in one shard.
     pub request: Compact,
-    /// The segment is known to have deleted data, so its copies do not wait at that utilization.
-    pub ignores_space_limit: bool,
+    /// The segment is known to have deleted data. A former member rewrites the copies that would wait.
+    pub allows_local_rewrite: bool,
 }
 
 impl PeerCall for CompactForErasure {
@@ -74,44 +74,92 @@ struct PendingSegment {
     request_time: Option<Instant>,
     /// [`confirm_erasure`] has found deleted data in it.
     is_confirmed: bool,
+    /// It has payloads of a shard that this node has left, or is leaving.
+    has_former_payloads: bool,
 }
 
-/// Returns once no segment file has a payload or a name of `deletions`.
-pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deletions) -> Result<()> {
+/// The segments that a pass has read.
+#[derive(Default)]
+struct SegmentScan {
+    read_segments: BTreeSet<SegmentId>,
+    pending_segments: BTreeMap<SegmentId, PendingSegment>,
+    /// The shards with a payload in `read_segments`, and without a replica on this node.
+    former_shards: BTreeMap<ShardId, KeyRange>,
+}
+
+impl SegmentScan {
+    async fn add_new_segments(
+        &mut self,
+        store: &PayloadStore,
+        deletions: &Deletions,
+    ) -> Result<()> {
+        // A segment that opens after the listing has only later writes.
+        let listed = store.segments.list_segments();
+        store.segments.seal_open_segments().await?;
+        let mut live_bytes = LiveBytes::default();
+        for id in listed.iter().map(|s| s.id).filter(|id| self.read_segments.insert(*id)) {
+            let (needs_erasure, entries) = match read_entries(store, id).await? {
+                Some(entries) => (
+                    has_erased_payload(store, deletions, &mut live_bytes, id, &entries).await?,
+                    entries,
+                ),
+                None => {
+                    (true, store.segments.read_directory(id, PRIORITY).await.unwrap_or_default())
+                }
+            };
+            let shards = former_shards::list_shards(store, &entries);
+            let has_former_payloads = !shards.is_empty();
+            self.former_shards.extend(shards);
+            if needs_erasure {
+                limit_holds(store, FileId::Segment(id));
+                let state = PendingSegment { has_former_payloads, ..PendingSegment::default() };
+                self.pending_segments.insert(id, state);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns once no segment file has a payload or a name of `deletions`. The inner result is that of
+/// [`former_shards::wait_for_deletions`]; after its failure, the pass must be repeated.
+pub(super) async fn erase_segments(
+    store: &Arc<PayloadStore>,
+    deletions: &Deletions,
+) -> Result<Result<()>> {
     store.erasure.set_activity("searches its segments");
     store.write_backs.wait_for_completion().await;
-    // A segment that opens after the listing has only later writes.
-    let listed = store.segments.list_segments();
-    store.segments.seal_open_segments().await?;
-    let mut remaining = BTreeMap::<SegmentId, PendingSegment>::new();
-    let mut live_bytes = LiveBytes::default();
-    for segment in listed {
-        let needs_erasure = match read_entries(store, segment.id).await? {
-            Some(entries) => {
-                has_erased_payload(store, deletions, &mut live_bytes, segment.id, &entries).await?
-            }
-            None => true,
-        };
-        if needs_erasure {
-            limit_holds(store, FileId::Segment(segment.id));
-            remaining.insert(segment.id, PendingSegment::default());
-        }
+    let version = store.member.get_map().extension.cluster_version;
+    let supports_local_rewrite = version.supports(Feature::FORMER_MEMBER_ERASURE);
+    let (mut scan, mut former_result) = (SegmentScan::default(), Ok(()));
+    scan.add_new_segments(store, deletions).await?;
+    if supports_local_rewrite && !scan.former_shards.is_empty() {
+        former_result = former_shards::wait_for_deletions(store, &scan.former_shards).await;
+        // A rewrite for an earlier pass may have copied deleted payloads until now.
+        scan.add_new_segments(store, deletions).await?;
     }
+    let mut remaining = scan.pending_segments;
     let mut confirmation_time = None;
     while !remaining.is_empty() {
         store.erasure.set_activity(format!(
             "waits until the shards have moved the live payloads out of {} segments and released them",
             remaining.len()
         ));
-        // The copies take the last space of commits only if a caller waits, or the deadline is near.
-        let is_urgent = store.erasure.is_urgent() || store.erasure.has_open_call();
         let mut lacks_space = false;
         for (segment, state) in remaining.iter_mut().take(MAX_RUNNING_COUNT) {
-            if is_retry_due(state.request_time) && store.segments.admit_compaction(*segment, None) {
-                lacks_space |=
-                    compact_segment(store, *segment, state.is_confirmed && is_urgent).await?;
+            let allows_local_rewrite = state.is_confirmed && state.has_former_payloads;
+            let admit_segment = || match allows_local_rewrite {
+                true => store.segments.admit_full_rewrite(*segment),
+                false => store.segments.admit_compaction(*segment, None),
+            };
+            if is_retry_due(state.request_time) && admit_segment() {
+                if compact_segment(store, *segment, allows_local_rewrite).await? {
+                    (lacks_space, state.has_former_payloads) = (true, true);
+                }
                 state.request_time = Some(Instant::now());
             }
+        }
+        if lacks_space && !supports_local_rewrite {
+            return Err(Error::unavailable("the cluster version has changed during the pass"));
         }
         if lacks_space && is_retry_due(confirmation_time) {
             remove_unaffected_segments(store, deletions, &mut remaining).await;
@@ -121,7 +169,8 @@ pub(super) async fn erase_segments(store: &Arc<PayloadStore>, deletions: &Deleti
         let existing: BTreeSet<_> = store.segments.list_segments().iter().map(|s| s.id).collect();
         remaining.retain(|segment, _| existing.contains(segment));
     }
-    Ok(store.segments.erase_deleted_segments().await?)
+    store.segments.erase_deleted_segments().await?;
+    Ok(former_result)
 }
 
 fn is_retry_due(attempt_time: Option<Instant>) -> bool {
@@ -196,22 +245,28 @@ async fn confirm_erasure(
         || former_shards::has_dead_payload(store, other_entries).await?)
 }
 
-/// Returns whether a shard has replied that its members lack space.
+/// Returns whether a shard that this node has left, or is leaving, has replied that its members lack space.
 async fn compact_segment(
     store: &Arc<PayloadStore>,
     segment: SegmentId,
-    ignores_space_limit: bool,
+    allows_local_rewrite: bool,
 ) -> Result<bool> {
     let file = FileId::Segment(segment);
     let version = store.member.get_map().extension.cluster_version;
     match store.segments.read_directory(segment, PRIORITY).await {
         Ok(entries) if version.supports(Feature::FORMER_MEMBER_ERASURE) => {
-            let calls = build_requests(store, file, &entries).into_iter().map(|request| {
-                store
-                    .replicas
-                    .call_leader(request.shard, CompactForErasure { request, ignores_space_limit })
-            });
-            return Ok(join_all(calls).await.contains(&Ok(true)));
+            let is_draining = !store.member.get_map().is_up(store.member.id);
+            let send_request = async |request: Compact| {
+                let shard = request.shard;
+                let call = CompactForErasure { request, allows_local_rewrite };
+                store.replicas.call_leader(shard, call).await == Ok(true)
+                    && (is_draining || store.replicas.get_shard(shard).is_none())
+            };
+            let mut calls = Vec::new();
+            for request in build_requests(store, file, &entries) {
+                calls.push(send_request(request));
+            }
+            return Ok(join_all(calls).await.contains(&true));
         }
         Ok(entries) => request_compaction(store, file, entries).await,
         Err(StorageError::NotFound(_)) => {}

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tiermem_proto::{
     Error, FileId, KeyRange, Location, NodeId, PayloadId, Result, SegmentId, ShardId,
@@ -52,7 +52,57 @@ impl PeerCall for SearchSegments {
     }
 }
 
+/// Lists the attached payloads without locations in `range`. It fails while `node` is a member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct ListUnlocatedPayloads {
+    shard: ShardId,
+    range: KeyRange,
+    node: NodeId,
+}
+
+impl PeerCall for ListUnlocatedPayloads {
+    const NAME: &str = "ListUnlocatedPayloads";
+    type Reply = BTreeSet<PayloadId>;
+
+    fn select_lane(&self) -> Lane {
+        Lane::Background
+    }
+}
+
+/// The snapshot includes the removal of `call.node`, and so each commit that has counted its copies.
+async fn list_unlocated_payloads(
+    store: &PayloadStore,
+    call: ListUnlocatedPayloads,
+) -> Result<BTreeSet<PayloadId>> {
+    let ListUnlocatedPayloads { shard: id, range, node } = call;
+    let shard = store.replicas.get_led_shard(id)?;
+    shard.take_linearizable_snapshot().await?;
+    let snapshot = shard.take_snapshot();
+    if snapshot.applied.membership.members.contains_key(&node) {
+        return Err(Error::unavailable(format!("node {node} is a member of shard {id}")));
+    }
+    if store.member.check_index(query::get_shard(&snapshot.rows))?.range != range {
+        return Err(Error::unavailable(format!("shard {id} has split")));
+    }
+    list_attached_ids(store, &snapshot)
+}
+
+fn list_attached_ids(
+    store: &PayloadStore,
+    snapshot: &ShardSnapshot,
+) -> Result<BTreeSet<PayloadId>> {
+    let mut ids = BTreeSet::new();
+    for payload in scan_unlocated_payloads(&snapshot.rows, Slot::default()) {
+        let payload = store.member.check_index(payload)?;
+        ids.extend(payload.inline_data.is_none().then_some(payload.record.id));
+    }
+    Ok(ids)
+}
+
 pub(super) fn register_calls(store: &Arc<PayloadStore>) {
+    store.member.calls.register(store, |store, call: ListUnlocatedPayloads| async move {
+        list_unlocated_payloads(&store, call).await
+    });
     store
         .member
         .calls
@@ -137,12 +187,12 @@ pub(crate) fn may_have_earlier_payloads(
 /// The unlocated payloads of which a segment of an earlier boot may have a copy.
 pub(crate) struct EarlierPayloads {
     ids: BTreeSet<PayloadId>,
-    /// The keys of the shards that this boot has not rejoined yet, so that their payloads are unknown.
+    /// The keys of the shards that this boot has not rejoined, and whose leader has not listed their payloads.
     unknown_ranges: Vec<KeyRange>,
 }
 
 impl EarlierPayloads {
-    pub fn collect(store: &PayloadStore) -> Result<Self> {
+    pub async fn collect(store: &PayloadStore) -> Result<Self> {
         let (member, mut ids, mut rejoined) = (&store.member, BTreeSet::new(), BTreeSet::new());
         for shard in store.replicas.list_data_shards() {
             let snapshot = shard.take_snapshot();
@@ -151,18 +201,30 @@ impl EarlierPayloads {
             }
             rejoined.insert(shard.id);
             if may_have_earlier_payloads(store, &shard, &snapshot)? {
-                for payload in scan_unlocated_payloads(&snapshot.rows, Slot::default()) {
-                    let payload = member.check_index(payload)?;
-                    ids.extend(payload.inline_data.is_none().then_some(payload.record.id));
-                }
+                ids.extend(list_attached_ids(store, &snapshot)?);
             }
         }
-        let map = member.get_map();
-        let unknown = map.data_shards().filter(|(id, shard)| {
-            let is_leaving = shard.moves.iter().any(|change| change.source == member.id);
-            !rejoined.contains(id) && (is_leaving || shard.replicas.contains(&member.id))
-        });
-        Ok(Self { ids, unknown_ranges: unknown.map(|(_, shard)| shard.range.clone()).collect() })
+        let (map, mut unknown_ranges, mut calls) = (member.get_map(), Vec::new(), Vec::new());
+        for (id, shard) in map.data_shards().filter(|(id, _)| !rejoined.contains(id)) {
+            let range = shard.range.clone();
+            if shard.replicas.contains(&member.id) {
+                unknown_ranges.push(range);
+            } else if shard.moves.iter().any(|change| change.source == member.id) {
+                // A move may wait for space without a time limit, and this boot may never rejoin.
+                let call =
+                    ListUnlocatedPayloads { shard: id, range: range.clone(), node: member.id };
+                calls.push(
+                    async move { store.replicas.call_leader(id, call).await.map_err(|_| range) },
+                );
+            }
+        }
+        for reply in join_all(calls).await {
+            match reply {
+                Ok(unlocated_ids) => ids.extend(unlocated_ids),
+                Err(range) => unknown_ranges.push(range),
+            }
+        }
+        Ok(Self { ids, unknown_ranges })
     }
 
     /// Whether `segment`, whose keys are within `ranges`, is known to have none of the payloads.

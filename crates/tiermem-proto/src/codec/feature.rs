@@ -192,7 +192,8 @@ impl Feature {
     /// Shard: a commit can cancel earlier calls, and deletions are recorded for conditions on absence.
     pub const LATE_COMMIT_FENCES: Self = Self(ClusterVersion::V7);
 
-    /// Map: the leaders serve the peer calls `CompactForErasure` and `FindDeadPayload`.
+    /// Map: the leaders serve the peer calls `CompactForErasure`, `FindDeadPayload` and `WaitForDeletions`.
+    /// Shard: a migration may replace the copy of a former member with another on the same node.
     pub const FORMER_MEMBER_ERASURE: Self = Self(ClusterVersion::V7);
 
     /// Map: it stores since when each awaited node has been down.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tiermem_consensus::VOTER_COUNT;
 use tiermem_node::{NodeService, observe_node};
 use tiermem_proto::api::{ClusterStatus, NodeStatus, ReplicaStatus};
+use tiermem_proto::redundancy::count_required_repairs;
 use tiermem_proto::{Tier, api};
 
 use super::requests::{BucketCounts, RequestMetrics};
@@ -132,7 +133,7 @@ fn assess_health(status: &NodeStatus, is_ready: bool) -> NodeHealth {
         degraded_shard_count: count_replicas(&|replica| {
             is_leader(replica) && (replica.active_voter_count as usize) < VOTER_COUNT
         }),
-        pending_repair_count: status.replicas.iter().map(|r| r.pending_repair_count).sum(),
+        pending_repair_count: status.replicas.iter().map(count_required_repairs).sum(),
         scrub_problem_count: status.scrub.as_ref().map_or(0, |scrub| scrub.problems.len() as u64),
         has_upload_error: status.migrations.as_ref().is_some_and(|m| !m.upload_error.is_empty()),
     }

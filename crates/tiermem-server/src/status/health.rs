@@ -9,6 +9,7 @@ use tiermem_member::{START_HOLD_CODE, Warning};
 use tiermem_proto::ShardId;
 use tiermem_proto::api::{ClusterStatus, HealthCondition, NodeStatus, ReplicaStatus};
 use tiermem_proto::redundancy::count_absent_voters;
+use tiermem_proto::redundancy::count_required_repairs;
 
 use super::{Replicas, find_leader};
 
@@ -290,7 +291,7 @@ fn find_problems(
     let learners = leader.learner_ids.iter().filter_map(|node_id| nodes_by_id.get(node_id));
     let unreachable = learners.filter(|node| node.state == "up" && !node.reachable);
     problems.extend(unreachable.map(|node| Problem::UnreachableVoter(node.name.clone())));
-    if leader.pending_repair_count > 0 {
+    if count_required_repairs(leader) > 0 {
         problems.insert(Problem::PendingRepair);
     }
     problems

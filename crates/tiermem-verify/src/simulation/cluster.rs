@@ -18,6 +18,7 @@ use tiermem_control::NodeInfo;
 use tiermem_member::{Environment, NodeOptions};
 use tiermem_node::NodeService;
 use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
+use tiermem_proto::redundancy::count_required_repairs;
 use tiermem_proto::{BootId, Location, NodeId, api};
 use tiermem_storage::pack::{format_pack_path, stripe_stores};
 use tiermem_storage::{StorageError, Tasks};
@@ -464,7 +465,7 @@ impl Cluster {
     pub fn is_healthy(&self) -> bool {
         let is_shard_healthy = |shard_id| {
             self.find_leader_status(shard_id).is_some_and(|(_, leader)| {
-                (leader.active_voter_count, leader.pending_repair_count) == (5, 0)
+                (leader.active_voter_count, count_required_repairs(&leader)) == (5, 0)
                     && leader.learner_ids.is_empty()
             })
         };

@@ -54,7 +54,7 @@ pub fn get_status(scenario: &Scenario) -> Result<api::ClusterStatus> {
     Ok(describe_cluster(&map, nodes.collect(), &Default::default()))
 }
 
-async fn wait_for_status(
+pub async fn wait_for_status(
     scenario: &Scenario,
     description: &str,
     condition: impl Fn(&api::ClusterStatus) -> bool,
@@ -147,7 +147,7 @@ fn count_tolerated_failures(status: &api::ClusterStatus) -> Option<(u32, usize)>
     status.tolerance.as_ref().map(|tolerance| (tolerance.node_count, tolerance.zones.len()))
 }
 
-fn has_condition(status: &api::ClusterStatus, code: &str) -> bool {
+pub fn has_condition(status: &api::ClusterStatus, code: &str) -> bool {
     status.conditions.iter().any(|condition| condition.code == code)
 }
 

@@ -64,9 +64,22 @@ pub(super) struct Compaction {
     headroom_bytes: u64,
     request_time: Instant,
     progress_time: Instant,
+    /// It copies payloads of shards without a local replica, so `remaining_bytes` cannot be measured.
+    has_unknown_progress: bool,
 }
 
 impl Compaction {
+    fn new(remaining_bytes: u64, now: Instant) -> Self {
+        Self {
+            remaining_bytes,
+            payload_count: 0,
+            headroom_bytes: u64::MAX,
+            request_time: now,
+            progress_time: now,
+            has_unknown_progress: false,
+        }
+    }
+
     fn is_running(&self) -> bool {
         self.request_time.elapsed() < COMPACTION_TIMEOUT
     }
@@ -120,13 +133,9 @@ impl SegmentStore {
             (Instant::now(), size.map_or(summary.physical_bytes, |size| size.rewritten_bytes));
         let mut compaction = match catalog.compactions.remove(&segment) {
             Some(compaction) => Compaction { request_time: now, ..compaction },
-            None if catalog.has_space_for_compaction(remaining_bytes) => Compaction {
-                remaining_bytes,
-                payload_count: 0,
-                headroom_bytes: u64::MAX,
-                request_time: now,
-                progress_time: now,
-            },
+            None if catalog.has_space_for_compaction(remaining_bytes) => {
+                Compaction::new(remaining_bytes, now)
+            }
             None => return false,
         };
         let total_bytes = catalog.sum_compaction_bytes() + compaction.remaining_bytes;
@@ -141,6 +150,31 @@ impl SegmentStore {
         }
         catalog.compactions.insert(segment, compaction);
         true
+    }
+
+    /// As [`Self::admit_compaction`] without a size, if copies of shards without a local replica are
+    /// rewritten too. The size of the segment stays reserved until its deletion.
+    pub fn admit_full_rewrite(&self, segment: SegmentId) -> bool {
+        let catalog = &mut *self.files.catalog.lock();
+        let Some(summary) = catalog.get_summary(segment) else { return false };
+        catalog.compactions.retain(|_, compaction| compaction.is_running());
+        let now = Instant::now();
+        let mut compaction =
+            catalog.compactions.remove(&segment).unwrap_or_else(|| Compaction::new(0, now));
+        if !compaction.has_unknown_progress
+            && catalog.has_space_for_compaction(summary.physical_bytes)
+        {
+            (compaction.remaining_bytes, compaction.progress_time) = (summary.physical_bytes, now);
+            compaction.has_unknown_progress = true;
+        }
+        let is_admitted = compaction.has_unknown_progress;
+        if is_admitted {
+            compaction.request_time = now;
+        }
+        if is_admitted || compaction.remaining_bytes > 0 {
+            catalog.compactions.insert(segment, compaction);
+        }
+        is_admitted
     }
 
     /// Whether the compaction of `segment` has been admitted, and has not ended.
@@ -164,7 +198,8 @@ impl SegmentStore {
     /// Lowers the space of each running compaction to what `get_remaining_bytes` knows of it.
     pub fn update_compactions(&self, get_remaining_bytes: impl Fn(SegmentId) -> Option<u64>) {
         for (id, compaction) in &mut self.files.catalog.lock().compactions {
-            if let Some(bytes) = get_remaining_bytes(*id)
+            if !compaction.has_unknown_progress
+                && let Some(bytes) = get_remaining_bytes(*id)
                 && bytes < compaction.remaining_bytes
             {
                 (compaction.remaining_bytes, compaction.progress_time) = (bytes, Instant::now());

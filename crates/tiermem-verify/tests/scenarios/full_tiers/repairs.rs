@@ -1,11 +1,14 @@
 //! Repairs, moves and erasure on nodes that are about 90% full.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Context;
-use tiermem_proto::NodeId;
+use tiermem_proto::{Location, NodeId, PayloadId};
 
 use super::*;
 use crate::erasure::find_bytes;
 use crate::fixture::run_script_once;
+use crate::zone_outages::{has_condition, wait_for_status};
 
 const FILE_BYTES: usize = 100_000;
 /// The part of `nvme.capacity` that commits cannot use.
@@ -66,16 +69,47 @@ async fn set_utilization(scenario: &Scenario, utilization: f64) -> Result<()> {
     scenario.wait_until_healthy().await
 }
 
+type PayloadHolders = BTreeMap<PayloadId, BTreeSet<NodeId>>;
+
+fn list_payload_holders(scenario: &Scenario) -> PayloadHolders {
+    let payloads = scenario.cluster.list_live_payloads().into_iter();
+    let list_holders = |copies: &[Location]| copies.iter().filter_map(Location::holder).collect();
+    payloads.map(|(_, payload)| (payload.id, list_holders(&payload.locations))).collect()
+}
+
+/// Checks that no node has taken a copy of a payload in `initial`, as required from 90% on.
+fn check_no_new_holders(scenario: &Scenario, initial: &PayloadHolders) -> Result<()> {
+    let mut current = list_payload_holders(scenario);
+    current.retain(|id, holders| initial.get(id).is_some_and(|old| !holders.is_subset(old)));
+    ensure!(current.is_empty(), "nodes above 90% have taken copies of {} payloads", current.len());
+    Ok(())
+}
+
+/// Drains machine 1, and returns its node once its copies wait for space.
+async fn start_stalled_drain(scenario: &Scenario) -> Result<NodeId> {
+    let (machine, service) = (scenario.cluster.get_machine(1), scenario.get_service(1)?);
+    scenario.get_service(0)?.drain(&machine.name()).await?;
+    wait_until("the replicas have moved", 120, async || service.count_replicas() == 0).await?;
+    sleep_seconds(30).await;
+    Ok(NodeId(service.get_node_status().node_id))
+}
+
+/// Frees the space for all waiting copies, because the fixture requires the end of each repair.
+async fn delete_half_of_values(scenario: &Scenario, namespaces: &[String]) -> Result<()> {
+    for namespace in namespaces.iter().step_by(2) {
+        delete_value(scenario, namespace).await?;
+    }
+    sleep_seconds(120).await;
+    Ok(())
+}
+
 /// ERASE-48
 #[test]
 fn erasure_ends_while_a_drain_waits_for_space() -> Result<()> {
     run_script_once(create_cluster_options(6), async |scenario| {
         let namespaces = write_files(scenario, 450).await;
-        let (machine, service) = (scenario.cluster.get_machine(1), scenario.get_service(1)?);
-        scenario.get_service(0)?.drain(&machine.name()).await?;
-        wait_until("the replicas have moved", 120, async || service.count_replicas() == 0).await?;
-        sleep_seconds(30).await;
-        let node = NodeId(service.get_node_status().node_id);
+        let node = start_stalled_drain(scenario).await?;
+        let initial_holders = list_payload_holders(scenario);
         let (group, _) = (scenario.cluster.list_live_payloads().into_iter())
             .find(|(_, payload)| payload.locations.iter().any(|copy| copy.holder() == Some(node)))
             .context("the drain has ended")?;
@@ -91,12 +125,61 @@ fn erasure_ends_while_a_drain_waits_for_space() -> Result<()> {
             used_bytes + (2 << 20) >= initial_bytes,
             "segments without a deletion have moved: initial_bytes={initial_bytes}, used_bytes={used_bytes}"
         );
-        // The fixture requires the end of the drain.
-        for namespace in namespaces.iter().step_by(2) {
-            delete_value(scenario, namespace).await?;
+        check_no_new_holders(scenario, &initial_holders)?;
+        delete_half_of_values(scenario, &namespaces).await
+    })
+}
+
+/// ERASE-49
+#[test]
+fn erasure_ends_while_a_drain_waits_with_deletions_in_all_segments() -> Result<()> {
+    const NOTE: &[u8] = b"the deleted note;";
+    const RECORD: &[u8] = b"the trimmed record;";
+    run_script_once(create_cluster_options(6), async |scenario| {
+        scenario.cluster.skip_deletion_audits();
+        sleep_seconds(10).await;
+        let namespaces = Vec::from_iter((0..300).map(|index| format!("user-{index}")));
+        let build_commit = |namespace: &String| api::CommitRequest {
+            namespace: namespace.clone(),
+            group: "group".into(),
+            ..Default::default()
+        };
+        for namespace in &namespaces {
+            write_value(scenario, namespace, FILE_BYTES).await?;
+            let mut request = build_commit(namespace);
+            request.puts.push(api::Put {
+                name: "note".into(),
+                data: NOTE.into(),
+                ..Default::default()
+            });
+            let records = vec![RECORD.into(), "the remaining record".into()];
+            request.appends.push(api::Append { name: "trace".into(), records });
+            scenario.client.commit(request).await?;
         }
-        sleep_seconds(120).await;
-        Ok(())
+        sleep_seconds(30).await;
+        set_utilization(scenario, 0.97).await?;
+        start_stalled_drain(scenario).await?;
+        let initial_holders = list_payload_holders(scenario);
+
+        for (index, namespace) in namespaces.iter().enumerate() {
+            let mut request = build_commit(namespace);
+            request.deletes.push("note".into());
+            match index % 20 {
+                0 => {
+                    let bound = Some(api::trim::Bound::BeforeOffset(1));
+                    request.trims.push(api::Trim { name: "trace".into(), bound });
+                }
+                _ => request.deletes.push("trace".into()),
+            }
+            scenario.client.commit(request).await?;
+        }
+        wait_for_erasure(scenario).await?;
+        for pattern in [NOTE, RECORD] {
+            let kinds = find_bytes(scenario, pattern).await?;
+            ensure!(kinds.is_empty(), "{} remains in {kinds:?}", pattern.escape_ascii());
+        }
+        check_no_new_holders(scenario, &initial_holders)?;
+        delete_half_of_values(scenario, &namespaces).await
     })
 }
 
@@ -133,18 +216,53 @@ fn check_repair_beside_full_node(seed: u64) -> Result<()> {
 
 /// SPACE-24
 #[test]
-fn returned_node_above_ninety_percent_takes_the_commits_of_its_substitutes() -> Result<()> {
-    run_script_once(create_cluster_options(6), async |scenario| {
-        write_files(scenario, 340).await;
+fn return_of_a_node_above_ninety_percent_restores_health_without_copies() -> Result<()> {
+    let mut options = create_cluster_options(6);
+    options.config.nvme.scrub_interval = Duration::from_secs(120);
+    run_script_once(options, async |scenario| {
+        let cluster = &scenario.cluster;
+        let namespaces = write_files(scenario, 340).await;
         set_utilization(scenario, 0.95).await?;
-        scenario.cluster.power_off(5);
+        cluster.power_off(5);
         sleep_seconds(30).await;
         for index in 0..100 {
             write_value(scenario, &format!("late-{index}"), 1000).await?;
         }
-        scenario.cluster.power_on(5);
+        sleep_seconds(10).await;
+        let initial_holders = list_payload_holders(scenario);
+        cluster.power_on(5);
         sleep_seconds(30).await;
-        scenario.cluster.wait_until_healthy(Duration::from_secs(120)).await?;
-        wait_for_erasure(scenario).await
+        cluster.wait_until_healthy(Duration::from_secs(120)).await?;
+        wait_for_status(scenario, "the cluster is healthy", |status| status.healthy).await?;
+        wait_for_erasure(scenario).await?;
+        check_no_new_holders(scenario, &initial_holders)?;
+
+        // Only the shard without a replica on the substitute can report this damage.
+        let (machine, copy) = find_copy_on_former_member(scenario)?;
+        cluster.flip_bit(machine, copy);
+        sleep_seconds(150).await;
+        let lacks_space = |status: &_| has_condition(status, "repair_lacks_space");
+        wait_for_status(scenario, "the repair of the corrupt copy waits", lacks_space).await?;
+        delete_half_of_values(scenario, &namespaces).await
     })
+}
+
+/// Returns a copy on a machine without a replica of its shard, and the index of that machine.
+fn find_copy_on_former_member(scenario: &Scenario) -> Result<(usize, Location)> {
+    let payloads = scenario.cluster.list_live_payloads();
+    for machine in 0..scenario.cluster.options.node_count {
+        let service = scenario.get_service(machine)?;
+        let status = service.get_node_status();
+        let map = service.get_map()?;
+        for (group, payload) in &payloads {
+            let shard = map.find_shard(group.as_bytes());
+            let is_local = |copy: &&Location| copy.holder() == Some(NodeId(status.node_id));
+            if let Some(copy) = payload.locations.iter().find(is_local)
+                && status.replicas.iter().all(|replica| replica.shard_id != shard.0)
+            {
+                return Ok((machine, *copy));
+            }
+        }
+    }
+    anyhow::bail!("no former member has a copy")
 }
