@@ -10,3 +10,5 @@ A model tester found it in 95fe88a6. A node left a shard, was down while the mem
 Its first version passed without it, because it had found the value in a spare file, which went before the erasure. It now uses a live segment that no compaction or repair removes, and checks that the value exists just before the erasure.
 
 **Cost.** The first pass of a new member compacts each segment with a dead payload of that shard, and drops its groups from DRAM.
+
+**Review.** A second developer read the changed scenario. It keeps its final assertion and adds one, so it is stricter. With the check of `forgotten_count` disabled, it fails with "the value remains in segments".

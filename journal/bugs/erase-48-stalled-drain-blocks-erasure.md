@@ -23,3 +23,9 @@ A leader cannot tell an overwritten payload from a deleted one, so the segments 
 **Withdrawn.** The first fix let the members take the affected segments above 90%. That broke the limit of G6, and still waited if they did not fit.
 
 **Rejected.** Overwriting the dead payloads inside the segment. Its headers have the names too, and an acknowledged block is never rewritten.
+
+## Open: the rest of ERASE-49
+
+The erasure now ends, but slowly: only the segments that fit into three quarters of the reserve are rewritten at a time, and each is deleted some seconds later.
+`zones/stalled_drain_keeps_many_deletions.py` still fails, with 33 segments left after its 50 s. With `--max-wait 150s`, it passed in its one run. The scenario above ends within 120 s.
+Before this change, that scenario failed because members took copies, and not by a timeout.
