@@ -40,12 +40,18 @@ impl FlowId {
 
     /// The calls of `tenant`.
     pub fn of_tenant(tenant: &str) -> Self {
-        Self(xxh3_64(tenant.as_bytes()) & !1)
+        Self(xxh3_64(tenant.as_bytes()) & !3)
     }
 
     /// The streams of the same tenant. They have their own share, so that its calls pass them.
     pub fn to_stream_flow(self) -> Self {
         Self(self.0 | 1)
+    }
+
+    /// The large commits of the same tenant. They cannot wait for memory, so in the share of its
+    /// reads and searches, a waiter would take each permit that is released.
+    pub fn to_commit_flow(self) -> Self {
+        Self(self.0 | 2)
     }
 }
 

@@ -28,5 +28,5 @@ pub use layout::{Layout, PagePlan, PageSpan, plan_stored_page};
 pub use page::{PageBuilder, has_current_format, has_documents};
 pub use query::{Query, check_response_size, create_term_mismatch_error};
 pub use ranking::{DocumentKey, Ranked};
-pub use scan::{GroupScope, PageInput, SCAN_STEP_COST, Scan, count_terms};
+pub use scan::{BASE_CANDIDATE_BYTES, GroupScope, PageInput, SCAN_STEP_COST, Scan, count_terms};
 pub use shards::search_shards;

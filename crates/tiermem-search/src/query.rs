@@ -61,6 +61,21 @@ impl Query {
         })
     }
 
+    /// As [`Self::compile`], but without the filter, the terms and the vector, which take most of the
+    /// time. The result has the depth of `request` and merges its rankings, but cannot scan pages.
+    pub fn compile_ranking(request: &api::SearchRequest) -> Result<Self> {
+        validate_search(request)?;
+        Self::compile(&api::SearchRequest {
+            namespace: request.namespace.clone(),
+            vector: Vec::from_iter(request.vector.first().copied()),
+            text: request.text.as_ref().map(|_| String::new()),
+            include_unranked: request.include_unranked,
+            offset: request.offset,
+            limit: request.limit,
+            ..Default::default()
+        })
+    }
+
     /// Whether the ranking needs the statistics of [`crate::count_terms`].
     pub fn has_text(&self) -> bool {
         self.terms.is_some()

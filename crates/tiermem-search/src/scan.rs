@@ -2,6 +2,9 @@
 //!
 //! Pages give the final scores of text, but only bounds of the scores of vectors. The caller fetches
 //! the full vectors of the candidates, until no other candidate can reach the ranking.
+//!
+//! The memory of the candidates is bounded. If the bounds of too many scores overlap, the first pass only
+//! finds the minimum score, and a second pass collects the candidates in parts.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -24,6 +27,9 @@ use crate::vector::{VectorBlock, VectorQuery};
 
 /// The most candidates that are fetched at a time.
 const MAX_BATCH_LENGTH: usize = 256;
+/// The candidates of a scan take at most this, plus `CANDIDATE_BYTES_PER_RANK` for each rank of its depth.
+pub const BASE_CANDIDATE_BYTES: u64 = 256 << 10;
+const CANDIDATE_BYTES_PER_RANK: u64 = 512;
 /// The work of one step, in bytes that it reads. That takes some tens of milliseconds.
 pub const SCAN_STEP_COST: u64 = 48 << 20;
 /// The cost of opening a page, and of looking up one term in it.
@@ -220,6 +226,22 @@ pub fn count_terms(
     Ok(())
 }
 
+/// What a scan does with a document that may enter the ranking by vector.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ScanPhase {
+    /// It records the lower bound, and keeps the document as a candidate.
+    FirstPass,
+    /// The candidates have exceeded their limit, so it only records the lower bound.
+    BoundsOnly,
+    /// It only keeps the candidate, because the first pass has recorded its lower bound.
+    SecondPass,
+}
+
+/// The memory of the candidate `key`, with the spare capacity of its list.
+fn measure_candidate(key: &DocumentKey) -> u64 {
+    (key.name.len() + 2 * size_of::<(f64, DocumentKey)>()) as u64
+}
+
 /// The rankings of one search in one shard.
 pub struct Scan {
     query: Arc<Query>,
@@ -230,6 +252,10 @@ pub struct Scan {
     min_vector_score: f64,
     /// The documents that may enter `by_vector`, with the upper bounds of their scores.
     candidates: Vec<(f64, DocumentKey)>,
+    candidate_bytes: u64,
+    phase: ScanPhase,
+    /// The vector of the current page at which the second pass continues.
+    next_vector_index: usize,
     by_vector: TopList<DocumentKey>,
     by_text: TopList<DocumentKey>,
     /// If the other rankings are not full, this one has the first documents that they lack.
@@ -246,6 +272,9 @@ impl Scan {
             lower_bounds: TopList::new(depth),
             min_vector_score: f64::NEG_INFINITY,
             candidates: Vec::new(),
+            candidate_bytes: 0,
+            phase: ScanPhase::FirstPass,
+            next_vector_index: 0,
             by_vector: TopList::new(depth),
             by_text: TopList::new(depth),
             by_name: TopList::new(depth),
@@ -268,7 +297,9 @@ impl Scan {
             let Some(block) = open.find_block(&query, vector)? else { continue };
             match vector.estimate_max_scores(&block) {
                 Some(max_scores) => estimated_pages.push(EstimatedPage { open, block, max_scores }),
-                None => self.add_vectors(&open, &block, vector, 0..block.get_vector_count()),
+                None => {
+                    self.add_vectors(&open, &block, vector, 0..block.get_vector_count());
+                }
             }
         }
         if let Some(vector) = &query.vector {
@@ -277,6 +308,33 @@ impl Scan {
                 let indexes = find_scores_from(max_scores, self.min_vector_score).into_iter();
                 self.add_vectors(open, block, vector, indexes);
             }
+        }
+        Ok(())
+    }
+
+    /// After the last page, returns whether all pages must also be passed to [`Self::rescan_pages`].
+    pub fn begin_second_pass(&mut self) -> bool {
+        if self.phase == ScanPhase::BoundsOnly {
+            self.phase = ScanPhase::SecondPass;
+        }
+        self.phase == ScanPhase::SecondPass
+    }
+
+    /// Collects the candidates of `inputs`, and removes the pages that it has completed. If some remain,
+    /// the caller must rescore all candidates, and then pass the same `inputs` again.
+    pub fn rescan_pages(&mut self, inputs: &mut Vec<PageInput>) -> Result<()> {
+        let query = self.query.clone();
+        let vector = query.vector.as_ref().expect("only a vector has candidates");
+        while let Some(input) = inputs.last() {
+            let open = OpenPage::new(input)?;
+            if let Some(block) = open.find_block(&query, vector)? {
+                let indexes = std::mem::take(&mut self.next_vector_index)..block.get_vector_count();
+                if let Some(index) = self.add_vectors(&open, &block, vector, indexes) {
+                    self.next_vector_index = index;
+                    return Ok(());
+                }
+            }
+            inputs.pop();
         }
         Ok(())
     }
@@ -347,14 +405,15 @@ impl Scan {
         }
     }
 
-    /// `indexes` are positions in `block`, in ascending order.
+    /// `indexes` are positions in `block`, in ascending order. In the second pass, it returns the first
+    /// one whose document exceeds the limit of the candidates.
     fn add_vectors(
         &mut self,
         open: &OpenPage<'_>,
         block: &VectorBlock<&[u8]>,
         vector: &VectorQuery,
         indexes: impl Iterator<Item = usize>,
-    ) {
+    ) -> Option<usize> {
         let mut candidate_row = None;
         for index in indexes {
             let row = block.get_entry(index).get_row();
@@ -366,17 +425,50 @@ impl Scan {
                 continue;
             };
             // A document has the score of its best vector, and only one entry in `lower_bounds`.
-            match self.candidates.last_mut().filter(|_| candidate_row == Some(row)) {
-                Some((max_score, _)) => *max_score = max_score.max(upper),
-                None => {
-                    self.candidates.push((upper, open.create_key(row)));
-                    self.lower_bounds.insert(lower, ());
-                    let min_score = self.lower_bounds.get_min_score();
-                    self.min_vector_score = self.min_vector_score.max(min_score);
-                    candidate_row = Some(row);
+            if candidate_row.replace(row) == Some(row) {
+                if let Some((max_score, _)) = self.candidates.last_mut() {
+                    *max_score = max_score.max(upper);
                 }
+                continue;
+            }
+            if !self.prune_candidates_at_limit() {
+                if self.phase == ScanPhase::SecondPass {
+                    return Some(index);
+                }
+                self.phase = ScanPhase::BoundsOnly;
+                (self.candidates, self.candidate_bytes) = (Vec::new(), 0);
+            }
+            if self.phase != ScanPhase::BoundsOnly {
+                let key = open.create_key(row);
+                self.candidate_bytes += measure_candidate(&key);
+                self.candidates.push((upper, key));
+            }
+            if self.phase != ScanPhase::SecondPass {
+                self.lower_bounds.insert(lower, ());
+                let min_score = self.lower_bounds.get_min_score();
+                self.min_vector_score = self.min_vector_score.max(min_score);
             }
         }
+        None
+    }
+
+    /// Returns whether a further candidate may be added. Pruning must free half of the limit, because it
+    /// would otherwise run for nearly each candidate.
+    fn prune_candidates_at_limit(&mut self) -> bool {
+        let limit_bytes =
+            BASE_CANDIDATE_BYTES + CANDIDATE_BYTES_PER_RANK * self.query.get_depth() as u64;
+        if self.candidate_bytes < limit_bytes {
+            return true;
+        }
+        self.prune_candidates();
+        self.candidate_bytes <= limit_bytes / 2
+    }
+
+    /// Removes the candidates that cannot reach the ranking.
+    fn prune_candidates(&mut self) {
+        self.min_vector_score = self.min_vector_score.max(self.by_vector.get_min_score());
+        self.candidates.retain(|(max_score, _)| *max_score >= self.min_vector_score);
+        self.candidate_bytes = self.candidates.iter().map(|(_, key)| measure_candidate(key)).sum();
     }
 
     /// The number of documents that [`Self::take_candidates`] sorts.
@@ -384,22 +476,18 @@ impl Scan {
         self.candidates.len()
     }
 
-    /// The memory of the candidates, of which there may be one for each document with equal scores.
-    pub fn measure_candidates(&self) -> u64 {
-        let name_bytes: usize = self.candidates.iter().map(|(_, key)| key.name.len()).sum();
-        (name_bytes + self.candidates.capacity() * size_of::<(f64, DocumentKey)>()) as u64
-    }
-
-    /// After the last page, returns the next documents for [`Self::rescore`]; none at the end.
+    /// Returns the next documents for [`Self::rescore`]; none at the end. It must not precede the end of
+    /// the first pass.
     pub fn take_candidates(&mut self) -> Vec<DocumentKey> {
         let is_full = self.by_vector.get_worst().is_some();
-        let min_score = self.by_vector.get_min_score().max(self.min_vector_score);
-        self.candidates.retain(|(max_score, _)| *max_score >= min_score);
+        self.prune_candidates();
         self.candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
         // The exact scores of the first batch usually exclude most other candidates.
         let length = if is_full { MAX_BATCH_LENGTH } else { 2 * self.query.get_depth() };
         let start = self.candidates.len().saturating_sub(length.min(MAX_BATCH_LENGTH));
-        self.candidates.drain(start..).map(|(_, key)| key).collect()
+        let keys = Vec::from_iter(self.candidates.drain(start..).map(|(_, key)| key));
+        self.candidate_bytes -= keys.iter().map(measure_candidate).sum::<u64>();
+        keys
     }
 
     /// Ranks the candidate `key` by its stored search `fields`.

@@ -20,7 +20,7 @@ pub async fn search_shards<Call: Future<Output = Result<SearchResponse>>>(
     send: impl Fn(SearchRequest) -> Call,
     mut reserve_bytes: impl FnMut(u64) -> Result<()>,
 ) -> Result<SearchResponse> {
-    let query = Query::compile(request)?;
+    let query = Query::compile_ranking(request)?;
     let (mut shard, mut items, mut partial_groups) =
         (Some(ShardSearch::default()), Vec::new(), Vec::new());
     while let Some(next) = shard {

@@ -46,13 +46,27 @@ impl Fixture {
         count_terms(&query, &mut self.pages.iter(), &mut statistics).unwrap();
         let (mut scan, mut rescored_count) = (Scan::new(query.clone(), &statistics), 0);
         self.pages.chunks(3).for_each(|pages| scan.add_pages(&mut pages.iter()).unwrap());
-        while let Some(keys) = Some(scan.take_candidates()).filter(|keys| !keys.is_empty()) {
-            rescored_count += keys.len();
-            for key in keys {
-                let data = &self.documents[key.slot.ordinal as usize].1;
-                scan.rescore(key, data).unwrap();
+        let mut rescore_candidates = |scan: &mut Scan| {
+            while let Some(keys) = Some(scan.take_candidates()).filter(|keys| !keys.is_empty()) {
+                rescored_count += keys.len();
+                for key in keys {
+                    let data = &self.documents[key.slot.ordinal as usize].1;
+                    scan.rescore(key, data).unwrap();
+                }
+            }
+        };
+        if scan.begin_second_pass() {
+            let mut pages = Vec::from_iter(self.pages.iter().map(|page| {
+                PageInput::new(page.group.clone(), page.data.clone(), page.removed.clone())
+            }));
+            while !pages.is_empty() {
+                scan.rescan_pages(&mut pages).unwrap();
+                assert!(scan.get_candidate_count() < 3000 + 5 * query.get_depth());
+                rescore_candidates(&mut scan);
             }
         }
+        assert!(scan.get_candidate_count() < 3000 + 5 * query.get_depth());
+        rescore_candidates(&mut scan);
         let hits = query.select_hits(scan.into_rankings()).into_iter();
         let hits = hits.map(|hit| (hit.item.slot.ordinal as usize, hit.score.unwrap_or_default()));
         (hits.collect(), rescored_count)
@@ -115,6 +129,28 @@ fn exact_search_has_the_scores_of_a_brute_force_scan() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn overlapping_bounds_keep_few_candidates_and_give_exact_hits() {
+    // The first half is far from the query. In the second, the bounds of all scores overlap.
+    let compute_value = |index: usize| 16_000_000.0 + (index * 7919 % 100) as f32;
+    let fields = Vec::from_iter((0..20_000).map(|index| match index < 10_000 {
+        true => create_fields([vec![1.0, 1.0]], ""),
+        false => create_fields([16e6, compute_value(index)].map(|value| vec![value, 1.0]), ""),
+    }));
+    let removed = Vec::from_iter((0..20_000).step_by(7));
+    let fixture = Fixture::new(&fields, 4000, &removed);
+    let live_indexes = (10_000..20_000).filter(|index| index % 7 != 0);
+    let mut expected = Vec::from_iter(live_indexes.map(|i| (i, f64::from(compute_value(i)))));
+    expected.sort_by(|left, right| right.1.total_cmp(&left.1));
+    for (limit, approximate) in [(10, false), (10, true), (300, false), (5000, false)] {
+        let (vector, metric) = (vec![1.0, 0.0], Metric::Dot.into());
+        let request = SearchRequest { vector, metric, limit, approximate, ..Default::default() };
+        let (hits, rescored_count) = fixture.search(request);
+        assert_eq!(hits, expected[..limit as usize], "limit={limit}, approximate={approximate}");
+        assert!(rescored_count <= expected.len(), "rescored_count={rescored_count}");
     }
 }
 

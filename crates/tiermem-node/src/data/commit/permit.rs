@@ -31,7 +31,8 @@ impl CommitPermit {
     /// Admits a commit whose whole request has arrived.
     pub async fn admit_call(&mut self, admission: &Admission, operation_count: u64) -> Result<()> {
         if self.request_bytes > SMALL_CALL_BYTES {
-            return self.admit_bulk_work(admission, self.request_bytes.max(BULK_STEP_BYTES));
+            let memory_bytes = self.request_bytes.max(BULK_STEP_BYTES);
+            return self.admit_bulk_work(admission, self.flow.to_commit_flow(), memory_bytes);
         }
         let cost = compute_call_cost(self.request_bytes + operation_count * OPERATION_BYTES);
         self.call = Some(admission.admit(Resource::Calls, self.flow, cost).await?);
@@ -41,14 +42,19 @@ impl CommitPermit {
     /// Admits a commit whose data follows in a stream.
     pub fn admit_stream(&mut self, admission: &Admission) -> Result<()> {
         self.flow = self.flow.to_stream_flow();
-        self.admit_bulk_work(admission, self.request_bytes + STREAM_BYTES)
+        self.admit_bulk_work(admission, self.flow, self.request_bytes + STREAM_BYTES)
     }
 
     /// It never waits. The request already takes its memory, and a waiting stream would fill the
     /// flow-control window of its connection, which the admitted streams need.
-    fn admit_bulk_work(&mut self, admission: &Admission, memory_bytes: u64) -> Result<()> {
+    fn admit_bulk_work(
+        &mut self,
+        admission: &Admission,
+        memory_flow: FlowId,
+        memory_bytes: u64,
+    ) -> Result<()> {
         admission.check_delay(Resource::Bulk, self.flow)?;
-        self.memory = Some(admission.admit_now(Resource::CallMemory, self.flow, memory_bytes)?);
+        self.memory = Some(admission.admit_now(Resource::CallMemory, memory_flow, memory_bytes)?);
         Ok(())
     }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tiermem_admission::{QueueStatus, Resource};
+use tiermem_admission::{FlowId, QueueStatus, Resource};
+use tiermem_proto::ErrorKind;
+use tiermem_proto::limits::MAX_READ_PLAN_BYTES;
 
 use super::*;
 use crate::fixture::wait_until;
@@ -129,6 +131,85 @@ fn slow_search_returns_a_document_that_is_overwritten_meanwhile() -> Result<()> 
             () = overwrite_document => anyhow::bail!("a commit has failed"),
         };
         ensure!(response.hits.len() == 2);
+        Ok(())
+    })
+}
+
+#[test]
+fn search_of_similar_embeddings_needs_little_memory() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        // The bounds of all scores overlap, and the names of the documents take 2 MB.
+        let create_object = |index: u32| (format!("{index:0400}"), 16_000_000 + index % 100);
+        let model = Model::from_iter((0..5000).map(create_object));
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        client.commit(build_commit(&model)).await?;
+        let hard_limit = get_status(scenario, Resource::CallMemory)?.capacity + MAX_READ_PLAN_BYTES;
+        let admission = service.get_admission()?;
+        let _saturation =
+            admission.admit_now(Resource::CallMemory, FlowId::NODE, hard_limit - (2 << 20))?;
+        // The first search builds the pages, and the second one finds them in DRAM.
+        for _ in 0..2 {
+            check_search(&client, &model, 10).await?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn large_filter_is_compiled_in_a_step() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let count_steps = || get_status(scenario, Resource::SearchSteps).map(|s| s.admitted_count);
+        // The search ends with its compilation, because the last operator is invalid.
+        let filter = serde_json::json!({"id": {"$in": Vec::from_iter(0..5000), "$unknown": 1}});
+        let request =
+            api::SearchRequest { filter_json: filter.to_string(), ..build_namespace_search() };
+        let initial_count = count_steps()?;
+        let error_kind = service.search(DEFAULT_TENANT, &request).await.err().map(|e| e.kind());
+        let step_count = count_steps()? - initial_count;
+        ensure!(
+            error_kind == Some(ErrorKind::InvalidArgument) && step_count == 1,
+            "error_kind={error_kind:?}, step_count={step_count}"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn search_reserves_rankings_only_for_existing_documents() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        service.commit(DEFAULT_TENANT, &build_commit(&create_model(2048))).await?;
+        let saturation =
+            service.get_admission()?.admit_now(Resource::SearchSteps, FlowId::NODE, 1 << 30)?;
+        let request = api::SearchRequest { limit: 100_000, ..build_namespace_search() };
+        let measure_reservation = async {
+            sleep_seconds(1).await;
+            let status = get_status(scenario, Resource::CallMemory);
+            drop(saturation);
+            status.map(|status| status.used_cost)
+        };
+        let (response, used_bytes) =
+            tokio::join!(service.search(DEFAULT_TENANT, &request), measure_reservation);
+        let used_bytes = used_bytes?;
+        ensure!((3 << 20..4 << 20).contains(&used_bytes), "used_bytes={used_bytes}");
+        ensure!(response?.hits.len() == 2048);
+        Ok(())
+    })
+}
+
+#[test]
+fn large_commit_passes_the_searches_and_streams_of_its_tenant() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let (admission, flow) = (service.get_admission()?, FlowId::of_tenant(DEFAULT_TENANT));
+        let share_bytes = admission.get_status(Resource::CallMemory).capacity / 2;
+        let _saturation = [flow, flow.to_stream_flow()]
+            .map(|flow| admission.force_admit(Resource::CallMemory, flow, share_bytes));
+        let mut request = build_commit(&create_model(1));
+        request.puts[0].data = vec![1; 400_000].into();
+        service.commit(DEFAULT_TENANT, &request).await?;
         Ok(())
     })
 }

@@ -59,6 +59,17 @@ impl SearchedGroup {
     }
 }
 
+/// Selects the search fields of `keys`, in batches whose payloads have at most `batch_bytes`.
+pub(super) fn select_candidates(
+    groups: &[SearchedGroup],
+    keys: Vec<DocumentKey>,
+    batch_bytes: u64,
+) -> Result<Vec<Vec<(Slice, DocumentKey)>>> {
+    let select = |key: DocumentKey| Ok((groups[key.group_index].select_document(&key)?, key));
+    let candidates = keys.into_iter().map(select).collect::<Result<_>>()?;
+    Ok(split_by_size(candidates, batch_bytes, |(slice, _)| slice.payload.get_logical_size()))
+}
+
 /// The objects of the hits of one group.
 struct GroupResponse {
     name: String,
@@ -105,6 +116,26 @@ impl Search<'_> {
         }
     }
 
+    /// Returns `None` if a document of `batch` has been collected.
+    pub(super) async fn rescore_batch(
+        &self,
+        groups: &[SearchedGroup],
+        mut scan: Scan,
+        batch: Vec<(Slice, DocumentKey)>,
+    ) -> Result<Option<Scan>> {
+        let (slices, keys): (_, Vec<_>) =
+            batch.into_iter().map(|(slice, key)| ((key.group_index, slice), key)).unzip();
+        let Some(parts) = fetch_from_groups(groups, slices, &self.memory).await? else {
+            return Ok(None);
+        };
+        let bytes = parts.iter().map(|part| part.len()).sum();
+        let rescore = move || {
+            keys.into_iter().zip(parts).try_for_each(|(key, part)| scan.rescore(key, &part))?;
+            Ok(Some(scan))
+        };
+        self.decode_fields(bytes, rescore).await
+    }
+
     pub(super) async fn rescore_candidates(
         &self,
         groups: &[SearchedGroup],
@@ -112,28 +143,14 @@ impl Search<'_> {
     ) -> Result<Option<Scan>> {
         let mut keys = scan.take_candidates();
         while !keys.is_empty() {
-            let select =
-                |key: DocumentKey| Ok((groups[key.group_index].select_document(&key)?, key));
-            let candidates = keys.into_iter().map(select).collect::<Result<_>>()?;
-            for batch in split_by_size(candidates, BATCH_BYTES, |(slice, _)| {
-                slice.payload.get_logical_size()
-            }) {
+            for batch in select_candidates(groups, keys, BATCH_BYTES)? {
                 self.memory
                     .reserve_buffer(measure_payloads(batch.iter().map(|(slice, _)| slice)))
                     .await?;
-                let (slices, keys): (_, Vec<_>) =
-                    batch.into_iter().map(|(slice, key)| ((key.group_index, slice), key)).unzip();
-                let Some(parts) = fetch_from_groups(groups, slices, &self.memory).await? else {
+                let Some(next) = self.rescore_batch(groups, scan, batch).await? else {
                     return Ok(None);
                 };
-                let bytes = parts.iter().map(|part| part.len()).sum();
-                let rescore = move || {
-                    keys.into_iter()
-                        .zip(parts)
-                        .try_for_each(|(key, part)| scan.rescore(key, &part))?;
-                    Ok(scan)
-                };
-                scan = self.decode_fields(bytes, rescore).await?;
+                scan = next;
             }
             let candidate_bytes = scan.get_candidate_count() * size_of::<DocumentKey>();
             (keys, scan) = self

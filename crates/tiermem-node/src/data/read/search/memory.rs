@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use super::super::permits::ReadPermits;
 
 /// Each search reserves a buffer of this size at its start, so that a small one waits only once.
-const MIN_BUFFER_BYTES: u64 = 1 << 20;
+pub(super) const MIN_BUFFER_BYTES: u64 = 1 << 20;
 
 pub(super) struct Reservations<'a> {
     pub permits: ReadPermits<'a>,

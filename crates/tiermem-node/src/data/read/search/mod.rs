@@ -7,6 +7,7 @@ mod hits;
 mod memory;
 mod page_scan;
 mod page_writer;
+mod second_pass;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,7 +18,9 @@ use tiermem_admission::{FlowId, Resource, SEARCH_STEP_COST};
 use tiermem_proto::search_limits::encode_search_start;
 use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api};
 use tiermem_replica::{AttachedCopies, Shard};
-use tiermem_search::{Query, Scan, check_response_size, count_terms, create_term_mismatch_error};
+use tiermem_search::{
+    BASE_CANDIDATE_BYTES, Query, Scan, check_response_size, count_terms, create_term_mismatch_error,
+};
 use tiermem_shard::search::{find_next_shard_cursor, has_other_objects};
 use tiermem_shard::{GroupRecord, query};
 use tiermem_storage::index::Keyspace;
@@ -38,6 +41,12 @@ const CONCURRENCY: usize = 48;
 const LISTING_LENGTH: usize = 256;
 /// The memory of one document in a ranking, with its candidates.
 const RANKED_DOCUMENT_BYTES: u64 = 1 << 10;
+/// A search up to this depth reserves its rankings without counting the documents of its groups.
+const MAX_UNCOUNTED_DEPTH: u64 = 1024;
+/// A search with more bytes of filter and text compiles them outside the request workers.
+const MAX_DIRECT_QUERY_BYTES: usize = 4 << 10;
+/// The memory of a compiled filter for each byte of its JSON. A list of short values takes the most.
+const FILTER_MEMORY_FACTOR: u64 = 16;
 /// The memory of one open group without its key, with its cache and one span.
 const OPEN_GROUP_BYTES: u64 = 2 << 10;
 /// The first attempt of a search keeps the locations of at most this many attached payloads.
@@ -73,6 +82,8 @@ struct Search<'a> {
     flow: FlowId,
     send_to_shard: Option<&'a SendToShard>,
     memory: SearchMemory<'a>,
+    /// The number of ranked documents for which each attempt reserves memory at its start.
+    reserved_depth: u64,
 }
 
 /// A response with `shard` to a request without it means that the namespace spans shards.
@@ -82,17 +93,25 @@ pub(crate) async fn search(
     request: &api::SearchRequest,
     send_to_shard: Option<&SendToShard>,
 ) -> Result<api::SearchResponse> {
-    let query = Arc::new(Query::compile(request)?);
+    // A large query is compiled only by the leader, and only after the admission of its memory.
+    let is_large = request.filter_json.len() + request.text().len() > MAX_DIRECT_QUERY_BYTES;
+    let query = if is_large { Query::compile_ranking(request) } else { Query::compile(request) }?;
+    let (reserved_depth, query) = (query.get_depth() as u64, Arc::new(query));
     let (key, flow) = (encode_search_start(tenant, request), FlowId::of_tenant(tenant));
     let shard = node.replicas.find_key_leader(&key)?;
     node.store.admission.check_delay(Resource::SearchSteps, flow)?;
     let memory = SearchMemory::admit(&node.store.admission, flow).await?;
-    let search = Search { node, shard, tenant, request, query, flow, send_to_shard, memory };
+    let mut search =
+        Search { node, shard, tenant, request, query, flow, send_to_shard, memory, reserved_depth };
+    if reserved_depth > MAX_UNCOUNTED_DEPTH {
+        search.reserved_depth = Box::pin(search.estimate_ranked_count(&key)).await?;
+    }
     for attempt_index in 0..MAX_RESTARTS {
-        search
-            .memory
-            .begin_attempt(search.query.get_depth() as u64 * RANKED_DOCUMENT_BYTES)
-            .await?;
+        search.memory.begin_attempt(search.estimate_initial_bytes()).await?;
+        if is_large && attempt_index == 0 {
+            let request = request.clone();
+            search.query = Arc::new(run_step(node, flow, move || Query::compile(&request)).await?);
+        }
         let rows = search.shard.take_owning_snapshot(&key).await?.rows;
         let attached_copies = search.copy_attached_locations(attempt_index > 0);
         if let Some(response) = search.run_attempt(&rows, attached_copies).await? {
@@ -103,6 +122,30 @@ pub(crate) async fn search(
 }
 
 impl Search<'_> {
+    /// The memory of the compiled filter, the candidates and the rankings.
+    fn estimate_initial_bytes(&self) -> u64 {
+        let api::SearchRequest { filter_json, vector, .. } = self.request;
+        filter_json.len() as u64 * FILTER_MEMORY_FACTOR
+            + if vector.is_empty() { 0 } else { BASE_CANDIDATE_BYTES }
+            + self.reserved_depth * RANKED_DOCUMENT_BYTES
+    }
+
+    /// The most documents that a ranking of the groups with `records` can have.
+    fn count_ranked_documents<'r>(&self, records: impl Iterator<Item = &'r GroupRecord>) -> u64 {
+        let document_count = records.map(|record| record.get_search_state().document_count).sum();
+        (self.query.get_depth() as u64).min(document_count)
+    }
+
+    /// [`Self::count_ranked_documents`] in a separate snapshot of the shard that owns `key`. It keeps no
+    /// memory, so that the search can then wait for all that it needs.
+    async fn estimate_ranked_count(&self, key: &[u8]) -> Result<u64> {
+        self.memory.begin_attempt(0).await?;
+        let rows = self.shard.take_owning_snapshot(key).await?.rows;
+        let groups = self.list_groups(&rows, &mut Vec::new()).await?;
+        self.memory.release_permits().await;
+        Ok(self.count_ranked_documents(groups.iter().map(|(_, record)| record)))
+    }
+
     /// The replica forgets the location of an attached payload soon after its overwrite. Copying many
     /// locations would delay the commits of a busy shard, so only a search that `has_restarted` does that.
     fn copy_attached_locations(&self, has_restarted: bool) -> Arc<AttachedCopies> {
@@ -136,6 +179,9 @@ impl Search<'_> {
         }
         let records = self.list_groups(rows, &mut response.partial_groups).await?;
         let groups = self.open_groups(rows, records, attached_copies).await?;
+        let ranked_count = self.count_ranked_documents(groups.iter().map(|group| &group.record));
+        let added_count = ranked_count.saturating_sub(self.reserved_depth);
+        self.memory.retain_bytes(added_count * RANKED_DOCUMENT_BYTES).await?;
         let _touch_guard = self.touch_after_archive_wait(&groups);
         let mut statistics = (request.shard.as_ref())
             .and_then(|shard| shard.statistics.clone())
@@ -152,7 +198,7 @@ impl Search<'_> {
         let scan = Scan::new(query.clone(), &statistics);
         let visitor = PageVisitor { visit: Scan::add_pages, uses_filter: true };
         let Some(scan) = self.visit_pages(&groups, scan, visitor).await? else { return Ok(None) };
-        self.memory.retain_bytes(scan.measure_candidates()).await?;
+        let Some(scan) = self.run_second_pass(&groups, scan).await? else { return Ok(None) };
         let Some(scan) = self.rescore_candidates(&groups, scan).await? else { return Ok(None) };
         let ranked = match request.shard {
             Some(_) => scan.into_rankings(),

@@ -26,8 +26,20 @@ impl Search<'_> {
     pub(super) async fn visit_pages<State: Send + 'static>(
         &self,
         groups: &[SearchedGroup],
-        mut state: State,
+        state: State,
         visitor: PageVisitor<State>,
+    ) -> Result<Option<State>> {
+        self.visit_windows(groups, state, |state, pages| self.scan_pages(pages, state, &visitor))
+            .await
+    }
+
+    /// Passes all pages of `groups` to `visit`, one window at a time. Returns `None` if `visit` does,
+    /// or if a page must be built from a document that has been collected.
+    pub(super) async fn visit_windows<State, Visit: Future<Output = Result<Option<State>>>>(
+        &self,
+        groups: &[SearchedGroup],
+        mut state: State,
+        visit: impl Fn(State, Vec<PageInput>) -> Visit,
     ) -> Result<Option<State>> {
         let mut spans = Vec::<(Arc<GroupScope>, &PageSpan)>::new();
         for (group_index, group) in groups.iter().enumerate() {
@@ -44,7 +56,8 @@ impl Search<'_> {
                     None => unstored.push((scope, span)),
                 }
             }
-            state = self.scan_pages(pages, state, &visitor).await?;
+            let Some(next) = visit(state, pages).await? else { return Ok(None) };
+            state = next;
         }
         for window in split_by_size(stored, WINDOW_BYTES, |(_, span)| span.load_bytes as u32) {
             self.memory
@@ -61,7 +74,9 @@ impl Search<'_> {
                     .filter(|(_, page)| page.is_none())
                     .map(|(span, _)| span),
             );
-            state = self.scan_pages(pages.into_iter().flatten().collect(), state, &visitor).await?;
+            let pages = pages.into_iter().flatten().collect();
+            let Some(next) = visit(state, pages).await? else { return Ok(None) };
+            state = next;
         }
         let estimate_bytes = |(scope, span): &(Arc<GroupScope>, &PageSpan)| {
             groups[scope.index].estimate_build_bytes(span)
@@ -73,7 +88,8 @@ impl Search<'_> {
             }));
             let pages: Vec<_> = stream::iter(builds).buffered(CONCURRENCY).try_collect().await?;
             let Some(pages) = pages.into_iter().collect() else { return Ok(None) };
-            state = self.scan_pages(pages, state, &visitor).await?;
+            let Some(next) = visit(state, pages).await? else { return Ok(None) };
+            state = next;
         }
         self.memory.reserve_buffer(0).await?;
         Ok(Some(state))
@@ -84,7 +100,20 @@ impl Search<'_> {
         pages: Vec<PageInput>,
         mut state: State,
         &PageVisitor { visit, uses_filter }: &PageVisitor<State>,
-    ) -> Result<State> {
+    ) -> Result<Option<State>> {
+        for pages in self.split_into_steps(pages, uses_filter).await? {
+            let step = move || visit(&mut state, &mut pages.iter()).map(|()| state);
+            state = run_step(self.node, self.flow, step).await?;
+        }
+        Ok(Some(state))
+    }
+
+    /// Divides `pages` into steps of bounded work. It evaluates a filter that exceeds one step in advance.
+    pub(super) async fn split_into_steps(
+        &self,
+        pages: Vec<PageInput>,
+        uses_filter: bool,
+    ) -> Result<Vec<Vec<PageInput>>> {
         let estimate_filter_cost = |page: &PageInput| match uses_filter {
             true => page.estimate_filter_cost(&self.query),
             false => Ok(0),
@@ -99,11 +128,7 @@ impl Search<'_> {
             let cost = page.estimate_scan_cost(&self.query) + estimate_filter_cost(&page)?;
             costed_pages.push((page, cost as u32));
         }
-        for pages in split_by_size(costed_pages, SCAN_STEP_COST, |(_, cost)| *cost) {
-            let step =
-                move || visit(&mut state, &mut pages.iter().map(|(page, _)| page)).map(|()| state);
-            state = run_step(self.node, self.flow, step).await?;
-        }
-        Ok(state)
+        let steps = split_by_size(costed_pages, SCAN_STEP_COST, |(_, cost)| *cost).into_iter();
+        Ok(steps.map(|step| step.into_iter().map(|(page, _)| page).collect()).collect())
     }
 }
