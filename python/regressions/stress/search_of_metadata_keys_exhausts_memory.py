@@ -32,17 +32,16 @@ def show_bug(is_control):
         )
         leader = find_leader(cluster, "n", "g")
         print("MiB before:", list_memory_mib(cluster))
-        request = api.SearchRequest(namespace="n", group="g", text="tea", limit=OBJECT_COUNT)
         search = open_raw_method(cluster, leader, "Search")
-        print(
-            "bytes of one response:",
-            len(search(request, timeout=60)),
-            "peak MiB:",
-            list_memory_mib(cluster, "VmHWM"),
-        )
-        with ThreadPoolExecutor(SEARCH_COUNT) as pool:
-            results = pool.map(lambda _: run_call(search, request, 60)[:90], range(SEARCH_COUNT))
-            print("searches:", dict(collections.Counter(results)))
+        # The second limit is just below that at which a node refuses the response for its size.
+        for limit in (OBJECT_COUNT, 1000):
+            request = api.SearchRequest(namespace="n", group="g", text="tea", limit=limit)
+            with ThreadPoolExecutor(SEARCH_COUNT) as pool:
+                calls = [pool.submit(run_call, search, request, 60) for _ in range(SEARCH_COUNT)]
+            results = collections.Counter(call.result()[:90] for call in calls)
+            print(f"searches with limit={limit}:", dict(results))
+        if not cluster.memory_limit_kills:
+            print("bytes of one response:", len(search(request, timeout=60)))
         print(f"expected: no node above {LIMIT_MIB} MiB")
         print(
             "actual: killed",
