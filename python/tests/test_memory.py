@@ -66,6 +66,25 @@ def test_long_names_are_refused_once_the_index_has_used_its_memory(small_cluster
         group.commit(puts={"a": b"1"})
 
 
+def test_overwrites_with_long_names_are_refused_at_the_hard_limit(small_cluster):
+    with tiermem.Client(small_cluster.endpoints, timeout=120) as client:
+        group = client.group("n" * 1024, "g" * 1024)
+
+        def put_objects(starts, value):
+            """Returns the starts of the batches that precede a refusal."""
+            for count, start in enumerate(starts):
+                try:
+                    group.commit({f"{start + index:06}": value for index in range(4000)})
+                except tiermem.TierFullError:
+                    return starts[:count]
+            pytest.fail("no commit was refused")
+
+        starts = put_objects(list(range(0, 400_000, 4000)), b"")
+        put_objects(2 * starts, tiermem.Put(b"value", text="word"))
+        group.commit(deletes=["000000"])
+        client.group("short", "short").commit({"a": b"1"})
+
+
 def test_commit_with_the_most_metadata_keys_fits_and_a_larger_one_is_refused(small_cluster):
     pairs = itertools.product(map(chr, range(48, 98)), repeat=2)
     put = tiermem.Put(b"", metadata={"".join(pair): "" for pair in itertools.islice(pairs, 2000)})

@@ -472,8 +472,10 @@ def test_log_of_a_split_has_no_group_name() -> None:
             client.group("clinic", name).commit({"state": b"value"})
         key = "clinic/patient-bruno"
         run_command("shard", "split", "--at", key, "--endpoints", cluster.endpoints)
+        run_command("backup", "--endpoints", cluster.endpoints)
         logs = "".join(path.read_text() for path in cluster.directory.glob("data/logs/node-*.log"))
         assert "requesting a split" in logs
+        assert "CreateBackup" in logs
         # A key has each byte of a name increased by 1.
         assert "patient" not in logs
         assert bytes(byte + 1 for byte in b"patient").decode() not in logs

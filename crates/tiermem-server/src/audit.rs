@@ -16,8 +16,8 @@ use crate::access::{AuthenticationError, Principal};
 const UNLOGGED_CALLS: [&str; 2] = ["GetStatus", "GetNodeStatus"];
 /// A client repeats these calls until their work is done. Consecutive equal events are logged once.
 const POLLED_CALLS: [&str; 4] = ["CreateBackup", "Drain", "Erase", "Restore"];
-/// Its request names a namespace and a group, which an erasure could not remove from a log.
-const REDACTED_CALL: &str = "SplitShard";
+/// Their requests can name a namespace and a group, which an erasure could not remove from a log.
+const REDACTED_CALLS: [&str; 2] = ["CreateBackup", "SplitShard"];
 /// A caller without a token must not be able to fill the disk of the log.
 const MAX_DENIAL_COUNT: u64 = 100;
 const LIMIT_INTERVAL: Duration = Duration::from_secs(1);
@@ -130,7 +130,7 @@ pub(crate) struct AuditedCall {
 impl AuditedCall {
     /// Records the `message` of the call. Secrets are in the metadata, and never in a message.
     pub fn record_request(&self, message: &dyn std::fmt::Debug) {
-        if self.call != REDACTED_CALL {
+        if !REDACTED_CALLS.contains(&self.call.as_str()) {
             self.request.get_or_init(|| format!("{message:?}"));
         }
     }

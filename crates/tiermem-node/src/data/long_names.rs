@@ -5,7 +5,7 @@
 //!
 //! While the index is above its limit, a write that does not increase the total length of the long keys is
 //! admitted. Other writes use an allowance of their tenant, so that the tenant that fills the index is
-//! refused first.
+//! refused first. An overwrite adds rows too, so only deletions are admitted above the hard limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +58,8 @@ pub(super) fn check_commit(
     if group.as_bytes().len() + names.map(String::len).max().unwrap_or(0) <= MAX_SHORT_KEY_BYTES {
         return Ok(());
     }
-    check_index_memory(node, &group.decode_names()[0], || {
+    let writes_objects = !commit.puts.is_empty() || !commit.appends.is_empty();
+    check_index_memory(node, &group.decode_names()[0], writes_objects, || {
         query::measure_key_growth(&shard.take_snapshot().rows, group, commit, MAX_SHORT_KEY_BYTES)
     })
 }
@@ -73,7 +74,7 @@ pub(super) fn check_namespace(
     if prefix.len() <= MAX_SHORT_KEY_BYTES {
         return Ok(());
     }
-    check_index_memory(node, tenant, || {
+    check_index_memory(node, tenant, false, || {
         let exists = accounting::has_namespace(&shard.take_snapshot().rows, prefix)?;
         Ok(if exists { 0 } else { prefix.len() as u64 })
     })
@@ -83,6 +84,7 @@ pub(super) fn check_namespace(
 fn check_index_memory(
     node: &Node,
     tenant: &str,
+    writes_objects: bool,
     measure_growth: impl FnOnce() -> tiermem_storage::Result<u64>,
 ) -> Result<()> {
     let Some(budget_bytes) = node.memory_budget_bytes else { return Ok(()) };
@@ -93,22 +95,23 @@ fn check_index_memory(
         return Ok(());
     }
     let key_bytes = node.member.check_index(measure_growth())?;
-    if key_bytes == 0 {
+    let is_within_hard_limit = used_bytes <= HARD_LIMIT_FACTOR * limit_bytes;
+    if key_bytes == 0 && (is_within_hard_limit || !writes_objects) {
         return Ok(());
     }
     let cause = format!(
-        "the index takes {used_bytes} bytes of memory, above its limit of {limit_bytes}, so new addresses of \
+        "the index takes {used_bytes} bytes of memory, above its limit of {limit_bytes}, so addresses of \
          over {MAX_SHORT_KEY_BYTES} bytes are restricted"
     );
     let remedy = "use shorter names, give the nodes more memory, or delete such objects and run `tiermem erase`";
     node.member.warnings.set(Warning::new("index_memory", &cause, remedy).with_ttl(WARNING_TTL));
-    if used_bytes <= HARD_LIMIT_FACTOR * limit_bytes
+    if is_within_hard_limit
         && node.long_key_usage.try_charge(tenant, key_bytes, limit_bytes / ALLOWANCE_DIVISOR)
     {
         return Ok(());
     }
     let message = format!(
-        "node {:?} refuses a write that adds {key_bytes} bytes of addresses: {cause}; {remedy}",
+        "node {:?} refuses a write with long addresses: {cause}; {remedy}",
         node.member.info.name
     );
     Err(Error::new(ErrorKind::TierFull, message))
