@@ -9,7 +9,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
-from agents import Agent, Runner, RunState, SessionSettings, function_tool
+from agents import Agent, RunContextWrapper, Runner, RunState, SessionSettings, function_tool
 from agents.extensions.memory import EncryptedSession
 from agents.memory import OpenAIResponsesCompactionSession
 from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
@@ -244,7 +244,9 @@ def test_manual_compaction_respects_the_limit_of_an_outer_encrypted_session(sess
     assert asyncio.run(encrypted.get_items(10)) == [ITEM] * 3
 
 
-@pytest.mark.parametrize("mode", ["plain", "streamed", "encrypted", "compacting", "resumed"])
+@pytest.mark.parametrize(
+    "mode", ["plain", "streamed", "encrypted", "compacting", "resumed", "live"]
+)
 @pytest.mark.parametrize("change", ["none", "append", "clear"])
 def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
     session: Any, client: Client, group: Group, mode: str, change: str
@@ -255,7 +257,7 @@ def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
     elif mode == "compacting":
         session = wrap_session(session, is_enabled=False)
 
-    @function_tool(needs_approval=mode == "resumed")
+    @function_tool(needs_approval=mode in ("resumed", "live"))
     async def change_session() -> None:
         if change != "none":
             await (other.clear_session() if change == "clear" else other.add_items([ITEM]))
@@ -277,7 +279,9 @@ def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
             async for _ in Runner.run_streamed(agent, "question", session=session).stream_events():
                 pass
         elif (result := await Runner.run(agent, "question", session=session)).interruptions:
-            state = await RunState.from_string(agent, result.to_state().to_string())
+            state = result.to_state()
+            if mode == "resumed":
+                state = await RunState.from_string(agent, state.to_string())
             state.approve(state.get_interruptions()[0])
             await Runner.run(agent, state, session=session)
         return await other.get_items()
@@ -287,6 +291,30 @@ def test_compaction_item_of_a_model_is_stored_only_without_another_writer(
     has_summary = any(item.get("type") == "compaction" for item in items)
     assert has_summary == (change == "none" and mode != "resumed")
     assert (items[-1]["role"], ITEM in items) == ("assistant", change == "append")
+
+
+def test_resumed_run_does_not_hide_a_later_run_with_the_same_context(session: Any) -> None:
+    @function_tool(needs_approval=True)
+    async def look_up() -> None:
+        pass
+
+    summary = ResponseCompactionItem(id="summary", type="compaction", encrypted_content="summary")
+    steps: Any = [[function_call("look_up", {}, call_id="call")], [summary, assistant_message("a")]]
+    agent = Agent(name="agent", model=ScriptedModel(steps), tools=[look_up])
+    other_agent = Agent(name="other", model=ScriptedModel([[assistant_message("b")]]))
+
+    async def run_agents() -> Any:
+        context = RunContextWrapper(None)
+        result = await Runner.run(agent, "question", session=session, context=context)
+        await Runner.run(other_agent, "later question", session=session, context=context)
+        state = result.to_state()
+        state.approve(state.get_interruptions()[0])
+        await Runner.run(agent, state, session=session)
+        return await session.get_items()
+
+    items = asyncio.run(run_agents())
+    assert items[-1]["role"] == "assistant"
+    assert "compaction" not in [item.get("type") for item in items]
 
 
 def test_encryption_of_another_session_refuses_no_replacement(session: Any, client: Client) -> None:

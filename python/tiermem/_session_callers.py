@@ -87,10 +87,25 @@ class RunHistory:
 
     Attributes:
         tail_id: `None` once another writer has changed that history, or if the run has not read it.
+        is_context_reused: Whether another run has read the session `key` with the same context.
     """
 
     context: weakref.ref[Any] | None = None
+    key: tuple[str, str] = ("", "")
     tail_id: int | None = None
+    is_context_reused: bool = False
+
+    def set_tail_id(self, tail_id: int | None) -> None:
+        """Also record `tail_id` in the context, whose shallow copy a live `RunState` resumes."""
+        self.tail_id = tail_id
+        if self.context and (context := self.context()):
+            # The copy of a reused context does not identify its run. Copies share the old dict.
+            entry = {self.key: None if self.is_context_reused else tail_id}
+            context._tiermem_tail_ids = _get_tail_ids(context) | entry
+
+
+def _get_tail_ids(context: object) -> dict[tuple[str, str], int | None]:
+    return getattr(context, "_tiermem_tail_ids", {})
 
 
 _run_histories: ContextVar[dict[tuple[str, str], RunHistory]] = ContextVar("run_histories")
@@ -194,8 +209,9 @@ def begin_run_history(group: GroupBase) -> RunHistory | None:
     variables = _find_runner_calls().get("_session_get_items", {})
     if not variables.get("for_run_input") or variables["wrapper"] is None:
         return None
-    history = RunHistory(weakref.ref(variables["wrapper"]))
-    key = group.namespace, group.name
+    context, key = variables["wrapper"], (group.namespace, group.name)
+    history = RunHistory(weakref.ref(context), key, is_context_reused=key in _get_tail_ids(context))
+    history.set_tail_id(None)
     histories = {k: h for k, h in _run_histories.get({}).items() if h.context and h.context()}
     _run_histories.set(histories | {key: history})
     return history
@@ -206,9 +222,12 @@ def find_run_append(group: GroupBase, item_count: int) -> tuple[RunHistory, set[
     calls = _find_runner_calls()
     if not (variables := calls.get("_append_session_batch") or calls.get("_session_add_items")):
         return RunHistory(), set()
-    history = _run_histories.get({}).get((group.namespace, group.name))
-    if not (history and history.context and history.context() is variables["wrapper"]):
+    context, key = variables["wrapper"], (group.namespace, group.name)
+    history = _run_histories.get({}).get(key)
+    if context is None:
         history = RunHistory()
+    elif not (history and history.context and history.context() is context):
+        history = RunHistory(weakref.ref(context), key, _get_tail_ids(context).get(key))
     # These are the items before an encryption. A compaction item of the input has no other copy.
     items = variables["items"] if len(variables["items"]) == item_count else []
     run_input = calls.get("save_result_to_session", {}).get("original_input")

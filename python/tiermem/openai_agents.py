@@ -121,7 +121,7 @@ class TiermemSession(SessionABC):
         if run_tail:
             run_tail.row_id = tail.compute_id()
         if run_history:
-            run_history.tail_id = tail.compute_id()
+            run_history.set_tail_id(tail.compute_id())
         return [] if limit == 0 else _decode_items(self._item_codec, tail.items)
 
     @check_on_call(lambda self: callers.check_append(self._group))
@@ -138,7 +138,7 @@ class TiermemSession(SessionABC):
             history, indexes = callers.find_run_append(self._group, len(values))
             append = session_items.append_values(self._group, values, indexes, history.tail_id)
             previous_id, tail_id = await self._run_mutation(append)
-            history.tail_id = tail_id if history.tail_id == previous_id else None
+            history.set_tail_id(tail_id if history.tail_id == previous_id else None)
             if run_tail := _compaction_tail.get():
                 run_tail.row_id = tail_id if run_tail.row_id == previous_id else _UNVERIFIED_TAIL_ID
 
