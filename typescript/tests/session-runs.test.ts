@@ -367,6 +367,89 @@ describe.each([true, false])("with tracingDisabled %s, a compaction after", (tra
   );
 });
 
+describe("with one writer, the model input equals that of MemorySession", () => {
+  async function expectEqualItems(runTurns) {
+    const [session, reference] = [createSession(), new MemorySession()];
+    await runTurns(reference);
+    await runTurns(session);
+    const [actual, expected] = [await session.getItems(), await reference.getItems()];
+    const start = actual.findLastIndex(({ type }) => type === "compaction");
+    const expectedStart = expected.findLastIndex(({ type }) => type === "compaction");
+    expect(actual.slice(Math.max(start, 0))).toEqual(expected.slice(Math.max(expectedStart, 0)));
+    expect(new Set(actual.map((item) => JSON.stringify(item))).size).toBe(actual.length);
+  }
+
+  test("if a run compacts after its nested run has compacted", () =>
+    expectEqualItems((session) =>
+      runTurn(() => session, {
+        question: "question",
+        decisions: [["none"]],
+        duringTool: (context) => runTurn(() => session, { question: "nested", context }),
+      }),
+    ));
+
+  test("if a tool reads and clears with no frame of the SDK in its call stack", () =>
+    expectEqualItems(async (session) => {
+      const queued = createWrapper(session);
+      const duringTool = () => queued.getItems().then(() => queued.clearSession());
+      const turn = { decisions: [["none"]], compactionIndex: -1 };
+      await runTurn(() => session, { ...turn, question: "secret" });
+      await runTurn(() => session, { ...turn, question: "question", duringTool });
+    }));
+
+  describe.each(["trims", "rewrites", "trims behind a queue"])("if addItems %s", (kind) => {
+    function createRewritingWrapper(session) {
+      const wrapper = {
+        ...createWrapper(session, { isQueued: false }),
+        async addItems(items) {
+          if (kind !== "rewrites") await session.addItems(items);
+          const stored = await session.getItems();
+          if (kind !== "rewrites" && stored.length <= 5) return;
+          await session.clearSession();
+          await session.addItems(kind === "rewrites" ? [...stored, ...items] : stored.slice(-4));
+        },
+      };
+      if (kind !== "trims behind a queue") return wrapper;
+      // As in a minified bundle, the call stack of the clear has no name of the SDK.
+      const deferAppend = (items) =>
+        new Promise((resolve) => setImmediate(() => resolve(wrapper.addItems(items))));
+      return { ...wrapper, addItems: deferAppend };
+    }
+
+    test.each([
+      ["no compaction", { compactionIndex: -1 }],
+      ["a compaction", {}],
+      ["a compaction before an approval", { decisions: [["approve"]], compactionIndex: 0 }],
+    ])("in a turn with %s", (_, turn) =>
+      expectEqualItems(async (session) => {
+        const wrapper = createRewritingWrapper(session);
+        for (const question of ["first", "second"])
+          await runTurn(() => wrapper, { question, compactionIndex: -1 });
+        await runTurn(() => wrapper, { question: "third", ...turn });
+      }),
+    );
+  });
+});
+
+test.each([
+  ["no approval", {}],
+  ["a rejection", { decisions: [["reject"]] }],
+])(
+  "an object that the runner has used directly loses no item behind a queue, with %s",
+  async (_, turn) => {
+    const session = createSession();
+    await runTurn(() => session, { question: "first", compactionIndex: -1 });
+    const change = turn.decisions ? { duringApproval: addNote } : { duringModelCall: addNote };
+    const outcome = runTurn(() => createWrapper(session), {
+      question: "second",
+      ...turn,
+      ...change,
+    });
+    await expect(outcome).rejects.toThrow(ConflictError);
+    expect(await readMessages()).toContain("note");
+  },
+);
+
 // No call relates the read of a model input to one of two runs that share a context and an object.
 test.fails("JS-62: an overlapping run with the same context hides no item", async () => {
   const [session, context] = [createSession(), new RunContext({})];

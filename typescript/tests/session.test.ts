@@ -618,12 +618,20 @@ describe.each([
   });
 
   test("keeps a concurrent item if a read after the clear returns items", async () => {
-    const wrapper = createInterruptedWrapper("addItems", async () => {
+    async function appendAndRead() {
       await otherSession.addItems(createItems("later"));
       await session.getItems();
-    });
-    await compact(wrapper, () => otherSession.addItems(createItems("concurrent"))).catch(() => {});
-    expect(await readTexts()).toContain("concurrent");
+    }
+    // The clear is refused, so the SDK does not append, and the read has to follow the clear itself.
+    const wrapper = createWrapper(session);
+    const { clearSession } = wrapper;
+    wrapper.clearSession = () => {
+      wrapper.clearSession = clearSession;
+      return clearSession().finally(appendAndRead);
+    };
+    const outcome = compact(wrapper, () => otherSession.addItems(createItems("concurrent")));
+    await expect.soft(outcome).rejects.toThrow();
+    expect(await readTexts()).toEqual(["compaction", "a", "concurrent", "later"]);
   });
 
   // The clear is the same call as a user's reset, so it has to be durable.
@@ -661,9 +669,11 @@ test.each(["runCompaction", "clearSession"])(
 );
 
 describe.each([
-  ["a message", createItems("a")],
-  ["a compaction item", [SUMMARY]],
-])("a reset after a concurrent append, which %s follows,", (_, items) => {
+  ["a message", createItems("a"), false],
+  ["a compaction item", [SUMMARY], false],
+  ["a message after a read", createItems("a"), true],
+  ["a compaction item after a read", [SUMMARY], true],
+])("a reset after a concurrent append, which %s follows,", (_, items, hasRead) => {
   const createOtherSession = () => new TiermemSession("chat", client, { namespace });
 
   beforeEach(async () => {
@@ -673,7 +683,7 @@ describe.each([
 
   async function expectReset() {
     await session.clearSession();
-    expect(await session.getItems()).toEqual([]);
+    expect(await (hasRead ? session : createOtherSession()).getItems()).toEqual([]);
     await session.addItems(items);
     expect(await session.getItems()).toEqual(items);
   }
@@ -683,6 +693,14 @@ describe.each([
   test("stays in effect if the runner uses the object directly", async () => {
     await runAgent(session);
     await session.getItems();
+    await expectReset();
+  });
+
+  test("stays in effect in a second round, after one refusal", async () => {
+    await expectReset();
+    await createOtherSession().addItems([SUMMARY]);
+    await expect(session.clearSession()).rejects.toThrow("repeat clearSession");
+    expect(await createOtherSession().getItems()).toEqual([...items, SUMMARY]);
     await expectReset();
   });
 

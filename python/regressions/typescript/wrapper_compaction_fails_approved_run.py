@@ -13,7 +13,8 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(shard_count=1) as cluster:
         result = run_node_file(cluster, "_approved_compaction.mjs", mode)
     # The items before a compaction item stay stored, but are not part of the model input.
-    result["stored"] = result["stored"][-2:]
+    if "summary" in result["stored"]:
+        result["stored"] = result["stored"][result["stored"].index("summary") :]
     expected = {"outcomes": ["ok"], "bookingCount": 1, "stored": ["summary", "done"]}
     print(f"expected: {expected}\nactual:   {result}")
     return result != expected

@@ -98,6 +98,7 @@ export class ReplacementGuard {
 
   /** Returns what the model of `run` has seen. Without an earlier read, it resumes a stored call. */
   getView(run: Run, tail: Tail, needsRunnerRead = false): View | undefined {
+    if (run.clearAction === "skip" && run.replacement) return run.replacement.view;
     if (run.resumedIds) return restoreView(tail, run.resumedIds);
     const input = this.#input;
     const isInput = input && input.run !== run && (input.isRunnerRead || !needsRunnerRead);
@@ -106,7 +107,10 @@ export class ReplacementGuard {
 
   /** `tail` has the items if `run` has read. */
   decideClear(stack: string, run: Run | undefined, tail: Tail): ClearAction {
-    const isRunnerCall = stack.includes("replaceSessionItemsWithRecovery");
+    const [innerFrames = "", outerFrames] = stack.split("replaceSessionItemsWithRecovery");
+    // A wrapper trims or rewrites the history. A minifier keeps the name of the method `addItems`.
+    const isWithinAppend = /\badd(Session)?Items\b/.test(innerFrames);
+    const isRunnerCall = outerFrames !== undefined && !isWithinAppend;
     const isRunnerClear = isRunnerCall && (this.hasRunContext || this.#snapshotCount > 0);
     // A rollback would append the items again that the skipped clear has kept.
     if (isRunnerClear && stack.includes("restoreSessionItemsAfterFailedReplacement"))
@@ -114,10 +118,18 @@ export class ReplacementGuard {
     // The SDK reads after a refused clear, so only the application repeats it at once.
     if (!isRunnerClear && this.#lastCall === "refusal") return "delete";
     const isOutdated = !this.hasRunContext && this.#knownVersion !== tail.version;
+    // A run behind a wrapper has read its input without a context.
+    const isDirect = this.hasRunContext && (!this.#input || this.#input.run === run);
     // Any other frame of the SDK shows that a tool or a callback of the application clears.
-    if (!run?.hasRead || (!isRunnerClear && stack.includes("agents-core"))) {
+    const isApplicationClear =
+      !isRunnerClear && (isWithinAppend || isDirect || stack.includes("agents-core"));
+    // Before the append of the runner's summary, a clear still needs the view of that summary.
+    const isReplacing = run?.clearAction === "skip" && run.replacement;
+    if (!run?.hasRead || (isApplicationClear && !isReplacing)) {
       const mayReplace = isRunnerClear || (this.#lastCall === "read" && this.#snapshotCount > 1);
       if (mayReplace && isOutdated) return "refuse";
+      // The wrapper has read the items of its append, and stores those that it keeps.
+      if (isWithinAppend) this.#summaryVersion = undefined;
       return isRunnerClear ? "skip" : "delete";
     }
     // The runner's rollback after a failed append stores the deleted items again.

@@ -203,7 +203,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       const commit = planReplacement(tail, plan.count, [...plan.seen, ...plan.unseen]);
       commit.puts.set(name, { data: digest });
       const stored = (await this.commitItems(commit)).items.slice(0, plan.seen.length);
-      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start);
+      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start, hasSummary);
       return undefined;
     });
     if (error) throw error;
@@ -228,7 +228,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
         pendingIds,
         (tail) => covered ?? restorePendingView(tail, (id) => hasDecision(runContext, id)),
       );
-      this.views.recordCommit(runContext, seen, seen[0]?.name);
+      this.views.recordCommit(runContext, seen, seen[0]?.name, true);
       return seen;
     }
     const run = runContext ? undefined : this.#guard.getRun();
@@ -240,6 +240,8 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     }
     if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
     const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
+    // Only a runner behind a wrapper appends a call or its result without a context.
+    if (run && needsHistory) this.#guard.hasRunContext = false;
     const stored = await this.runMutation(async () => {
       const tail = await (needsHistory ? readTail(this.group) : readTail(this.group, 1, true));
       if (resumedIds.size > 0)

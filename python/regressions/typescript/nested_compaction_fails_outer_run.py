@@ -1,0 +1,22 @@
+"""With one writer and a plain session, a run fails if it compacts after its nested run has.
+
+The nested agent is a tool, and uses the same session. In the control, it has no session.
+"""
+
+from _node import run_node_file
+
+from harness import SetupError, run_main, start_cluster
+
+
+def reproduce_bug(is_control: bool) -> bool:
+    mode = "control" if is_control else "test"
+    with start_cluster(shard_count=1) as cluster:
+        results = run_node_file(cluster, "_single_writer.mjs", "nestedCompaction", mode)
+    expected, actual = results["expected"], results["actual"]
+    if expected["errors"]:
+        raise SetupError(f"a run has failed on a MemorySession: {expected}")
+    print(f"expected, as on a MemorySession: {expected}\nactual: {actual}")
+    return actual != expected
+
+
+run_main(reproduce_bug)
