@@ -5,7 +5,7 @@
 | Bug | Cause | Fix |
 |---|---|---|
 | JS-65 | Within a run, only the path `agents-core` in the call stack showed that the application clears. A bundle has no such path. | The clear is also the application's if the runner uses the object directly, or if the caller is an `addItems`, whose name a minifier keeps. |
-| JS-66 | Each clear below the runner's replacement counted as the runner's, also that of a wrapper that trims in `addItems`. | A clear within an `addItems` is never the runner's. If it precedes the append of the summary, it is applied only if the summary covers all stored items. |
+| JS-66 | Each clear below the runner's replacement counted as the runner's, also that of a wrapper that trims in `addItems`. | A clear within an `addItems` is never the runner's. If it precedes the append of the summary, it is applied only if the summary covers all stored items. If the run has seen them, the calls that the wrapper stores again get a new view. |
 | JS-67 | No commit extended a view that a nested run shares, so the nested summary counted as that of another writer. | The commit of a model's summary extends that view. |
 
 An object counts as used directly until a run reads its input, or appends a call or a result, without a context. So an object that also serves a wrapper with a queue keeps its checks.

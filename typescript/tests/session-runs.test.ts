@@ -419,6 +419,8 @@ describe("with one writer, the model input equals that of MemorySession", () => 
     test.each([
       ["no compaction", { compactionIndex: -1 }],
       ["a compaction", {}],
+      ["a compaction after an approval", { decisions: [["approve"]] }],
+      ["a compaction after a rejection", { decisions: [["reject"]] }],
       ["a compaction before an approval", { decisions: [["approve"]], compactionIndex: 0 }],
     ])("in a turn with %s", (_, turn) =>
       expectEqualItems(async (session) => {

@@ -123,9 +123,12 @@ export class ReplacementGuard {
     // Any other frame of the SDK shows that a tool or a callback of the application clears.
     const isApplicationClear =
       !isRunnerClear && (isWithinAppend || isDirect || stack.includes("agents-core"));
-    // Before the append of the runner's summary, a clear still needs the view of that summary.
-    const isReplacing = run?.clearAction === "skip" && run.replacement;
-    if (!run?.hasRead || (isApplicationClear && !isReplacing)) {
+    const view = run?.hasRead ? this.getView(run, tail, isRunnerClear) : undefined;
+    const isCovered = !isOutdated && view && listUnseenItems(tail, view)?.length === 0;
+    // A wrapper's clear must not drop the view of a pending call, or of the summary that follows.
+    const needsView =
+      (isWithinAppend && isCovered) || (run?.clearAction === "skip" && run.replacement);
+    if (!run?.hasRead || (isApplicationClear && !needsView)) {
       const mayReplace = isRunnerClear || (this.#lastCall === "read" && this.#snapshotCount > 1);
       if (mayReplace && isOutdated) return "refuse";
       // The wrapper has read the items of its append, and stores those that it keeps.
@@ -134,8 +137,6 @@ export class ReplacementGuard {
     }
     // The runner's rollback after a failed append stores the deleted items again.
     if (run.clearAction === "delete" && tail.objects.length === 0) return "delete";
-    const view = this.getView(run, tail, isRunnerClear);
-    const isCovered = !isOutdated && view && listUnseenItems(tail, view)?.length === 0;
     this.#input = undefined;
     run.clearAction = isRunnerClear ? "skip" : isCovered ? "delete" : "refuse";
     run.replacement = { skip: { view }, delete: { view: EMPTY_VIEW }, refuse: undefined }[

@@ -28,6 +28,7 @@ import {
 } from "./history.js";
 import {
   attachView,
+  findResumableIds,
   findUnpairedIds,
   hasDecision,
   restorePendingView,
@@ -236,7 +237,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const replacement = this.#guard.takeReplacement(run, hasSummary);
     if (replacement) {
       const batch = [...encoded, ...(replacement.laterItems ?? [])];
-      return await this.#insertCompaction(batch, pendingIds, () => replacement.view);
+      return await this.#insertCompaction(batch, findResumableIds(items), () => replacement.view);
     }
     if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
     const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
