@@ -10,6 +10,7 @@ import {
   setTraceProcessors,
   tool,
   Usage,
+  withTrace,
   withTraceContext,
 } from "@openai/agents-core";
 import { OpenAIResponsesCompactionSession } from "@openai/agents-openai";
@@ -499,4 +500,40 @@ test.fails("ADAPTER-92: a read before a rejection loses no item through a new qu
   const turn = { question: "question", decisions: [["reject"]], duringApproval };
   await runTurn(() => session, turn).catch(() => {});
   expect(await readMessages()).toContain("note");
+});
+
+describe("a directly used object that resumes another object's run behind a queue", () => {
+  async function runRejectedTurn(duringApproval) {
+    const directSession = createSession();
+    await runTurn(() => directSession, { question: "first", compactionIndex: -1 });
+    const targets = [createTarget("queued", directSession), createTarget("queued")];
+    const turn = { question: "question", decisions: [["reject"]], duringApproval };
+    await runTurn(() => targets.pop(), turn).catch(() => {});
+  }
+
+  test("loses no item", async () => {
+    await runRejectedTurn(addNote);
+    expect(await readMessages()).toEqual(["first", "question", "note"]);
+  });
+
+  // The calls equal those of a tool's reset in a direct run.
+  test.fails("ADAPTER-92: does not restore a cleared history", async () => {
+    await runRejectedTurn(() => createSession().clearSession());
+    expect(await readMessages()).toEqual([]);
+  });
+});
+
+// The calls equal those of a run that resumes after a rejection and a concurrent clear.
+test.fails("JS-65: the application reads and clears behind a queue within a trace", async () => {
+  const session = createTarget("queued");
+  await addNote();
+  await withTrace("reset", () => session.getItems().then(() => session.clearSession()));
+  expect(await readMessages()).toEqual([]);
+});
+
+test.fails("JS-67: a run compacts after its nested run through a delegating class", async () => {
+  const session = createTarget("delegating");
+  const duringTool = (context) => runTurn(() => session, { question: "nested", context });
+  await runTurn(() => session, { question: "question", decisions: [["none"]], duringTool });
+  expect(await readMessages()).toContain("question");
 });

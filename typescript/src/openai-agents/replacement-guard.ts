@@ -118,12 +118,12 @@ export class ReplacementGuard {
     // The SDK reads after a refused clear, so only the application repeats it at once.
     if (!isRunnerClear && this.#lastCall === "refusal") return "delete";
     const isOutdated = !this.hasRunContext && this.#knownVersion !== tail.version;
-    // A run behind a wrapper has read its input without a context.
-    const isDirect = this.hasRunContext && (!this.#input || this.#input.run === run);
+    const view = run?.hasRead ? this.getView(run, tail, isRunnerClear) : undefined;
+    // A run behind a wrapper has the view of its input, or of the call that it resumes.
+    const isDirect = this.hasRunContext && !view;
     // Any other frame of the SDK shows that a tool or a callback of the application clears.
     const isApplicationClear =
       !isRunnerClear && (isWithinAppend || isDirect || stack.includes("agents-core"));
-    const view = run?.hasRead ? this.getView(run, tail, isRunnerClear) : undefined;
     const isCovered = !isOutdated && view && listUnseenItems(tail, view)?.length === 0;
     // A wrapper's clear must not drop the view of a pending call, or of the summary that follows.
     const needsView =
