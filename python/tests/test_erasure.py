@@ -1,6 +1,7 @@
 """Forced erasure, against a real cluster."""
 
 import multiprocessing
+import warnings
 
 import pytest
 from cluster import run_cluster, run_command
@@ -24,6 +25,11 @@ def test_erase_warns_of_a_name_in_a_shard_boundary() -> None:
         run_command("shard", "split", "--at", "users/bela", "--endpoints", cluster.endpoints)
         with pytest.warns(RuntimeWarning, match="the lower boundaries of the shards"):
             assert client.erase(timeout=240) == []
+        with warnings.catch_warnings(record=True) as issued:
+            warnings.simplefilter("default")
+            for _ in range(2):
+                client.erase(timeout=240)
+        assert [warning.category for warning in issued].count(RuntimeWarning) == 2
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")

@@ -189,7 +189,8 @@ def erase(self: ClientBase, *, timeout: float | timedelta = math.inf) -> Operati
     """
     warning, lost_nodes = yield from run_call(self._native.erase(convert_timeout(timeout)))
     if warning:
-        warnings.warn(warning, RuntimeWarning, stacklevel=1)
+        # `warnings.warn` would show an equal text only once in a process.
+        warnings.warn_explicit(warning, RuntimeWarning, __file__, 0, module=__name__)
     return lost_nodes
 
 
