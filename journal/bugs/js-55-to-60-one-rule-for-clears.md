@@ -32,7 +32,7 @@ They also found an older bug of a direct session: after a concurrent clear, the 
 
 | Replaced | Why |
 |---|---|
-| The script of JS-55 | It omitted the SDK's second read, so its calls up to the clear were those of the script of JS-56, with the opposite expectation. It now requires the exact items after the refusal, and after a clear of the runner. |
+| The script of JS-55 | It omitted the SDK's second read, so its calls up to the clear were those of the script of JS-56, with the opposite expectation. |
 | The script of JS-47 | It compares the items from the compaction item on, because the earlier ones now stay. |
 | "a reset after a concurrent append stays in effect" | Its second round made the calls of a compaction from the SDK's cache. The new tests also cover JS-56, and the refusal below. |
 | "keeps an item that is appended through the same object", for the SDK's compaction session behind a queue | It required the undo and an error. It now requires the item after the summary. |

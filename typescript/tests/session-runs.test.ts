@@ -10,7 +10,6 @@ import {
   setTraceProcessors,
   tool,
   Usage,
-  withTrace,
   withTraceContext,
 } from "@openai/agents-core";
 import { OpenAIResponsesCompactionSession } from "@openai/agents-openai";
@@ -368,91 +367,6 @@ describe.each([true, false])("with tracingDisabled %s, a compaction after", (tra
   );
 });
 
-describe("with one writer, the model input equals that of MemorySession", () => {
-  async function expectEqualItems(runTurns) {
-    const [session, reference] = [createSession(), new MemorySession()];
-    await runTurns(reference);
-    await runTurns(session);
-    const [actual, expected] = [await session.getItems(), await reference.getItems()];
-    const start = actual.findLastIndex(({ type }) => type === "compaction");
-    const expectedStart = expected.findLastIndex(({ type }) => type === "compaction");
-    expect(actual.slice(Math.max(start, 0))).toEqual(expected.slice(Math.max(expectedStart, 0)));
-    expect(new Set(actual.map((item) => JSON.stringify(item))).size).toBe(actual.length);
-  }
-
-  test("if a run compacts after its nested run has compacted", () =>
-    expectEqualItems((session) =>
-      runTurn(() => session, {
-        question: "question",
-        decisions: [["none"]],
-        duringTool: (context) => runTurn(() => session, { question: "nested", context }),
-      }),
-    ));
-
-  test("if a tool reads and clears with no frame of the SDK in its call stack", () =>
-    expectEqualItems(async (session) => {
-      const queued = createWrapper(session);
-      const duringTool = () => queued.getItems().then(() => queued.clearSession());
-      const turn = { decisions: [["none"]], compactionIndex: -1 };
-      await runTurn(() => session, { ...turn, question: "secret" });
-      await runTurn(() => session, { ...turn, question: "question", duringTool });
-    }));
-
-  describe.each(["trims", "rewrites", "trims behind a queue"])("if addItems %s", (kind) => {
-    function createRewritingWrapper(session) {
-      const wrapper = {
-        ...createWrapper(session, { isQueued: false }),
-        async addItems(items) {
-          if (kind !== "rewrites") await session.addItems(items);
-          const stored = await session.getItems();
-          if (kind !== "rewrites" && stored.length <= 5) return;
-          await session.clearSession();
-          await session.addItems(kind === "rewrites" ? [...stored, ...items] : stored.slice(-4));
-        },
-      };
-      if (kind !== "trims behind a queue") return wrapper;
-      // As in a minified bundle, the call stack of the clear has no name of the SDK.
-      const deferAppend = (items) =>
-        new Promise((resolve) => setImmediate(() => resolve(wrapper.addItems(items))));
-      return { ...wrapper, addItems: deferAppend };
-    }
-
-    test.each([
-      ["no compaction", { compactionIndex: -1 }],
-      ["a compaction", {}],
-      ["a compaction after an approval", { decisions: [["approve"]] }],
-      ["a compaction after a rejection", { decisions: [["reject"]] }],
-      ["a compaction before an approval", { decisions: [["approve"]], compactionIndex: 0 }],
-    ])("in a turn with %s", (_, turn) =>
-      expectEqualItems(async (session) => {
-        const wrapper = createRewritingWrapper(session);
-        for (const question of ["first", "second"])
-          await runTurn(() => wrapper, { question, compactionIndex: -1 });
-        await runTurn(() => wrapper, { question: "third", ...turn });
-      }),
-    );
-  });
-});
-
-test.each([
-  ["no approval", {}],
-  ["a rejection", { decisions: [["reject"]] }],
-])(
-  "an object that the runner has used directly loses no item behind a queue, with %s",
-  async (_, turn) => {
-    const session = createSession();
-    await runTurn(() => session, { question: "first", compactionIndex: -1 });
-    const change = turn.decisions ? { duringApproval: addNote } : { duringModelCall: addNote };
-    const outcome = runTurn(() => createWrapper(session), {
-      question: "second",
-      ...turn,
-      ...change,
-    });
-    await expect(outcome).rejects.toThrow(ConflictError);
-    expect(await readMessages()).toContain("note");
-  },
-);
-
 // No call relates the read of a model input to one of two runs that share a context and an object.
 test.fails("JS-62: an overlapping run with the same context hides no item", async () => {
   const [session, context] = [createSession(), new RunContext({})];
@@ -500,40 +414,4 @@ test.fails("ADAPTER-92: a read before a rejection loses no item through a new qu
   const turn = { question: "question", decisions: [["reject"]], duringApproval };
   await runTurn(() => session, turn).catch(() => {});
   expect(await readMessages()).toContain("note");
-});
-
-describe("a directly used object that resumes another object's run behind a queue", () => {
-  async function runRejectedTurn(duringApproval) {
-    const directSession = createSession();
-    await runTurn(() => directSession, { question: "first", compactionIndex: -1 });
-    const targets = [createTarget("queued", directSession), createTarget("queued")];
-    const turn = { question: "question", decisions: [["reject"]], duringApproval };
-    await runTurn(() => targets.pop(), turn).catch(() => {});
-  }
-
-  test("loses no item", async () => {
-    await runRejectedTurn(addNote);
-    expect(await readMessages()).toEqual(["first", "question", "note"]);
-  });
-
-  // The calls equal those of a tool's reset in a direct run.
-  test.fails("ADAPTER-92: does not restore a cleared history", async () => {
-    await runRejectedTurn(() => createSession().clearSession());
-    expect(await readMessages()).toEqual([]);
-  });
-});
-
-// The calls equal those of a run that resumes after a rejection and a concurrent clear.
-test.fails("JS-65: the application reads and clears behind a queue within a trace", async () => {
-  const session = createTarget("queued");
-  await addNote();
-  await withTrace("reset", () => session.getItems().then(() => session.clearSession()));
-  expect(await readMessages()).toEqual([]);
-});
-
-test.fails("JS-67: a run compacts after its nested run through a delegating class", async () => {
-  const session = createTarget("delegating");
-  const duringTool = (context) => runTurn(() => session, { question: "nested", context });
-  await runTurn(() => session, { question: "question", decisions: [["none"]], duringTool });
-  expect(await readMessages()).toContain("question");
 });

@@ -9,7 +9,6 @@ import statistics
 import time
 
 import tiermem
-
 from harness import run_main, start_cluster, wait_until
 from harness.membership import get_voters
 from harness.values import generate_value, write_groups

@@ -33,12 +33,6 @@ export function findUnpairedIds(items: AgentInputItem[]) {
   return { pendingIds, resumedIds };
 }
 
-/** Returns the IDs of the calls that are pending, or that only the last results of `items` answer. */
-export function findResumableIds(items: AgentInputItem[]): Set<string> {
-  const end = items.findLastIndex((item) => !getCall(item)?.isResult) + 1;
-  return findUnpairedIds(items.slice(0, end)).pendingIds;
-}
-
 function isCallOf(item: EncodedItem, ids: Set<string>): boolean {
   const call = getCall(decodeItem(item));
   return call?.isResult === false && ids.has(call.id);
@@ -102,10 +96,10 @@ export function restorePendingView(
   );
   const { pendingIds } = findUnpairedIds(items.slice(start));
   // A failed attempt of the same run may have appended the last results.
-  const resumableIds = findResumableIds(items.slice(start));
+  const end = items.findLastIndex((item) => !getCall(item)?.isResult) + 1;
   const hasView = (id: string) =>
     tail.objects.some((object) => object.metadata.view && isCallOf(object, new Set([id])));
-  const callId = [...resumableIds].find(
+  const callId = [...findUnpairedIds(items.slice(start, end)).pendingIds].find(
     (id) => isCandidate(id) && (pendingIds.has(id) || hasView(id)),
   );
   if (callId !== undefined) return restoreView(tail, new Set([callId]));

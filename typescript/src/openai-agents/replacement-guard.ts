@@ -98,7 +98,6 @@ export class ReplacementGuard {
 
   /** Returns what the model of `run` has seen. Without an earlier read, it resumes a stored call. */
   getView(run: Run, tail: Tail, needsRunnerRead = false): View | undefined {
-    if (run.clearAction === "skip" && run.replacement) return run.replacement.view;
     if (run.resumedIds) return restoreView(tail, run.resumedIds);
     const input = this.#input;
     const isInput = input && input.run !== run && (input.isRunnerRead || !needsRunnerRead);
@@ -107,10 +106,7 @@ export class ReplacementGuard {
 
   /** `tail` has the items if `run` has read. */
   decideClear(stack: string, run: Run | undefined, tail: Tail): ClearAction {
-    const [innerFrames = "", outerFrames] = stack.split("replaceSessionItemsWithRecovery");
-    // A wrapper trims or rewrites the history. A minifier keeps the name of the method `addItems`.
-    const isWithinAppend = /\badd(Session)?Items\b/.test(innerFrames);
-    const isRunnerCall = outerFrames !== undefined && !isWithinAppend;
+    const isRunnerCall = stack.includes("replaceSessionItemsWithRecovery");
     const isRunnerClear = isRunnerCall && (this.hasRunContext || this.#snapshotCount > 0);
     // A rollback would append the items again that the skipped clear has kept.
     if (isRunnerClear && stack.includes("restoreSessionItemsAfterFailedReplacement"))
@@ -118,25 +114,16 @@ export class ReplacementGuard {
     // The SDK reads after a refused clear, so only the application repeats it at once.
     if (!isRunnerClear && this.#lastCall === "refusal") return "delete";
     const isOutdated = !this.hasRunContext && this.#knownVersion !== tail.version;
-    const view = run?.hasRead ? this.getView(run, tail, isRunnerClear) : undefined;
-    // A run behind a wrapper has the view of its input, or of the call that it resumes.
-    const isDirect = this.hasRunContext && !view;
     // Any other frame of the SDK shows that a tool or a callback of the application clears.
-    const isApplicationClear =
-      !isRunnerClear && (isWithinAppend || isDirect || stack.includes("agents-core"));
-    const isCovered = !isOutdated && view && listUnseenItems(tail, view)?.length === 0;
-    // A wrapper's clear must not drop the view of a pending call, or of the summary that follows.
-    const needsView =
-      (isWithinAppend && isCovered) || (run?.clearAction === "skip" && run.replacement);
-    if (!run?.hasRead || (isApplicationClear && !needsView)) {
+    if (!run?.hasRead || (!isRunnerClear && stack.includes("agents-core"))) {
       const mayReplace = isRunnerClear || (this.#lastCall === "read" && this.#snapshotCount > 1);
       if (mayReplace && isOutdated) return "refuse";
-      // The wrapper has read the items of its append, and stores those that it keeps.
-      if (isWithinAppend) this.#summaryVersion = undefined;
       return isRunnerClear ? "skip" : "delete";
     }
     // The runner's rollback after a failed append stores the deleted items again.
     if (run.clearAction === "delete" && tail.objects.length === 0) return "delete";
+    const view = this.getView(run, tail, isRunnerClear);
+    const isCovered = !isOutdated && view && listUnseenItems(tail, view)?.length === 0;
     this.#input = undefined;
     run.clearAction = isRunnerClear ? "skip" : isCovered ? "delete" : "refuse";
     run.replacement = { skip: { view }, delete: { view: EMPTY_VIEW }, refuse: undefined }[

@@ -64,18 +64,10 @@ export class RunViews {
     }
   }
 
-  /**
-   * `stored` has replaced the items from the name `startName` on, if any. Only a model's summary
-   * extends a shared view, because the summary of another run with that view supersedes it.
-   */
-  recordCommit(
-    runContext: object | undefined,
-    stored: ItemVersion[],
-    startName?: string,
-    hasSummary = false,
-  ): void {
+  /** `stored` has replaced the items from the name `startName` on, if any. */
+  recordCommit(runContext: object | undefined, stored: ItemVersion[], startName?: string): void {
     const views = runContext && this.#getViews(runContext);
-    if (!views?.current || (views.isShared && !hasSummary)) return;
+    if (!views?.current || views.isShared) return;
     const { start, items } = views.current;
     const kept = items.filter(({ name }) => startName === undefined || name < startName);
     this.setCurrentView(runContext, { start, items: [...kept, ...stored] });

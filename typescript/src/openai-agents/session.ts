@@ -28,7 +28,6 @@ import {
 } from "./history.js";
 import {
   attachView,
-  findResumableIds,
   findUnpairedIds,
   hasDecision,
   restorePendingView,
@@ -204,7 +203,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       const commit = planReplacement(tail, plan.count, [...plan.seen, ...plan.unseen]);
       commit.puts.set(name, { data: digest });
       const stored = (await this.commitItems(commit)).items.slice(0, plan.seen.length);
-      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start, hasSummary);
+      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start);
       return undefined;
     });
     if (error) throw error;
@@ -229,7 +228,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
         pendingIds,
         (tail) => covered ?? restorePendingView(tail, (id) => hasDecision(runContext, id)),
       );
-      this.views.recordCommit(runContext, seen, seen[0]?.name, true);
+      this.views.recordCommit(runContext, seen, seen[0]?.name);
       return seen;
     }
     const run = runContext ? undefined : this.#guard.getRun();
@@ -237,12 +236,10 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const replacement = this.#guard.takeReplacement(run, hasSummary);
     if (replacement) {
       const batch = [...encoded, ...(replacement.laterItems ?? [])];
-      return await this.#insertCompaction(batch, findResumableIds(items), () => replacement.view);
+      return await this.#insertCompaction(batch, pendingIds, () => replacement.view);
     }
     if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
     const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
-    // Only a runner behind a wrapper appends a call or its result without a context.
-    if (run && needsHistory) this.#guard.hasRunContext = false;
     const stored = await this.runMutation(async () => {
       const tail = await (needsHistory ? readTail(this.group) : readTail(this.group, 1, true));
       if (resumedIds.size > 0)
