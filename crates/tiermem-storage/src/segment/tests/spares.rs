@@ -108,6 +108,24 @@ async fn erase_deleted_segments_waits_for_files_that_shrink_in_steps() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn erase_deleted_segments_waits_for_a_segment_that_is_becoming_a_spare() {
+    let (disk, node) = start_memory_node(4096 * MIB).await;
+    node.write(vec![create_write(0, 1 << 20); 4], Priority::Foreground).await.unwrap();
+    disk.set_added_latency(Duration::from_secs(1));
+    let erase_after_rename = async {
+        let is_spare = |(name, _): &(FileName, u64)| matches!(name, FileName::Spare(_));
+        while !disk.list_files().await.unwrap().iter().any(is_spare) {
+            assert!(!node.store.list_segments().is_empty(), "the segment did not become a spare");
+            sleep(Duration::from_millis(100)).await;
+        }
+        disk.set_added_latency(Duration::ZERO);
+        node.store.erase_deleted_segments().await.unwrap();
+        assert_eq!(disk.list_files().await.unwrap(), []);
+    };
+    tokio::join!(node.delete_all_segments(), erase_after_rename);
+}
+
+#[tokio::test(start_paused = true)]
 async fn unused_end_of_a_reused_file_is_freed_in_steps_that_survive_a_crash() {
     let (disk, node) = start_memory_node(512 * MIB).await;
     create_spare(&node, 6).await;
