@@ -22,6 +22,8 @@ pub(super) struct SegmentFiles {
     pub disk: Arc<dyn Disk>,
     pub scheduler: Arc<Scheduler>,
     pub catalog: Mutex<Catalog>,
+    /// [`Self::retire_segment`] holds it for reading, because the catalog learns of a spare after its rename.
+    pub retirement_lock: tokio::sync::RwLock<()>,
     pub tasks: Tasks,
 }
 
@@ -81,6 +83,7 @@ impl SegmentFiles {
 
     /// Deletes a segment, and keeps its file as a spare if one is needed.
     pub async fn retire_segment(self: &Arc<Self>, id: SegmentId) -> Result<()> {
+        let _retirement = self.retirement_lock.read().await;
         if self.catalog.lock().should_keep_file(id) {
             match self.disk.rename_file(FileName::Segment(id), FileName::Spare(id)).await {
                 Ok(()) => {

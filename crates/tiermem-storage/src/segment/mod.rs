@@ -153,6 +153,7 @@ impl SegmentStore {
             disk,
             scheduler: Arc::default(),
             catalog: Mutex::new(catalog),
+            retirement_lock: Default::default(),
             tasks: tasks.clone(),
         });
         files.refresh_free_bytes().await?;

@@ -25,9 +25,10 @@ impl SegmentStore {
         self.finish_read(segment, result)
     }
 
-    /// Returns once no file has bytes of a segment that was deleted before the call. Closing a
-    /// segment truncates its file.
+    /// Returns once no file has bytes of a segment whose file was renamed or deleted before the call.
+    /// Closing a segment truncates its file.
     pub async fn erase_deleted_segments(&self) -> Result<()> {
+        drop(self.files.retirement_lock.write().await);
         self.files.catalog.lock().dispose_all_spares();
         self.files.start_disposals();
         self.seal_open_segments().await?;
