@@ -19,3 +19,15 @@ An audit of the journal listed these tests. "This change" is the series of commi
 | The three upgrade scripts, that of BACKUP-37, the 41 session scripts, and the fsync shims | Left. |
 | The tails of values in two erasure scripts, the combined `declare-lost` in `chaos`, compression in scenarios, and the log of an absent member | Left. |
 | `unequal_nodes.rs`, the scenarios that depend on their seed, and the expected failure of QUORUM-36 | Not examined in this change. |
+
+## Judged weaker by model testers, and not repaired
+
+| Test | Why |
+|---|---|
+| `Cluster::is_healthy` of the simulation | Once a member is at 90%, a stuck move passes the final checks, so the scenario of SPACE-24 no longer requires its move to end. |
+| The script of JS-47 | It ignores the items before the first summary. |
+| "a reset after a concurrent append" | Its second round requires one refusal in place of a success. |
+| `only_times_of_a_dispute_without_a_later_jump_are_found`, deleted | No test asserts that a conversion rejects another epoch. |
+| `paused_nodes_cause_no_stale_read` | It repeats a pair after a stall that a core explains. |
+
+`scattered_group_is_repacked_and_returns_in_one_fetch` counted over two GETs once, at a load average of about 175, and then passed 16 of 16 runs. A second hedge is the likely cause, which is unproven. The test is unchanged.
