@@ -359,7 +359,6 @@ def test_write_after_a_fork_cancels_an_abandoned_one(generated, mock_node):
     check_cancellation(generated, mock_node, first)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-135: it is not repeatable")
 def test_large_stream_that_requires_absence_has_an_observed_version(mock_node):
     group = AsyncClient(mock_node.endpoint, timeout=60).group("n", "g")
     asyncio.run(group.commit({"large": io.BytesIO(bytes(65 << 20))}, if_version=0))

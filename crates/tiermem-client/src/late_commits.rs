@@ -5,6 +5,7 @@
 //! - A client that has crashed cancels nothing. A condition on absence therefore carries a version that
 //!   the client has observed, and the shard refuses the attempt after a later deletion. Only a live client
 //!   sends another attempt. After repeated refusals it omits the version, so that deletions cannot starve it.
+//!   The leader keeps a stream that is too large to be repeated, and the client only confirms it.
 //!
 //! A cluster before version 7 does neither.
 
@@ -17,7 +18,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tiermem_proto::GroupKey;
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::limits::FIRST_GROUP_NAME;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::api::condition::Expected;
 use crate::api::{CommitRequest, CommitResponse, WriteCall};
@@ -36,6 +37,11 @@ const MAX_OUTDATED_ATTEMPT_COUNT: u32 = 4;
 const MAX_GROUP_COUNT: usize = 4096;
 /// The number of groups in which a write to a namespace cancels calls at the same time.
 const CONCURRENT_GROUP_COUNT: usize = 64;
+/// The bounds of the interval at which a client asks whether its stream needs a confirmation.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The time for which a node may queue or forward a confirmation.
+const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// An abandoned call is kept for twice the deduplication window, and at least for this long.
 const MIN_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -158,6 +164,39 @@ pub(crate) fn requires_absence(request: &CommitRequest) -> bool {
         None => request.conditions.iter().any(|condition| {
             matches!(condition.expected, Some(Expected::Version(0) | Expected::TraceLength(0)))
         }),
+    }
+}
+
+/// Returns a commit that changes nothing, because no group has its version. As a deletion, it is admitted
+/// by a full tier and beyond a quota. Without an effect, it needs no request ID of the client either.
+fn create_empty_commit(namespace: String, group: String) -> CommitRequest {
+    let (if_version, deletes) = (Some(u64::MAX), vec!["-".into()]);
+    CommitRequest { namespace, group, if_version, deletes, ..CommitRequest::default() }
+}
+
+/// Returns the request that confirms the stream with `header`.
+pub(crate) fn create_confirmation(header: &CommitRequest) -> CommitRequest {
+    let commit = create_empty_commit(header.namespace.clone(), header.group.clone());
+    CommitRequest { confirmation_id: header.confirmation_id, ..commit }
+}
+
+/// Sends `confirmation` to the node of `attempt` with each version that the node asks for. It never
+/// returns, and ignores errors, because only the stream has the result of the commit.
+pub(crate) async fn send_confirmations(attempt: &Attempt, mut confirmation: CommitRequest) {
+    // These calls are no progress of the upload, so they must not extend its deadline.
+    let mut attempt = Attempt { progress: Arc::default(), ..attempt.clone() };
+    let mut interval = MIN_POLL_INTERVAL;
+    loop {
+        sleep(interval).await;
+        attempt.send_deadline = Instant::now() + POLL_TIMEOUT;
+        let request = attempt.wrap_message(confirmation.clone());
+        let response = attempt.create_memory_stub().commit(request).await;
+        let version = response.map_or(0, |response| response.into_inner().version);
+        if version > confirmation.observed_version.unwrap_or(0) {
+            (confirmation.observed_version, interval) = (Some(version), Duration::ZERO);
+        } else {
+            interval = (2 * interval).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        }
     }
 }
 
@@ -284,7 +323,7 @@ impl Client {
         let write = TrackedWrite::new(self, address, request.request_id, request.call_id);
         let (group, call_id) = (&write.group, write.call_id);
         let sets_observed_version = !self.options.forwarding
-            && is_repeatable
+            && (is_repeatable || request.confirmation_id != 0)
             && request.observed_version.is_none()
             && requires_absence(request);
         let outdated_attempt_count = AtomicU32::new(0);
@@ -355,17 +394,9 @@ impl Client {
         if !self.with_timeout(remaining_time).supports_feature(Feature::LATE_COMMIT_FENCES).await? {
             return Ok(());
         }
-        // No group has this version, so the commit changes nothing. As a deletion, it is admitted by a
-        // full tier and beyond a quota. Without an effect, it needs no request ID of the client either.
         let [_, namespace, group_name] = group.decode_names();
-        let request = &CommitRequest {
-            namespace,
-            group: group_name,
-            if_version: Some(u64::MAX),
-            deletes: vec!["-".into()],
-            cancelled_calls,
-            ..CommitRequest::default()
-        };
+        let request =
+            &CommitRequest { cancelled_calls, ..create_empty_commit(namespace, group_name) };
         let send = |attempt: Attempt| async move {
             let request = attempt.wrap_message(request.clone());
             match attempt.extract_message(attempt.create_memory_stub().commit(request).await) {

@@ -6,14 +6,15 @@
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use prost::Message;
+use tiermem_proto::codec::version::Feature;
 use tokio::sync::{Mutex, mpsc};
 
 use crate::RequestId;
 use crate::api::commit_part::{AppendRecords, End, Part, PutData};
 use crate::api::{CommitPart, CommitRequest, CommitResponse};
 use crate::call::Attempt;
-use crate::late_commits::requires_absence;
-use crate::request_id::generate_request_id;
+use crate::late_commits::{create_confirmation, requires_absence, send_confirmations};
+use crate::request_id::{generate_nonce, generate_request_id};
 use crate::requirement::Requirement;
 use crate::retry::Failure;
 use crate::router::Router;
@@ -90,15 +91,22 @@ impl Client {
     /// commit has no effect. Attempts are repeated only until 64 MiB of `parts` have been consumed.
     pub async fn commit_stream(
         &self,
-        header: CommitRequest,
+        mut header: CommitRequest,
         parts: impl Stream<Item = Result<Part>> + Send + 'static,
     ) -> Result<CommitResponse> {
         let (mut parts, mut buffered, mut is_repeatable) =
             (parts.fuse().boxed(), Vec::new(), false);
-        // Only a repeatable call can have an `observed_version`, which the header already needs.
+        // The header already states how the call answers a refusal of its `observed_version`.
         if requires_absence(&header) && !self.options.forwarding {
             limits::validate_commit(&header)?;
             (buffered, is_repeatable) = buffer_parts(&mut parts).await;
+            if !is_repeatable && header.observed_version.is_none() {
+                let state = self.begin_write(header.request_id);
+                let is_supported = self.supports_feature(Feature::LATE_COMMIT_FENCES).await;
+                if is_supported.map_err(|error| state.qualify_error(error))? {
+                    header.confirmation_id = (generate_nonce() as u64).max(1);
+                }
+            }
         }
         let parts = stream::iter(buffered).chain(parts);
         self.send_commit_stream(header, parts, |bytes| bytes <= REPLAY_LIMIT_BYTES, is_repeatable)
@@ -139,7 +147,9 @@ impl Client {
         let state = state.with_requirement(Requirement::find_for_commit(&header));
         self.run_commit(&header, state, is_repeatable, |attempt, header| {
             attempt.progress.lock().is_incomplete = true;
-            send_upload(&self.router, attempt, header, &upload)
+            let needs_confirmation = header.confirmation_id != 0 && !self.options.forwarding;
+            let confirmation = needs_confirmation.then(|| create_confirmation(&header));
+            send_upload(&self.router, attempt, header, confirmation, &upload)
         })
         .await
     }
@@ -173,6 +183,7 @@ async fn send_upload(
     router: &Router,
     attempt: Attempt,
     header: CommitRequest,
+    confirmation: Option<CommitRequest>,
     upload: &Mutex<Upload>,
 ) -> Result<CommitResponse, Failure> {
     let mut upload = upload.lock().await;
@@ -219,6 +230,9 @@ async fn send_upload(
             };
         }
         drop(sender);
+        if let Some(confirmation) = confirmation {
+            Box::pin(send_confirmations(&attempt, confirmation)).await;
+        }
         std::future::pending().await
     };
     let request = attempt.wrap_message(stream::poll_fn(move |context| receiver.poll_recv(context)));

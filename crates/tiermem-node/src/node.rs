@@ -14,7 +14,7 @@ use tiermem_storage::dram::DramTier;
 use tiermem_storage::segment::{SegmentOptions, SegmentStore};
 
 use crate::cluster::{FailureDetector, PolicyVotes, RunningDeclarations};
-use crate::data::{ArchiveFetches, PageWriter};
+use crate::data::{ArchiveFetches, PageWriter, UnconfirmedCommits};
 use crate::quota::TenantUsage;
 
 /// The subsystems of a node that belongs to a cluster. Each one uses only those before it.
@@ -33,6 +33,7 @@ pub struct Node {
     pub tenant_usage: TenantUsage,
     /// Stores the index pages of the led groups.
     pub page_writer: PageWriter,
+    pub(crate) unconfirmed_commits: UnconfirmedCommits,
     /// `None` if the memory is not limited.
     pub(crate) memory_budget_bytes: Option<u64>,
     pub(crate) long_key_usage: crate::data::LongKeyUsage,
@@ -76,6 +77,7 @@ impl Node {
             store,
             tenant_usage: TenantUsage::default(),
             page_writer: PageWriter::default(),
+            unconfirmed_commits: UnconfirmedCommits::default(),
             memory_budget_bytes,
             long_key_usage: Default::default(),
             archive_fetches: ArchiveFetches::default(),

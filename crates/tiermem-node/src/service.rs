@@ -95,6 +95,9 @@ impl NodeService {
         caller: impl Into<Caller<'a>>,
         request: &api::CommitRequest,
     ) -> Result<api::CommitResponse> {
+        if request.confirmation_id != 0 {
+            return crate::data::confirm_commit(self.get_node()?, caller.into(), request);
+        }
         let mut commit =
             PendingCommit::begin(self.get_node()?.clone(), caller.into(), request, false).await?;
         commit.admit_call(tiermem_proto::limits::count_operations(request)).await?;

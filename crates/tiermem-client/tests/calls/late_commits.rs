@@ -145,8 +145,8 @@ async fn condition_on_absence_is_sent_again_with_the_version_of_the_refusal() {
 }
 
 #[tokio::test]
-async fn stream_within_the_replay_limit_has_an_observed_version() {
-    for (size, expected) in [(3 << 20, &[Some(0), Some(40)][..]), (65 << 20, &[None])] {
+async fn stream_has_an_observed_version() {
+    for (size, expected) in [(3 << 20, &[Some(0), Some(40)][..]), (65 << 20, &[Some(0)])] {
         let (cluster, client) =
             start_cluster(expected[1..].iter().map(|_| refuse_as_outdated())).await;
         let put = tiermem_client::Put::from_reader(std::io::Cursor::new(vec![0; size]));
@@ -154,7 +154,17 @@ async fn stream_within_the_replay_limit_has_an_observed_version() {
         let commits = std::mem::take(&mut cluster.state.lock().commits);
         let versions: Vec<_> = commits.iter().map(|request| request.observed_version).collect();
         assert_eq!(versions, expected);
+        assert_eq!(commits[0].confirmation_id != 0, size > tiermem_client::REPLAY_LIMIT_BYTES);
     }
+}
+
+#[tokio::test]
+async fn cluster_of_version_6_gets_no_stream_with_a_confirmation() {
+    let cluster = MockCluster::start([]).await;
+    let put = tiermem_client::Put::from_reader(std::io::Cursor::new(vec![0; 65 << 20]));
+    cluster.connect().group("n", "g").commit().put_with("a", put).if_version(0).await.unwrap();
+    let header = cluster.state.lock().commits.remove(0);
+    assert_eq!((header.confirmation_id, header.observed_version), (0, None));
 }
 
 #[tokio::test]

@@ -305,6 +305,9 @@ impl Memory for MockNode {
         {
             return std::future::pending().await;
         }
+        if request.get_ref().confirmation_id != 0 {
+            return Ok(Response::new(CommitResponse::default()));
+        }
         let fault = self.admit(&request)?;
         self.apply(request.into_inner(), fault).await
     }

@@ -15,7 +15,7 @@ mod upload;
 mod write;
 
 pub use caller::Caller;
-pub(crate) use commit::PendingCommit;
+pub(crate) use commit::{PendingCommit, UnconfirmedCommits, confirm_commit};
 pub(crate) use group::{explain, list_groups, list_namespaces, move_group, prefetch, stat};
 pub(crate) use long_names::LongKeyUsage;
 pub(crate) use overrides::{get_overrides, set_overrides};

@@ -12,6 +12,7 @@ mod errors;
 mod failures;
 mod formats;
 mod grpc;
+mod late_streams;
 mod membership;
 mod migration;
 mod overload;

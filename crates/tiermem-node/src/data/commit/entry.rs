@@ -21,7 +21,7 @@ pub(super) fn create_commit(
     version: ClusterVersion,
     header: api::CommitRequest,
     values: Vec<Value>,
-    Fences { call_id, cancelled_calls, observed_version }: Fences,
+    Fences { call_id, cancelled_calls, observed_version, .. }: Fences,
 ) -> Result<(Commit, AgingTime)> {
     // A write time in the future is repaired later, but one in the past would demote the group.
     let now_us = node.member.clock.estimate_bounds()?.latest_us;

@@ -11,17 +11,19 @@ use super::entry::convert_conditions;
 use super::{CommitTarget, RequestIdentity};
 use crate::data::write::resolve_request_id;
 
-/// As the fields of [`tiermem_shard::Commit`].
+/// As the fields of [`tiermem_shard::Commit`], and `api::CommitRequest::confirmation_id`.
 #[derive(Default)]
 pub(super) struct Fences {
     pub call_id: u64,
     pub cancelled_calls: Vec<RequestKey>,
     pub observed_version: Option<u64>,
+    pub confirmation_id: u64,
 }
 
 impl Fences {
     /// Removes the fields from `header`, whose digest must not depend on them. An outdated
-    /// `observed_version` is refused here too, before the commit writes anything.
+    /// `observed_version` is refused here too, before the commit writes anything, unless the client can
+    /// confirm the commit later.
     pub fn take_from_request(
         CommitTarget { node, shard, group, scope }: &CommitTarget,
         header: &mut api::CommitRequest,
@@ -29,6 +31,7 @@ impl Fences {
         let call_id = std::mem::take(&mut header.call_id);
         let calls = std::mem::take(&mut header.cancelled_calls);
         let observed_version = header.observed_version.take();
+        let confirmation_id = std::mem::take(&mut header.confirmation_id);
         let version = node.member.check_index(shard.get_cluster_version())?;
         if !version.supports(Feature::LATE_COMMIT_FENCES) {
             return match calls.is_empty() {
@@ -38,7 +41,7 @@ impl Fences {
                 ))),
             };
         }
-        if let Some(observed_version) = observed_version {
+        if let Some(observed_version) = observed_version.filter(|_| confirmation_id == 0) {
             let (rows, conditions) = (shard.take_snapshot().rows, convert_conditions(header));
             let result = may_depend_on_later_deletion(&rows, group, &conditions, observed_version);
             // The shard answers a condition that does not hold with a recorded conflict.
@@ -63,7 +66,7 @@ impl Fences {
             Some(key.map(|key| key.derive_call_key(call.call_id)))
         };
         let cancelled_calls = calls.into_iter().filter_map(convert_call).collect::<Result<_>>()?;
-        Ok(Self { call_id, cancelled_calls, observed_version })
+        Ok(Self { call_id, cancelled_calls, observed_version, confirmation_id })
     }
 
     /// Returns the commit that repeats the cancellations in the later shards of the namespace, if the

@@ -6,8 +6,10 @@
 //! | Write the copies of a large or streamed commit | `staging` | One round for each batch |
 //! | Prepare the entry | `entry` | |
 //! | Propose it | `proposal` | One round |
+//! | If a deletion may have overtaken a stream, wait for its client | `confirmation` | Another round |
 //! | After its apply, write through to DRAM | `dram_update` | |
 
+mod confirmation;
 mod dram_update;
 mod entry;
 mod fences;
@@ -27,6 +29,7 @@ use tiermem_proto::{Error, ErrorKind, GroupKey, Result, api, limits};
 use tiermem_replica::Shard;
 use tiermem_shard::{WriteOutcome, accounting, query};
 
+pub(crate) use self::confirmation::{UnconfirmedCommits, confirm_commit};
 use self::fences::Fences;
 use self::operation_order::{ValueOrder, sort_operations};
 use self::permit::CommitPermit;

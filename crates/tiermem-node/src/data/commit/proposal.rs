@@ -25,6 +25,8 @@ use crate::data::ttl_start::TtlStart;
 use crate::data::write::propose_write;
 
 const MAX_COPY_ROUNDS: usize = 3;
+/// After this many confirmations, a commit has no `observed_version`, so that deletions cannot starve it.
+const MAX_CONFIRMATION_COUNT: u32 = 4;
 /// A range deletion that takes longer waits for a quorum, and not for its scan.
 const MAX_SCAN_DURATION: Duration = Duration::from_secs(2);
 
@@ -38,6 +40,9 @@ pub(super) struct PreparedCommit<'a> {
     attachment: Bytes,
     needs_long_scan: bool,
     dram_update: DramUpdate,
+    /// 0 if the client sends a refused commit again.
+    confirmation_id: u64,
+    confirmation_count: u32,
 }
 
 impl<'a> PreparedCommit<'a> {
@@ -52,6 +57,7 @@ impl<'a> PreparedCommit<'a> {
         let version = member.check_index(shard.get_cluster_version())?;
         let (deletes_group, is_import) = (header.delete_group, header.imported.is_some());
         let has_ranges = !deletes_group && !header.delete_ranges.is_empty();
+        let confirmation_id = fences.confirmation_id;
         let disputed_time = values.disputed_time.take();
         let (values, cached) = values.into_parts();
         let (mut commit, now) = create_commit(target, identity, version, header, values, fences)?;
@@ -70,6 +76,8 @@ impl<'a> PreparedCommit<'a> {
             command: Command::Commit(commit),
             needs_long_scan,
             dram_update: DramUpdate { deletes_group, is_touch, cached, now },
+            confirmation_id,
+            confirmation_count: 0,
         })
     }
 
@@ -78,11 +86,19 @@ impl<'a> PreparedCommit<'a> {
         let CommitTarget { node, shard, group, .. } = self.target;
         let (version, request_id, mut pin) = (self.version, self.request_id, None);
         for _ in 0..MAX_COPY_ROUNDS {
-            let ttl_start =
-                TtlStart::prepare_commit(node, shard, version, request_id, &mut self.command);
-            let outcome = match ttl_start.await? {
-                Some(ttl_start) => Box::pin(ttl_start.run_proposal(self.propose_once())).await,
-                None => self.propose_once().await,
+            let outcome = loop {
+                let ttl_start =
+                    TtlStart::prepare_commit(node, shard, version, request_id, &mut self.command);
+                let outcome = match ttl_start.await? {
+                    Some(ttl_start) => Box::pin(ttl_start.run_proposal(self.propose_once())).await,
+                    None => self.propose_once().await,
+                };
+                match outcome {
+                    Err(error) if self.confirmation_id != 0 && error.detail.shard_version != 0 => {
+                        Box::pin(self.renew_observed_version(error.detail.shard_version)).await?;
+                    }
+                    outcome => break outcome,
+                }
             };
             let has_moved = |error: &Error| {
                 error.kind() == ErrorKind::NotLeader && !shard.owns(group.as_bytes())
@@ -112,6 +128,19 @@ impl<'a> PreparedCommit<'a> {
             }
         }
         Err(Error::unavailable(format!("the holders of shard {} keep changing", shard.id)))
+    }
+
+    /// Waits until the client has observed `shard_version`, at which the shard has refused the commit.
+    async fn renew_observed_version(&mut self, shard_version: u64) -> Result<()> {
+        let CommitTarget { node, group, .. } = self.target;
+        let commits = &node.unconfirmed_commits;
+        commits.wait_for_confirmation(group, self.confirmation_id, shard_version).await?;
+        self.confirmation_count += 1;
+        if let Command::Commit(commit) = &mut self.command {
+            commit.observed_version =
+                (self.confirmation_count < MAX_CONFIRMATION_COUNT).then_some(shard_version);
+        }
+        Ok(())
     }
 
     /// Writes copies of the attached payloads, with which the commit can follow its group to a child.
