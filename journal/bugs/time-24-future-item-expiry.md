@@ -19,9 +19,7 @@ the middle one may be right.
 Refusals would close it, but cost more than a late expiry. A refused read would last until L, long after the repair of the clocks. A refusal of puts and refreshes during the dispute would stop each default read
 of an item with a TTL, while the manual promises that reads and commits continue then. The expected failure is `test_item_that_was_put_under_disputed_clocks_expires_in_time`.
 
-## A fix that is left to try
+## Corrected write times
 
-Since cluster version 7, an item of the current format has a write time that the cluster [corrects](search-22-disputed-write-times.md), so the two puts above no longer store the same data. A read could
-end a provisional item at its corrected write time plus its TTL. That is not safe yet: a client cannot tell a correction that a node has confirmed from the choice of a plurality
-([SEARCH-10](search-10-wrong-clock-misdates-documents.md)), which can lie in the past and would hide a live item. The group row would have to keep confirmed corrections, also those of 0, reads and hits
-would have to report them, and each read path of the store would need a further read for such items. None of that was built.
+Since cluster version 7, an item of the current format has a write time that the cluster [corrects](search-22-disputed-write-times.md). An expiry at that time plus the TTL
+[was tried](../attempts/time-24-future-item-expiry.md), and hides a live item.
