@@ -16,6 +16,8 @@ An audit of the journal listed these tests. "This change" is the series of commi
 | `deterministic = []` | Done earlier; bugs.toml has entries again. |
 | `interfaces bursts` | Left. From reading: the trim removes no check of the write modes, because each commit still checks its offset, and each read its last 100 records. No test repairs 400,000 records. |
 | `slow_copy_replacement_starts_ttl_early`, `slow_export_neither_delays_nor_fails_...`, `restart_after_outage_stops_idle_shards`, the `fsfreeze` scripts | Left. They avoid QUORUM-84, ERASE-34, QUORUM-77 and DISK-15, which the known issues list. |
+| The script of JS-47 | Done. It compares the exact list. |
+| "a reset after a concurrent append" | Partly done. "two resets, each after a concurrent append" has the original calls and assertions. It passes on an object that the runner uses directly, and is an expected failure on any other: the second reset makes the calls of a compaction behind a queue that would delete that append. |
 | The three upgrade scripts, that of BACKUP-37, the 41 session scripts, and the fsync shims | Left. |
 | The tails of values in two erasure scripts, the combined `declare-lost` in `chaos`, compression in scenarios, and the log of an absent member | Left. |
 | `unequal_nodes.rs`, the scenarios that depend on their seed, and the expected failure of QUORUM-36 | Not examined in this change. |
@@ -25,8 +27,6 @@ An audit of the journal listed these tests. "This change" is the series of commi
 | Test | Why |
 |---|---|
 | `Cluster::is_healthy` of the simulation | Once a member is at 90%, a stuck move passes the final checks, so the scenario of SPACE-24 no longer requires its move to end. |
-| The script of JS-47 | It ignores the items before the first summary. |
-| "a reset after a concurrent append" | Its second round requires one refusal in place of a success. |
 | `only_times_of_a_dispute_without_a_later_jump_are_found`, deleted | No test asserts that a conversion rejects another epoch. |
 | `paused_nodes_cause_no_stale_read` | It repeats a pair after a stall that a core explains. |
 

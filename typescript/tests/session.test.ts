@@ -712,6 +712,27 @@ describe.each([
   });
 });
 
+describe("two resets, each after a concurrent append,", () => {
+  async function expectResets() {
+    await session.addItems([SUMMARY]);
+    for (const items of [createItems("a"), [SUMMARY]]) {
+      await session.getItems();
+      await new TiermemSession("chat", client, { namespace }).addItems([SUMMARY]);
+      await session.clearSession();
+      await session.addItems(items);
+      expect(await session.getItems()).toEqual(items);
+    }
+  }
+
+  test("stay in effect if the runner uses the object directly", async () => {
+    await runAgent(session);
+    await expectResets();
+  });
+
+  // The second reset makes the calls of "keeps an item that is appended after the last read".
+  test.fails("ADAPTER-92: stay in effect without a refusal on any other object", expectResets);
+});
+
 test.each([
   ["getItems", () => session.getItems()],
   ["getItems of a run", () => session.getItems(undefined, new RunContext({}))],

@@ -13,9 +13,13 @@ def reproduce_bug(is_control: bool) -> bool:
     with start_cluster(shard_count=1) as cluster:
         result = run_node_file(cluster, "_approved_compaction.mjs", mode)
     # The items before a compaction item stay stored, but are not part of the model input.
-    if "summary" in result["stored"]:
-        result["stored"] = result["stored"][result["stored"].index("summary") :]
-    expected = {"outcomes": ["ok"], "bookingCount": 1, "stored": ["summary", "done"]}
+    # Without an interruption, the runner stores nothing before that item.
+    earlier_items = [] if is_control else ["book a flight", "function_call", "function_call_result"]
+    expected = {
+        "outcomes": ["ok"],
+        "bookingCount": 1,
+        "stored": [*earlier_items, "summary", "done"],
+    }
     print(f"expected: {expected}\nactual:   {result}")
     return result != expected
 
