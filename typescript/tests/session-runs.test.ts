@@ -1,30 +1,16 @@
 /** Runs the SDK's runner on a session, directly and through wrappers, with a model that compacts. */
 
-import {
-  Agent,
-  MemorySession,
-  OutputGuardrailTripwireTriggered,
-  RunContext,
-  Runner,
-  RunState,
-  setTraceProcessors,
-  tool,
-  Usage,
-  withTraceContext,
-} from "@openai/agents-core";
+import { MemorySession, RunContext, withTraceContext } from "@openai/agents-core";
 import { OpenAIResponsesCompactionSession } from "@openai/agents-openai";
 import { beforeEach, describe, expect, test } from "vitest";
 import { ConflictError, OutcomeUnknownError } from "../src/index.js";
 import { TiermemCompactionSession, TiermemSession } from "../src/openai-agents/index.js";
+import { createRandom, generateTurn, listMessages, runTurn, SEED_COUNT } from "./agent-turns.js";
 import { createNamespace, createRange, createWrapper, InstrumentedClient } from "./support.js";
 
-const SEED_COUNT = Number(process.env.TIERMEM_TEST_SEED_COUNT ?? 4);
 const KINDS = ["direct", "delegating", "queued"];
-const PARAMETERS = { type: "object", properties: {}, required: [], additionalProperties: false };
 let client: InstrumentedClient;
 let namespace: string;
-
-setTraceProcessors([]);
 
 beforeEach(() => {
   client = new InstrumentedClient();
@@ -36,126 +22,7 @@ const createTarget = (kind: string, session = createSession()) =>
   kind === "direct" ? session : createWrapper(session, { isQueued: kind === "queued" });
 const addNote = (content = "note") => createSession().addItems([{ role: "user", content }]);
 
-/** Returns the user messages that a model gets from `items`. A summary lists those that it covers. */
-function listMessages(items): string[] {
-  const start = items.findLastIndex(({ type }) => type === "compaction");
-  return items.slice(Math.max(start, 0)).flatMap((item) => {
-    if (item.type === "compaction") return JSON.parse(item.encrypted_content);
-    return item.role === "user" ? [item.content] : [];
-  });
-}
-
 const readMessages = async (session = createSession()) => listMessages(await session.getItems());
-
-type Turn = {
-  question: string;
-  /** For each response with tool calls, the decisions about them. "none" needs no approval. */
-  decisions?: string[][];
-  /** The index of the response that starts with a compaction item. The default is the last. */
-  compactionIndex?: number;
-  stream?: boolean;
-  isLive?: boolean;
-  tracingDisabled?: boolean;
-  duringModelCall?: () => Promise<unknown>;
-  duringApproval?: () => Promise<unknown>;
-  duringTool?: (context) => Promise<unknown>;
-  isRetried?: boolean;
-  /** An output guardrail blocks the first answer, and the run is resumed. */
-  isBlocked?: boolean;
-  context?: object;
-};
-
-async function runTurn(getSession, turn: Turn): Promise<void> {
-  const { question, decisions = [], compactionIndex = decisions.length } = turn;
-  let responseCount = 0;
-  async function getResponse({ input }) {
-    await turn.duringModelCall?.();
-    const index = Math.min(responseCount++, decisions.length);
-    const content = [{ type: "output_text", text: `answer to ${question}` }];
-    const output = decisions[index]?.map((decision, position) => ({
-      type: "function_call",
-      callId: `${question}/${index}/${position}/${decision}`,
-      name: decision === "none" ? "search" : "book",
-      arguments: "{}",
-    })) ?? [{ type: "message", role: "assistant", status: "completed", content }];
-    const summary = { type: "compaction", encrypted_content: JSON.stringify(listMessages(input)) };
-    return {
-      usage: new Usage(),
-      responseId: `response ${index}`,
-      output: index === compactionIndex ? [summary, ...output] : output,
-    };
-  }
-  async function* getStreamedResponse(request) {
-    yield { type: "response_done", response: { id: "id", ...(await getResponse(request)) } };
-  }
-  const execute = async (_, context) => String(await turn.duringTool?.(context));
-  const tools = ["search", "book"].map((name) =>
-    tool({
-      name,
-      description: "",
-      parameters: PARAMETERS,
-      needsApproval: name === "book",
-      execute,
-    }),
-  );
-  let checkCount = 0;
-  const checkOutput = async () => ({ tripwireTriggered: checkCount++ === 0, outputInfo: {} });
-  const agent = new Agent({
-    name: "agent",
-    model: { getResponse, getStreamedResponse },
-    tools,
-    outputGuardrails: turn.isBlocked ? [{ name: "review", execute: checkOutput }] : [],
-  });
-  async function runAgent(input) {
-    const runner = new Runner({ tracingDisabled: turn.tracingDisabled ?? true });
-    const result = await runner.run(agent, input, {
-      session: getSession(),
-      stream: turn.stream,
-      context: turn.context,
-    });
-    await result.completed;
-    return result;
-  }
-  let result = await runAgent(question).catch((error) => {
-    if (!(error instanceof OutputGuardrailTripwireTriggered)) throw error;
-    return runAgent(error.state);
-  });
-  while (result.interruptions.length > 0) {
-    await turn.duringApproval?.();
-    // With any session that has transactions, the SDK refuses some serialized states with results.
-    const state = turn.isLive
-      ? result.state
-      : await RunState.fromString(agent, String(result.state)).catch(() => result.state);
-    const [interruption] = state.getInterruptions();
-    state[interruption.rawItem.callId.split("/").at(-1)](interruption);
-    result = await runAgent(state).catch((error) => {
-      if (!turn.isRetried) throw error;
-      return runAgent(state);
-    });
-  }
-}
-
-function createRandom(seed: number) {
-  let state = seed * 7919 + 1;
-  return <Value>(...values: Value[]): Value => {
-    state = (state * 48_271) % 2_147_483_647;
-    return values[Math.floor(state / 64) % values.length];
-  };
-}
-
-function generateTurn(choose, question: string): Turn {
-  const decisions = createRange(choose(0, 1, 1, 2)).map(() =>
-    createRange(choose(1, 1, 2)).map(() => choose("approve", "reject", "none")),
-  );
-  return {
-    question,
-    decisions,
-    compactionIndex: choose(-1, 0, decisions.length, decisions.length),
-    stream: choose(false, true),
-    isLive: choose(false, true),
-    tracingDisabled: choose(false, true),
-  };
-}
 
 describe.each(KINDS)("through a %s session", (kind) => {
   function createSessionSource(choose) {
@@ -365,6 +232,77 @@ describe.each([true, false])("with tracingDisabled %s, a compaction after", (tra
       });
     },
   );
+});
+
+describe.each([true, false])("with tracingDisabled %s, a nested compaction", (tracingDisabled) => {
+  describe.each([true, false])("with stream %s", (stream) => {
+    async function runNestedTurns(beforeNestedRun, afterNestedRun) {
+      await addNote("secret");
+      const [session, options] = [createSession(), { tracingDisabled, stream }];
+      async function duringTool(context) {
+        await beforeNestedRun();
+        await runTurn(() => session, { question: "nested", context, ...options });
+        await afterNestedRun();
+      }
+      const turn = { question: "question", decisions: [["none"]], duringTool, ...options };
+      await runTurn(() => session, turn);
+    }
+    const skipChange = () => {};
+    const clearSession = () => createSession().clearSession();
+
+    test("is superseded by that of its caller", async () => {
+      await runNestedTurns(skipChange, skipChange);
+      expect(await readMessages()).toEqual(["secret", "question"]);
+    });
+
+    test("hides no item of another writer", async () => {
+      await runNestedTurns(
+        () => addNote("before"),
+        () => addNote("after"),
+      );
+      expect(await readMessages()).toEqual(["secret", "question", "before", "after"]);
+    });
+
+    test.each([
+      ["precedes", clearSession, skipChange],
+      ["follows", skipChange, clearSession],
+    ])("does not undo a clear that %s it", async (_, before, after) => {
+      await expect(runNestedTurns(before, after)).rejects.toThrow(ConflictError);
+      expect(await readMessages()).not.toContain("secret");
+    });
+
+    test("does not let its caller hide the compaction of another writer", async () => {
+      const compact = () => runTurn(createSession, { question: "other" });
+      await expect(runNestedTurns(skipChange, compact)).rejects.toThrow(ConflictError);
+      expect(await readMessages()).toContain("other");
+    });
+
+    test("does not hide the turn of a caller that has ended", async () => {
+      const [session, options] = [createSession(), { tracingDisabled, stream }];
+      let nestedOutcome: Promise<unknown> | undefined;
+      const duringTool = (context) =>
+        new Promise((resolve) => {
+          const duringModelCall = () => {
+            resolve(null);
+            return outcome;
+          };
+          const nested = { question: "nested", context, duringModelCall, ...options };
+          nestedOutcome = runTurn(() => session, nested).catch((error) => error);
+        });
+      const turn = { question: "question", decisions: [["none"]], duringTool, ...options };
+      const outcome = runTurn(() => session, turn);
+      await outcome;
+      expect(await nestedOutcome).toBeInstanceOf(ConflictError);
+      expect(await readMessages()).toEqual(["question"]);
+    });
+  });
+});
+
+// Without a context, nothing relates the nested run to its caller.
+test.fails("JS-67: a run compacts after its nested run through a delegating class", async () => {
+  const session = createTarget("delegating");
+  const duringTool = (context) => runTurn(() => session, { question: "nested", context });
+  await runTurn(() => session, { question: "question", decisions: [["none"]], duringTool });
 });
 
 // No call relates the read of a model input to one of two runs that share a context and an object.
