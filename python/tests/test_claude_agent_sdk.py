@@ -151,8 +151,13 @@ def create_transcript(names: str) -> list[Any]:
         pytest.param("1a 2 b13 1a2b13", "1a2b13", id="import"),
         pytest.param("1a 2 b13 1a2 b1 3c", "1a2b13c", id="import in other batches"),
         pytest.param("1a2b 1a2b 1a 2b", "1a2b", id="retry and import"),
-        pytest.param("a1 c3 a1b2c3 a1b2c3", "a1bc23", id="dropped title precedes the last one"),
-        pytest.param("a1 c a1b1c", "a1bc1", id="dropped title equals its predecessor"),
+        pytest.param("a1 c3 a1b2c3 a1b2c3", "a1b2c3", id="dropped title precedes the last one"),
+        pytest.param("a1 c a1b1c", "a1b1c", id="dropped title equals its predecessor"),
+        pytest.param("a1 b2 1c3 a1", "a1b21c3", id="import of an old transcript"),
+        pytest.param("1a2 b3 c4 1a25", "1a25b3c4", id="old transcript with a dropped title"),
+        pytest.param("a12 b3 c2 a1 2d4", "a12b3c2d4", id="turn that follows an import"),
+        pytest.param("a1 b2 c3 a1 b2", "a1b2c3", id="old transcript in two batches"),
+        pytest.param("b2 a1b2", "a1b2", id="dropped first batch"),
         pytest.param("a1 2 a1", "a12", id="late retry"),
         pytest.param("a1 2 b1 1", "a12b11", id="deliberate repetitions"),
     ],
@@ -165,6 +170,38 @@ def test_repetition_in_other_batches_duplicates_no_entry(
     entries: Any = asyncio.run(store.load(KEY))
     actual = "".join(entry.get("uuid") or entry["customTitle"] for entry in entries)
     assert actual == expected
+
+
+def create_turn(name: str, parent: str | None) -> list[Any]:
+    return [create_entry(name) | {"parentUuid": parent}, {"type": "last-prompt", "leafUuid": name}]
+
+
+@pytest.mark.parametrize("is_second_turn_stored", [True, False])
+def test_import_of_an_older_transcript_keeps_the_latest_leaf(
+    store: TiermemSessionStore, is_second_turn_stored: bool
+) -> None:
+    first, second = create_turn("a", None), create_turn("b", "a")
+    resumed = create_turn("c", "b" if is_second_turn_stored else "a")
+    for batch in first, second if is_second_turn_stored else [], resumed, first + second:
+        asyncio.run(store.append(KEY, batch))
+    assert asyncio.run(store.load(KEY)) == first + second + resumed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-163: it folds each batch")
+def test_import_of_an_older_transcript_keeps_the_summary(store: TiermemSessionStore) -> None:
+    for names in "a1", "b2", "c3", "a1b2":
+        asyncio.run(store.append(KEY, create_transcript(names)))
+    (summary,) = asyncio.run(store.list_session_summaries(KEY["project_key"]))
+    assert summary["data"]["custom_title"] == "3"
+
+
+def test_logical_parent_behind_its_compaction_boundary_moves_no_entry(
+    store: TiermemSessionStore,
+) -> None:
+    entries = create_transcript("1a2bc3d4")
+    entries[1] |= {"logicalParentUuid": "c"}
+    asyncio.run(store.append(KEY, entries))
+    assert asyncio.run(store.load(KEY)) == entries
 
 
 def test_entries_with_a_cycle_of_parents_are_returned(store: TiermemSessionStore) -> None:

@@ -9,7 +9,16 @@ from typing import Any
 from unittest import mock
 
 import pytest
-from agents import Agent, RunContextWrapper, Runner, RunState, SessionSettings, function_tool
+from agents import (
+    Agent,
+    GuardrailFunctionOutput,
+    RunContextWrapper,
+    Runner,
+    RunState,
+    SessionSettings,
+    function_tool,
+    output_guardrail,
+)
 from agents.extensions.memory import EncryptedSession
 from agents.memory import OpenAIResponsesCompactionSession
 from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
@@ -23,6 +32,7 @@ from tiermem import (
     Group,
     InvalidArgumentError,
     LimitExceededError,
+    OutcomeUnknownError,
     _group,
     _session_items,
 )
@@ -352,3 +362,81 @@ def test_manual_compaction_keeps_concurrent_changes(
     with pytest.raises(ConflictError) if change == "replace" else nullcontext():
         asyncio.run(wrapped.run_compaction({"force": True}))
     assert asyncio.run(other.get_items()) == output * (change == "append") + [ITEM] * 4
+
+
+@pytest.mark.parametrize("change", ["none", "append", "clear"])
+def test_compaction_item_that_is_held_until_an_approval_is_checked(
+    session: Any, client: Client, group: Group, change: str
+) -> None:
+    other = TiermemSession(group.name, client, namespace=group.namespace)
+
+    @function_tool(needs_approval=True)
+    async def look_up() -> None:
+        pass
+
+    @output_guardrail
+    async def accept_output(context: Any, agent: Any, output: Any) -> GuardrailFunctionOutput:
+        return GuardrailFunctionOutput(None, tripwire_triggered=False)
+
+    summary = ResponseCompactionItem(id="summary", type="compaction", encrypted_content="summary")
+    steps: Any = [[summary, function_call("look_up", {}, call_id="call")], [assistant_message("a")]]
+    agent = Agent(
+        name="agent",
+        model=ScriptedModel(steps),
+        tools=[look_up],
+        tool_use_behavior={"stop_at_tool_names": ["send_answer"]},
+        output_guardrails=[accept_output],
+    )
+
+    async def run_agent() -> Any:
+        state = (await Runner.run(agent, "question", session=session)).to_state()
+        if change != "none":
+            await (other.clear_session() if change == "clear" else other.add_items([ITEM]))
+        state.approve(state.get_interruptions()[0])
+        await Runner.run(agent, state, session=session)
+        return await other.get_items()
+
+    items = asyncio.run(run_agent())
+    assert any(item.get("type") == "compaction" for item in items) == (change == "none")
+    assert (items[-1]["role"], ITEM in items) == ("assistant", change == "append")
+
+
+@pytest.mark.parametrize("is_applied", [True, False])
+def test_run_resumes_after_an_interrupted_append_that_omits_a_compaction_item(
+    session: Any, monkeypatch: pytest.MonkeyPatch, is_applied: bool
+) -> None:
+    commit = _group.commit
+
+    def fail_commit(*args: Any, **kwargs: Any) -> Any:
+        monkeypatch.undo()
+        if is_applied:
+            yield from commit(*args, **kwargs)
+        raise OutcomeUnknownError("injected fault")
+
+    @function_tool(needs_approval=True)
+    async def look_up() -> None:
+        pass
+
+    @function_tool
+    async def book_trip() -> None:
+        monkeypatch.setattr(_group, "commit", fail_commit)
+
+    summary = ResponseCompactionItem(id="summary", type="compaction", encrypted_content="summary")
+    steps: Any = [
+        [function_call("look_up", {}, call_id="first")],
+        [summary, function_call("book_trip", {}, call_id="second")],
+        [assistant_message("answer")],
+    ]
+    agent = Agent(name="agent", model=ScriptedModel(steps), tools=[look_up, book_trip])
+
+    async def run_agent() -> Any:
+        result = await Runner.run(agent, "question", session=session)
+        state = await RunState.from_string(agent, result.to_state().to_string())
+        state.approve(state.get_interruptions()[0])
+        with pytest.raises(OutcomeUnknownError):
+            await Runner.run(agent, state, session=session)
+        await Runner.run(agent, state, session=session)
+        return await session.get_items()
+
+    names = [item.get("call_id") or item.get("role") for item in asyncio.run(run_agent())]
+    assert names == ["user", "first", "first", "second", "second", "assistant"]

@@ -6,11 +6,15 @@ missing parent, and depend on the order of the entries.
 
 from __future__ import annotations
 
+import itertools
 import json
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, TypeAlias
 
 _PARENT_KEY = "parentUuid"
+
+_Key: TypeAlias = str | int
+"""The `uuid` of an entry, or without one the index of its first copy."""
 
 
 def get_string_field(entry: Any, key: str) -> str | None:
@@ -26,7 +30,7 @@ def merge_batches(batches: Sequence[bytes]) -> list[Any]:
     """
     entries: list[Any] = []
     batch_starts: list[int] = []
-    latest_entries: dict[str | int, Any] = {}
+    latest_entries: dict[_Key, Any] = {}
     identified_batches: set[bytes] = set()
     for data in batches:
         batch = json.loads(data)
@@ -38,7 +42,7 @@ def merge_batches(batches: Sequence[bytes]) -> list[Any]:
         if identified:
             identified_batches.add(data)
     uuids = [get_string_field(entry, "uuid") for entry in entries]
-    keys: list[str | int] = [uuid or index for index, uuid in enumerate(uuids)]
+    keys: list[_Key] = [uuid or index for index, uuid in enumerate(uuids)]
     uuid_indexes: dict[str, int] = {}
     repeated_indexes: set[int] = set()
     for index, uuid in enumerate(uuids):
@@ -59,11 +63,38 @@ def merge_batches(batches: Sequence[bytes]) -> list[Any]:
                 repeated_indexes.add(old)
                 new, old = new + step, old + step
     entries_by_key = dict(zip(keys, entries, strict=True)) | latest_entries
-    # The last title or tag wins, so entries without a `uuid` need the order of their last copies.
-    last_indexes = {key: index for index, key in enumerate(keys) if not uuids[index]}
-    if sorted(last_indexes.values()) != list(last_indexes.values()):
-        keys = [key for index, key in enumerate(keys) if last_indexes.get(key, index) == index]
-    return [entries_by_key[key] for key in dict.fromkeys(keys)]
+    return [entries_by_key[key] for key in _order_keys(keys, entries, batch_starts)]
+
+
+def _order_keys(keys: list[_Key], entries: list[Any], batch_starts: list[int]) -> list[_Key]:
+    """Return each key once, in the order of the appends, with imported entries in their gaps.
+
+    A batch is an import if it repeats an unchanged entry with a `uuid`. Readers take the last title
+    and the last leaf, so its new entries must precede the turns that followed their gap.
+    """
+    ordered_keys: list[_Key] = []
+    stored_entries: dict[_Key, Any] = {}
+    for _, group in itertools.groupby(range(len(keys)), batch_starts.__getitem__):
+        batch = {keys[index]: entries[index] for index in group}
+        repeated_keys = {key for key, entry in batch.items() if stored_entries.get(key) == entry}
+        is_import = any(isinstance(key, str) for key in repeated_keys)
+        new_keys: list[_Key] = []
+        last_repeated_key: _Key | None = None
+        for key in batch:
+            if key not in stored_entries:
+                new_keys.append(key)
+            elif is_import and key in repeated_keys:
+                if new_keys:
+                    index = ordered_keys.index(key)
+                    ordered_keys[index:index] = new_keys
+                new_keys, last_repeated_key = [], key
+        index = len(ordered_keys)
+        if new_keys and last_repeated_key is not None:
+            later_indexes = range(ordered_keys.index(last_repeated_key) + 1, index)
+            index = next((i for i in later_indexes if isinstance(ordered_keys[i], str)), index)
+        ordered_keys[index:index] = new_keys
+        stored_entries.update(batch)
+    return ordered_keys
 
 
 def sort_after_parents(entries: Sequence[Any]) -> list[Any]:
@@ -71,10 +102,7 @@ def sort_after_parents(entries: Sequence[Any]) -> list[Any]:
     pending_uuids = {get_string_field(entry, "uuid") for entry in entries}
     children: dict[str | None, list[Any]] = {}
     result: list[Any] = []
-    for entry in entries:
-        parent = get_string_field(entry, _PARENT_KEY) or get_string_field(
-            entry, "logicalParentUuid"
-        )
+    for entry, parent in zip(entries, _list_parents(entries), strict=True):
         if parent and parent in pending_uuids:
             children.setdefault(parent, []).append(entry)
             continue
@@ -86,6 +114,26 @@ def sort_after_parents(entries: Sequence[Any]) -> list[Any]:
             stack += reversed(children.pop(uuid, []))
     # The remaining entries have a cycle among their ancestors.
     return result + [entry for siblings in children.values() for entry in siblings]
+
+
+def _list_parents(entries: Sequence[Any]) -> list[str | None]:
+    """Return the parent of each entry, or its logical parent if that does not descend from it.
+
+    In a fork, the logical parent of a compaction boundary is a preserved message behind it.
+    """
+    uuids = [get_string_field(entry, "uuid") for entry in entries]
+    parents = [get_string_field(entry, _PARENT_KEY) for entry in entries]
+    parents_by_uuid = dict(zip(uuids, parents, strict=True))
+    for index, (uuid, entry) in enumerate(zip(uuids, entries, strict=True)):
+        if not parents[index] and (parent := get_string_field(entry, "logicalParentUuid")):
+            ancestors: set[str] = set()
+            ancestor: str | None = parent
+            while ancestor and ancestor not in ancestors:
+                ancestors.add(ancestor)
+                ancestor = parents_by_uuid.get(ancestor)
+            if uuid not in ancestors:
+                parents[index] = parents_by_uuid[uuid] = parent
+    return parents
 
 
 def link_across_gaps(entries: Sequence[Any]) -> None:

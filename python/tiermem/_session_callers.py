@@ -3,7 +3,8 @@
 The hooks of the SDK reach only the session that it wraps directly. If a class of the application is
 in between, the SDK compacts with `clear_session` and `add_items`, and a crash or another writer
 between these calls loses items. Only the call stack shows that such calls belong to a compaction.
-This module inspects running calls in order to refuse them. It changes nothing in the SDK.
+This module inspects running calls in order to refuse them. Only `create_omission_callback` changes
+state of the SDK.
 """
 
 from __future__ import annotations
@@ -230,7 +231,9 @@ def find_run_append(group: GroupBase, item_count: int) -> tuple[RunHistory, set[
         history = RunHistory(weakref.ref(context), key, _get_tail_ids(context).get(key))
     # These are the items before an encryption. A compaction item of the input has no other copy.
     items = variables["items"] if len(variables["items"]) == item_count else []
-    run_input = calls.get("save_result_to_session", {}).get("original_input")
+    save_call = calls.get("save_result_to_session", {})
+    # For a response that was held back until an approval, `original_input` is the model's output.
+    run_input = None if save_call.get("settling_held_batch") else save_call.get("original_input")
     input_items = run_input if isinstance(run_input, list) else []
     input_contents = [i.get("encrypted_content") for i in input_items if isinstance(i, dict)]
     return history, {
@@ -238,6 +241,18 @@ def find_run_append(group: GroupBase, item_count: int) -> tuple[RunHistory, set[
         for index, item in enumerate(items)
         if item.get("type") == "compaction" and item.get("encrypted_content") not in input_contents
     }
+
+
+def create_omission_callback(indexes: set[int]) -> Callable[[], None]:
+    """Return a function that removes the items at `indexes` from the pending write of the caller.
+
+    After an interrupted append, a resumed run continues only if the history ends with that batch.
+    """
+    calls = _find_runner_calls() if indexes else {}
+    if not (pending := calls.get("resume_pending_session_write", {}).get("pending")):
+        return lambda: None
+    kept_items = [item for index, item in enumerate(pending["items"]) if index not in indexes]
+    return lambda: pending.update(items=kept_items)
 
 
 def _find_runner_calls() -> _Calls:

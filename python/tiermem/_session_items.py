@@ -141,16 +141,21 @@ def append_values(
     values: list[bytes],
     summary_indexes: Collection[int] = (),
     covered_tail_id: int | None = None,
+    report_omission: Callable[[], None] = lambda: None,
 ) -> Operation[tuple[int, int]]:
     """Return the results of `Tail.compute_id` directly before and after the commit.
 
-    The values at `summary_indexes` are omitted unless the history ends at `covered_tail_id`.
+    The values at `summary_indexes` are omitted unless the history ends at `covered_tail_id`. The
+    call of `report_omission` precedes such a commit.
     """
     backoff = Backoff(group)
+    omitted_indexes: Collection[int] = ()
     while True:
         version, newest = yield from _read_newest_object(group)
         tail_id = newest.compute_id() if newest else 0
-        omitted_indexes = () if tail_id == covered_tail_id else summary_indexes
+        if tail_id != covered_tail_id:
+            omitted_indexes = summary_indexes
+            report_omission()
         if not (kept := [v for index, v in enumerate(values) if index not in omitted_indexes]):
             return tail_id, tail_id
         with suppress(ConflictError):

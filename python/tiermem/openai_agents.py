@@ -136,7 +136,13 @@ class TiermemSession(SessionABC):
         self._has_encrypting_wrapper |= any(map(_is_envelope, items))
         if values := _encode_items(self._item_codec, items):
             history, indexes = callers.find_run_append(self._group, len(values))
-            append = session_items.append_values(self._group, values, indexes, history.tail_id)
+            append = session_items.append_values(
+                self._group,
+                values,
+                indexes,
+                history.tail_id,
+                callers.create_omission_callback(indexes),
+            )
             previous_id, tail_id = await self._run_mutation(append)
             history.set_tail_id(tail_id if history.tail_id == previous_id else None)
             if run_tail := _compaction_tail.get():
