@@ -14,5 +14,21 @@ nodes have a majority of the desired replicas of a group. The repair of a failed
 
 **Limits.** Without `--defer-repairs`, the cluster does not know of the approval. At cluster version 6, a plan that is being proposed while the stop is committed still takes effect.
 
-**Open.** With the fix, the script passed twice and failed once. In that run, `can-stop --zone` named four of the five nodes of the zone, and the script stopped all five. The fifth had just joined, and the likely
-cause is that the answering node had an earlier map. The command should select the nodes from the map of the control leader, and again after `--wait`.
+## An outdated list of nodes
+
+With that fix, `can-stop --zone` once named four of the five nodes of the zone, of which the fifth had just joined. It selected the nodes once, from the map of the answering node.
+
+`can-stop` now selects the nodes in each poll, and approves only a status from a node that has just read the map of the control leader. `node restart` plans its batches from such a status. Both make the node read
+that map with a `GetPolicy` on the same connection, which also works with a node of the previous release, and adds an event to the audit log.
+The test is `approval_includes_a_node_that_the_answering_node_does_not_know`, with a fake client.
+
+## Three further gaps, which a model tester found by reading
+
+| Gap | Fix | Test |
+|---|---|---|
+| A second `--defer-repairs` for one node of an approved zone changed its end time, which removed it from the guard. | The nodes of one zone that have planned stops also stop together. | `second_planned_stop_of_one_node_keeps_the_guard_of_its_zone` |
+| A crashed draining node counted as present, so another drain could add the second stopping voter. | The balancer counts an unresponsive draining node as absent. | `crashed_draining_node_counts_as_absent_during_a_planned_stop` |
+| `can-stop --wait` failed at the `CONFLICT` of `PlanStop`. | It retries. | `conflict_of_the_planned_stop_is_retried_only_with_wait` |
+
+Approved nodes without a common zone still leave the guard of their group at a second `--defer-repairs`, because the map has one end time for each node. The drain of a crashed node still waits for a planned stop
+if its only targets would be the third voter that stops.

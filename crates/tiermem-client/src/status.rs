@@ -7,7 +7,7 @@ use tiermem_security::Resolver;
 use tonic::transport::Endpoint;
 
 use crate::api::admin_client::AdminClient;
-use crate::api::{ClusterStatus, GetStatusRequest, NodeStatus};
+use crate::api::{ClusterStatus, GetPolicyRequest, GetStatusRequest, NodeStatus};
 use crate::channel::{Channel, ChannelFactory};
 use crate::retry::Semantics;
 use crate::shard_map::Target;
@@ -35,6 +35,17 @@ impl Client {
             result = self.fetch_selected_status() => result,
             Ok(status) = replacement_status => Ok(status),
         }
+    }
+
+    /// Collects the status of all nodes of a cluster map that has every committed change. The map behind
+    /// [`Self::get_status`] can lack a node that has just joined. This call needs a majority of the control group.
+    pub async fn get_confirmed_status(&self) -> Result<ClusterStatus> {
+        let call = |mut stub: AdminClient<_>, request| async move {
+            // A node of any release refreshes its map before it answers `GetPolicy`.
+            stub.get_policy(GetPolicyRequest {}).await?;
+            stub.get_status(request).await
+        };
+        self.call_admin(Target::AnyNode, Semantics::Read, GetStatusRequest {}, call).await
     }
 
     async fn fetch_selected_status(&self) -> Result<ClusterStatus> {

@@ -72,17 +72,36 @@ impl ClusterMap {
     }
 
     /// Whether `change` would leave the group with `replicas` no quorum during the planned stop of its target.
-    /// The nodes that stop together have the same end time. The repair of a failed source loses no voter.
+    /// The nodes that stop together have the same end time, or the same zone, because a second announcement can
+    /// change the end time of some of them. The repair of a failed source loses no voter.
     pub fn endangers_planned_stop(&self, replicas: &[NodeId], change: ReplicaMove) -> bool {
+        self.endangers_planned_stop_without(replicas, change, |_| false)
+    }
+
+    /// As [`Self::endangers_planned_stop`], if the draining nodes for which `has_failed` is true are absent too.
+    /// The map does not record the failure of a draining node.
+    pub(crate) fn endangers_planned_stop_without(
+        &self,
+        replicas: &[NodeId],
+        change: ReplicaMove,
+        has_failed: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let stops = &self.extension.outages.planned_stops;
         let Some(end_time_us) = stops.get(&change.target) else { return false };
-        let is_absent = |node: NodeId| {
-            let is_draining =
-                self.nodes.get(&node).is_some_and(|node| node.state == NodeState::Draining);
-            stops.get(&node) == Some(end_time_us) || !self.is_up(node) && !is_draining
+        let is_stopped = |node: NodeId| match self.nodes.get(&node).map(|node| node.state) {
+            Some(NodeState::Draining) => has_failed(node),
+            _ => !self.is_up(node),
         };
-        let absent_count = replicas.iter().filter(|node| is_absent(**node)).count();
-        !is_absent(change.source) && absent_count >= VOTER_COUNT / 2
+        let loses_quorum = |is_planned: &dyn Fn(NodeId) -> bool| {
+            let is_absent = |node: NodeId| is_planned(node) || is_stopped(node);
+            let absent_count = replicas.iter().filter(|node| is_absent(**node)).count();
+            !is_absent(change.source) && absent_count >= VOTER_COUNT / 2
+        };
+        let get_zone = |node: NodeId| self.nodes.get(&node).map(|node| &*node.info.zone);
+        let zone = get_zone(change.target).filter(|zone| !zone.is_empty());
+        loses_quorum(&|node| stops.get(&node) == Some(end_time_us))
+            || zone.is_some()
+                && loses_quorum(&|node| stops.contains_key(&node) && get_zone(node) == zone)
     }
 
     /// Finds a group that has no quorum without `nodes` once its moves have ended.

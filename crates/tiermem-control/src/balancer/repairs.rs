@@ -166,8 +166,13 @@ impl<'a> Planner<'a> {
         let (is_awaited, is_urgent) = (map.is_awaited(source), !is_draining(map, source));
         let had_excess = map.count_zone_excess(shard.replicas.iter().copied()) > 0;
         let mut zone_excesses = BTreeMap::new();
-        let is_unsafe =
-            |target| map.endangers_planned_stop(&shard.replicas, ReplicaMove { source, target });
+        let is_unsafe = |target| {
+            let change = ReplicaMove { source, target };
+            let has_failed = |node| !self.round.responsive_nodes.contains(&node);
+            // The control group applies the first check, so the plan must pass both.
+            map.endangers_planned_stop(&shard.replicas, change)
+                || map.endangers_planned_stop_without(&shard.replicas, change, has_failed)
+        };
         let rank_target = |(&target, &replica_count): (&NodeId, &usize)| {
             let excess = *zone_excesses
                 .entry(get_zone(target))

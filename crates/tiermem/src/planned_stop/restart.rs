@@ -17,7 +17,7 @@ use tiermem_client::Client;
 use tiermem_client::api::{ClusterStatus, NodeStatus};
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 
-use super::{defer_repairs, join_names, list_obstacles, wait_for_status};
+use super::{defer_repairs, join_names, list_obstacles, wait_for_approval, wait_for_status};
 use crate::connection::Connection;
 use crate::output::{has_reader, print_diagnostic, print_line};
 use crate::signal::{Interrupted, listen_for_fatal_signals};
@@ -51,7 +51,9 @@ impl RestartArguments {
         if !status.healthy {
             print_diagnostic(format!("waiting for health: {}", status.problems.join("; ")));
         }
-        let status = wait_for_status(&client, self.zone_timeout, |status| status.problems.clone());
+        let list_problems = |status: &ClusterStatus| status.problems.clone();
+        let status =
+            wait_for_approval(&client, self.zone_timeout, None, |_| Ok(Vec::new()), list_problems);
         let status = status.await.context("the cluster is not healthy")?;
         let version = ClusterVersion(client.get_versions().await?.active_version);
         let defers_repairs = version.supports(Feature::PLANNED_REPAIRS);

@@ -194,6 +194,38 @@ fn no_move_gives_the_nodes_of_a_planned_stop_a_majority() {
 }
 
 #[test]
+fn second_planned_stop_of_one_node_keeps_the_guard_of_its_zone() {
+    let (mut model, nodes, _) = plan_stop_after_joins();
+    for (id, node) in &mut model.map.nodes {
+        node.info.zone = nodes.contains(id).to_string();
+    }
+    let stop = OutageCommand::PlanStop { nodes: [NodeId(6)].into(), end_time_us: 20 };
+    model.map.apply(Command::Outage(stop)).unwrap();
+    model.run_until_stable();
+    assert_eq!(model.map.find_dependent_shard(&nodes), None);
+}
+
+#[test]
+fn crashed_draining_node_counts_as_absent_during_a_planned_stop() {
+    let mut model = Model::new(5, 1, 1);
+    model.map.apply(Command::ActivateVersion(ClusterVersion::V7)).unwrap();
+    model.add_nodes(2);
+    let nodes = BTreeSet::from_iter((5..=7).map(NodeId));
+    let stop = OutageCommand::PlanStop { nodes: nodes.clone(), end_time_us: 10 };
+    model.map.apply(Command::Outage(stop)).unwrap();
+    (1..=2).for_each(|id| model.map.apply(Command::Drain(NodeId(id))).unwrap());
+    for crashed_node in [1, 2].map(NodeId) {
+        let (mut map, mut balancer) = (model.map.clone(), Balancer::new(OPTIONS));
+        let responsive_nodes = map.nodes.keys().copied().filter(|id| *id != crashed_node).collect();
+        if let Some(command) = balancer.plan_command(&map, &responsive_nodes, ROUND_INTERVAL) {
+            map.apply(command).unwrap();
+        }
+        let absent_nodes = nodes.iter().copied().chain([crashed_node]).collect();
+        assert_eq!(map.find_dependent_shard(&absent_nodes), None, "crashed_node={crashed_node}");
+    }
+}
+
+#[test]
 fn planned_stop_delays_no_repair_of_a_lost_node() {
     let (mut model, ..) = plan_stop_after_joins();
     model.map.apply(Command::DeclareLost { node: NodeId(1), accept_data_loss: false }).unwrap();
