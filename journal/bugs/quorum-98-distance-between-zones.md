@@ -11,7 +11,9 @@ Scoring only the peers in other zones was rejected: a node of a large zone has f
 
 **Test.** `distance_between_zones_makes_no_node_slow`, for two similar zones of up to 12 nodes and for the layouts of the report. `slow_nodes_are_detected_and_recover_despite_the_distance_between_zones` checks the other direction.
 
-**Cost.** A node must exceed three times the latency between zones, unless its own zone shows that it is the cause. With two zones, a slow link between them makes no node slow.
+**A small zone.** In a zone with at most a third of the nodes, such as 5 of 15, a node can be the only peer in another zone of each of its peers, so none of them reports a score across zones. Such a node now also
+probes its two neighbors in its own zone, which report one. `distance_to_a_small_zone_makes_no_node_slow` was the expected failure, and now covers zones of 2 to 10 nodes beside one of up to 20.
 
-**Open.** In a distant zone with at most a third of the nodes, such as 5 of 15, a node can be the only peer in another zone of each of its peers. Its distance then looks like a fault of its own link, and it counts
-as slow. Telling the two apart needs a further probe within its zone. `distance_to_a_small_zone_makes_no_node_slow` is an expected failure.
+**Cost.** A node must exceed three times the latency between zones, unless its own zone shows that it is the cause. [QUORUM-99](quorum-99-congested-link-between-zones.md) has the rule for a link that becomes slow.
+
+**Limits.** A distant zone still counts as slow if it has one node beside one other zone, or if two other zones are near each other. Its nodes then exceed the limit of G14, and nothing tells that from a fault.

@@ -20,7 +20,8 @@ It takes ten times the median while spare capacity is in doubt: if one of those 
 or failed node, or if it serves over 1,000 requests a second. These cases evict no node:
 
 - A single stall. An fsync that still runs after about 3 s counts as a hung disk.
-- A latency that the peers also have to other zones, unless the node has it within its own zone too.
+- A latency that the peers also have to other zones, unless the node has it within its own zone too. Outside a zone that has most nodes, this excuses only the
+  lowest round trip to that zone since the start of the node. If none of the four peers of such a node is in its zone, it also probes its two neighbors in that zone.
 - A cluster in which half or more of the peers are as slow.
 - A node that serves over 1,000 requests a second and over twice as many as its peers. Splits and the balancer relieve it.
 

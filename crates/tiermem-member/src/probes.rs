@@ -1,4 +1,4 @@
-//! The probes with which a node measures round trips to four peers, and exchanges latency scores.
+//! The probes with which a node measures round trips to four to six peers, and exchanges latency scores.
 //!
 //! Probes have their own connection, with one in flight. A lost packet thus costs a retransmission
 //! timeout, as it does for a client with few requests. On a busy connection, the next packet would
@@ -22,8 +22,8 @@ use crate::Member;
 
 /// A peer that takes longer is unreachable instead of slow, and leaves no sample.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Without a slow node nearby, an idle node probes only in one of this many ticks. The count shares no
-/// factor with the four peers, so they still take turns.
+/// Without a slow node nearby, an idle node probes only in one of this many ticks, or of one more if it has
+/// as many peers. The count thus shares no factor with that of the peers, so they still take turns.
 const IDLE_PROBE_TICKS: usize = 5;
 /// It takes 26 ms there and back at 20 Mbit/s, and 0.5 ms at 1 Gbit/s.
 static PADDING: [u8; 32 << 10] = [0; _];
@@ -85,7 +85,7 @@ impl Prober {
         let (start_time, mut tick_count) = (Instant::now(), 0);
         let get_window_index = || start_time.elapsed().as_millis() / SLOWNESS_WINDOW.as_millis();
         for window_count in 0.. {
-            let peers = member.get_map().list_probe_peers(member.id);
+            let peers = member.get_map().list_latency_peers(member.id);
             // Only beside a slow node is the bandwidth measured, for its recovery and as its reference.
             let mut fast_peers = peers.clone();
             fast_peers.retain(|peer| !detector.lock().is_reported_slow(*peer));
@@ -96,11 +96,12 @@ impl Prober {
                 }
             }
             let window_index = get_window_index();
+            let idle_tick_count = IDLE_PROBE_TICKS + usize::from(peers.len() == IDLE_PROBE_TICKS);
             while get_window_index() == window_index {
                 tick_count += 1;
                 let is_skipped = member.activity.is_idle()
                     && !has_slow_node
-                    && tick_count % IDLE_PROBE_TICKS != 0;
+                    && tick_count % idle_tick_count != 0;
                 let count = if detector.lock().needs_more_samples() {
                     peers.len()
                 } else {

@@ -133,6 +133,7 @@ impl Member {
         let log_sync_start = monitor.log_sync_starts.lock().first().copied();
         let map = self.get_map();
         let get_zone = |node| map.nodes.get(&node).map(|node| &node.info.zone);
+        let other_majority_zone = map.find_other_majority_zone(self.id);
         let mut detector = monitor.detector.lock();
         if let Some(start_time) = log_sync_start {
             detector.record_running_sync(start_time.elapsed());
@@ -145,6 +146,8 @@ impl Member {
             lacks_cpu_time: self.activity.get_timeout_factor() > 1,
             is_peer_slow: &|peer| self.get_peer_health(peer).is_slow,
             is_in_same_zone: &|peer| get_zone(peer) == get_zone(self.id),
+            other_majority_zone,
+            is_in_majority_zone: &|peer| get_zone(peer).map(String::as_str) == other_majority_zone,
         });
         drop(detector);
         if monitor.is_slow.swap(slowness.is_some(), Ordering::Relaxed) != slowness.is_some() {

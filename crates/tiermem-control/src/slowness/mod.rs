@@ -8,6 +8,8 @@
 //!   cluster that is slow everywhere has no slow node.
 //! - A latency that the peers also have across zones makes no node slow, unless it has that latency within
 //!   its zone too. Otherwise the decision would depend on how many of its peers share its zone.
+//! - If one zone has most nodes, a node of another zone is excused only for the lowest round trip between the zones
+//!   that it has seen. A later increase is a fault of the link of its zone.
 //! - The decision changes only preferences. No guarantee depends on it.
 
 mod score;
@@ -143,6 +145,10 @@ pub struct WindowContext<'a> {
     pub is_peer_slow: &'a dyn Fn(NodeId) -> bool,
     /// Whether a peer is in the zone of this node.
     pub is_in_same_zone: &'a dyn Fn(NodeId) -> bool,
+    /// The result of [`ClusterMap::find_other_majority_zone`] for this node.
+    pub other_majority_zone: Option<&'a str>,
+    /// Whether a peer is in `other_majority_zone`.
+    pub is_in_majority_zone: &'a dyn Fn(NodeId) -> bool,
 }
 
 /// The state machine of one node. It does no I/O and reads no clock.
@@ -161,6 +167,18 @@ pub struct SlownessDetector {
     exceeded_time: Duration,
     /// Zero until the node has been slow once.
     recovery_delay: Duration,
+    zone_distance: ZoneDistance,
+}
+
+/// The scores of round trips that show the distance to another zone, which has most nodes.
+#[derive(Default)]
+struct ZoneDistance {
+    /// The latest [`WindowContext::other_majority_zone`].
+    zone: String,
+    /// The lowest score that this node has had with its peers in `zone`.
+    lowest_score: Option<Duration>,
+    /// The latest score across zones from the references. It outlasts a restart of the only one that has any.
+    reference_score: Option<Duration>,
 }
 
 impl SlownessDetector {
@@ -225,6 +243,7 @@ impl SlownessDetector {
             Some((*signal, history.compute_score(context.is_in_same_zone)?))
         });
         self.report.extension.cross_zone_scores = scores.collect();
+        self.update_zone_distance(context);
         if self.iterate_references().count() >= MIN_REFERENCE_COUNT {
             self.compare_scores(context);
         }
@@ -234,6 +253,27 @@ impl SlownessDetector {
         let oldest_index = self.window_index.saturating_sub(score::WINDOW_COUNT as u64);
         self.peer_reports.retain(|_, (index, _)| *index >= oldest_index);
         self.slowness
+    }
+
+    fn update_zone_distance(&mut self, context: &WindowContext<'_>) {
+        let Some(zone) = context.other_majority_zone else { return };
+        let own_score = (self.histories.get(&LatencySignal::RoundTrip))
+            .and_then(|history| history.compute_score(|peer| !(context.is_in_majority_zone)(peer)));
+        let reference_score = self.find_lowest_cross_zone_score(LatencySignal::RoundTrip);
+        let distance = &mut self.zone_distance;
+        if distance.zone != zone {
+            *distance = ZoneDistance { zone: zone.to_owned(), ..Default::default() };
+        }
+        distance.lowest_score = distance.lowest_score.into_iter().chain(own_score).min();
+        distance.reference_score = reference_score.or(distance.reference_score);
+    }
+
+    /// The round trip to the majority zone without a fault. `lowest_score` alone could include a fault that this
+    /// node has had since its start.
+    fn get_zone_distance(&self, context: &WindowContext<'_>) -> Option<Duration> {
+        let ZoneDistance { lowest_score, reference_score, .. } = self.zone_distance;
+        let score = reference_score.filter(|_| context.other_majority_zone.is_some())?;
+        Some(lowest_score.map_or(score, |lowest_score| lowest_score.min(score)))
     }
 
     fn compare_scores(&mut self, context: &WindowContext<'_>) {
@@ -302,7 +342,7 @@ impl SlownessDetector {
         })
     }
 
-    /// The lowest score across zones among the references. Returns `None` if the distance between zones cannot
+    /// The latency that the distance between zones explains. Returns `None` if the distance between zones cannot
     /// explain the score `latency` of this node, because its operations within its zone take as long.
     fn find_cross_zone_latency(
         &self,
@@ -321,6 +361,16 @@ impl SlownessDetector {
         if own_zone_latencies.map(|(_, latency)| latency).min() >= Some(latency) {
             return None;
         }
+        let (score, distance) =
+            (self.find_lowest_cross_zone_score(signal), self.get_zone_distance(context));
+        match signal {
+            LatencySignal::RoundTrip => distance.or(score),
+            // These grow with the load and with the size of the payloads, so their lowest value is no limit.
+            _ => score.or(distance.filter(|_| !signal.is_local())),
+        }
+    }
+
+    fn find_lowest_cross_zone_score(&self, signal: LatencySignal) -> Option<Duration> {
         let scores = self.iterate_references().map(|report| &report.extension.cross_zone_scores);
         scores.filter_map(|scores| scores.get(&signal).copied()).min()
     }
@@ -352,6 +402,29 @@ impl SlownessDetector {
 }
 
 impl ClusterMap {
+    /// The zone with over half of the nodes that are up, unless `node` is in it.
+    pub fn find_other_majority_zone(&self, node: NodeId) -> Option<&str> {
+        let mut zones = Vec::from_iter(self.list_up_nodes().map(|id| &*self.nodes[&id].info.zone));
+        zones.sort_unstable();
+        let zone = *zones.get(zones.len() / 2)?;
+        let has_majority = 2 * zones.iter().filter(|other| **other == zone).count() > zones.len();
+        (has_majority && zone != self.nodes.get(&node)?.info.zone).then_some(zone)
+    }
+
+    /// The peers of [`Self::list_probe_peers`]. If another zone has the majority and none of those peers is in the
+    /// zone of `node`, also the previous and the next node of that zone. Only their reports show whether the
+    /// latency of `node` is the distance of its zone.
+    pub fn list_latency_peers(&self, node: NodeId) -> Vec<NodeId> {
+        let mut peers = self.list_probe_peers(node);
+        let is_in_same_zone = |id: &NodeId| self.nodes[id].info.zone == self.nodes[&node].info.zone;
+        if self.find_other_majority_zone(node).is_some() && !peers.iter().any(is_in_same_zone) {
+            let neighbors = || self.list_up_nodes().filter(is_in_same_zone);
+            peers.extend(neighbors().filter(|id| *id < node).max());
+            peers.extend(neighbors().find(|id| *id > node));
+        }
+        peers
+    }
+
     /// The nodes with which `node` compares itself. Among nodes that are up, the relation is
     /// symmetric. The peers are spread over a ring that is ordered by zone, and then by ID, because
     /// adjacent IDs often share a rack. Any third of that ring has at most one peer of each of its nodes.

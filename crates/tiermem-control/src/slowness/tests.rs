@@ -41,6 +41,7 @@ struct Model {
     detectors: BTreeMap<NodeId, SlownessDetector>,
     packet_counts: BTreeMap<NodeId, u64>,
     now: Duration,
+    cross_zone_round_trip: Duration,
     slow_nodes: BTreeSet<u32>,
     /// The times at which `slow_nodes` has changed.
     change_times: Vec<Duration>,
@@ -58,25 +59,30 @@ fn create_map(node_count: u32) -> ClusterMap {
 impl Model {
     /// Starts with 10 s without a fault.
     fn new(node_count: u32) -> Self {
-        Self::with_map(create_map(node_count))
+        Self::with_map(create_map(node_count), Duration::ZERO)
     }
 
     /// Each zone has as many nodes with adjacent IDs as its entry in `node_counts`.
     fn with_zones(node_counts: &[u32]) -> Self {
+        Self::with_zone_distance(node_counts, CROSS_ZONE_ROUND_TRIP)
+    }
+
+    fn with_zone_distance(node_counts: &[u32], cross_zone_round_trip: Duration) -> Self {
         let mut map = create_map(node_counts.iter().sum());
         let zones = (node_counts.iter().enumerate())
             .flat_map(|(zone, count)| std::iter::repeat_n(zone.to_string(), *count as usize));
         map.nodes.values_mut().zip(zones).for_each(|(node, zone)| node.info.zone = zone);
-        Self::with_map(map)
+        Self::with_map(map, cross_zone_round_trip)
     }
 
-    fn with_map(map: ClusterMap) -> Self {
+    fn with_map(map: ClusterMap, cross_zone_round_trip: Duration) -> Self {
         let mut model = Self {
-            peers: map.list_up_nodes().map(|node| (node, map.list_probe_peers(node))).collect(),
+            peers: map.list_up_nodes().map(|node| (node, map.list_latency_peers(node))).collect(),
             map,
             detectors: BTreeMap::new(),
             packet_counts: BTreeMap::new(),
             now: Duration::ZERO,
+            cross_zone_round_trip,
             slow_nodes: BTreeSet::new(),
             change_times: Vec::new(),
         };
@@ -95,7 +101,7 @@ impl Model {
         let is_same_zone =
             |node, peer| self.map.nodes[&node].info.zone == self.map.nodes[&peer].info.zone;
         let get_distance =
-            |node, peer| CROSS_ZONE_ROUND_TRIP * u32::from(!is_same_zone(node, peer));
+            |node, peer| self.cross_zone_round_trip * u32::from(!is_same_zone(node, peer));
         let mut send_packet = |node| {
             let Condition { delay_ms, loss_period, .. } = get_condition(node);
             let count = self.packet_counts.entry(node).or_default();
@@ -132,6 +138,7 @@ impl Model {
                 detector.record_latency(LatencySignal::Append, Some(peer), latency);
             }
             let (now, is_peer_slow) = (self.now, &|_| false);
+            let other_majority_zone = self.map.find_other_majority_zone(*node);
             let context = WindowContext {
                 now,
                 margin: MARGIN,
@@ -140,6 +147,10 @@ impl Model {
                 lacks_cpu_time,
                 is_peer_slow,
                 is_in_same_zone: &|peer| is_same_zone(*node, peer),
+                other_majority_zone,
+                is_in_majority_zone: &|peer| {
+                    Some(&*self.map.nodes[&peer].info.zone) == other_majority_zone
+                },
             };
             slow_nodes.extend(detector.close_window(&context).map(|_| node.0));
         }
@@ -199,21 +210,69 @@ fn distance_between_zones_makes_no_node_slow() {
     assert_eq!(layouts, Vec::<Vec<u32>>::new());
 }
 
-/// The remainder of QUORUM-98. Some nodes of the smaller zone are the only peer in that zone of all their peers.
+/// QUORUM-98. Some nodes of the smaller zone are the only probe peer in that zone of all their probe peers.
 #[test]
-#[should_panic(expected = "nodes of the smaller zone are slow")]
 fn distance_to_a_small_zone_makes_no_node_slow() {
-    assert_eq!(
-        Model::with_zones(&[10, 5]).slow_nodes,
-        [].into(),
-        "nodes of the smaller zone are slow"
+    let mut layouts = Vec::from_iter(
+        (3..=20).flat_map(|larger| (2..=larger / 2).map(move |smaller| vec![larger, smaller])),
     );
+    layouts.extend([vec![10, 2, 2], vec![12, 4, 3], vec![5, 5, 2], vec![40, 7]]);
+    layouts.retain(|node_counts| !Model::with_zones(node_counts).change_times.is_empty());
+    assert_eq!(layouts, Vec::<Vec<u32>>::new());
+}
+
+/// QUORUM-99
+#[test]
+fn congested_link_between_zones_makes_only_a_smaller_zone_slow() {
+    let cases: [(&[u32], &[u32]); 6] = [
+        (&[3, 2], &[4, 5]),
+        (&[2, 3], &[1, 2]),
+        (&[6, 3], &[7, 8, 9]),
+        (&[10, 5], &[11, 12, 13, 14, 15]),
+        (&[4, 4], &[]),
+        (&[4, 4, 4], &[]),
+    ];
+    for (node_counts, expected) in cases {
+        for distance in [Duration::ZERO, CROSS_ZONE_ROUND_TRIP] {
+            let case = format!("node_counts={node_counts:?}, distance={distance:?}");
+            let mut model = Model::with_zone_distance(node_counts, distance);
+            model.cross_zone_round_trip = Duration::from_millis(300);
+            model.run_windows(12, &[]);
+            assert_eq!(Vec::from_iter(model.slow_nodes.clone()), expected, "{case}");
+            model.change_times.clear();
+            model.run_windows(200, &[]);
+            assert_eq!(model.change_times, [], "{case}");
+            model.cross_zone_round_trip = distance;
+            model.run_windows(32, &[]);
+            assert_eq!(model.slow_nodes, [].into(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn node_of_a_smaller_zone_is_slow_if_its_fault_precedes_its_start() {
+    for node_counts in [[3, 2], [6, 3], [10, 5], [8, 2], [8, 1]] {
+        let (mut model, node) = (Model::with_zones(&node_counts), node_counts.iter().sum());
+        model.detectors.remove(&NodeId(node));
+        model.run_windows(20, &[(node, Condition { delay_ms: 100, ..DELAY })]);
+        assert_eq!(model.slow_nodes, [node].into(), "{node_counts:?}");
+    }
+}
+
+#[test]
+fn slow_network_everywhere_makes_no_node_of_a_smaller_zone_slow() {
+    for node_counts in [[3, 2], [6, 3], [10, 5], [8, 2]] {
+        let mut model = Model::with_zones(&node_counts);
+        (0..40).for_each(|_| model.run_window(|_| DELAY));
+        model.run_windows(40, &[]);
+        assert_eq!(model.change_times, [], "{node_counts:?}");
+    }
 }
 
 #[test]
 fn slow_nodes_are_detected_and_recover_despite_the_distance_between_zones() {
     let delay = Condition { delay_ms: 100, ..DELAY };
-    for node_counts in [&[4, 4][..], &[3, 2], &[6, 3], &[4, 4, 4], &[5, 2, 1]] {
+    for node_counts in [&[4, 4][..], &[3, 2], &[6, 3], &[4, 4, 4], &[5, 2, 1], &[10, 5], &[8, 2]] {
         let single_nodes = (1..=node_counts.iter().sum()).map(|node| vec![node]);
         let smaller_zone = (node_counts == [3, 2]).then_some(vec![4, 5]);
         for expected in single_nodes.chain(smaller_zone) {
