@@ -37,6 +37,8 @@ def test_long_names_are_refused_once_the_index_has_used_its_memory(small_cluster
         group = client.group("n" * 1024, "g" * 1024)
 
         group.commit(puts={"value": b"1", "deleted": b"1", "range/1": b"1"})
+        appends = {"trace2": [b"1", b"2"], "trace1": [b"1"]}
+        group.commit(appends=appends)
 
         def create_groups():
             for index in range(20_000):
@@ -57,6 +59,10 @@ def test_long_names_are_refused_once_the_index_has_used_its_memory(small_cluster
             "status", "--json", "--endpoints", small_cluster.endpoints
         )
         group.commit(puts={"value": b"2"})
+        for _ in range(3):
+            group.commit(appends=appends, trim_to_last={"trace1": 1, "trace2": 2})
+        with pytest.raises(tiermem.TierFullError, match="use shorter names"):
+            group.commit(appends=appends, trim_to_last={"trace1": 1, "trace2": 3})
         group.commit(puts={"marker1": b""}, deletes=["deleted"])
         group.commit(puts={"marker2": b""}, delete_ranges=[tiermem.NameRange(prefix="range/")])
         client.group("short", "short").commit(puts={"a": b"1"})

@@ -46,12 +46,14 @@ impl LongKeyUsage {
     }
 }
 
-/// Refuses a `commit` that adds long keys while the index has used up its memory.
+/// Refuses a `commit` that adds long keys while the index has used up its memory. `count_records` returns the
+/// number of records of each append of `commit`.
 pub(super) fn check_commit(
     node: &Node,
     shard: &Shard,
     group: &GroupKey,
     commit: &api::CommitRequest,
+    count_records: impl FnOnce() -> Vec<u64>,
 ) -> Result<()> {
     let put_names = commit.puts.iter().map(|put| &put.name);
     let names = put_names.chain(commit.appends.iter().map(|append| &append.name));
@@ -60,7 +62,8 @@ pub(super) fn check_commit(
     }
     let writes_objects = !commit.puts.is_empty() || !commit.appends.is_empty();
     check_index_memory(node, &group.decode_names()[0], writes_objects, || {
-        query::measure_key_growth(&shard.take_snapshot().rows, group, commit, MAX_SHORT_KEY_BYTES)
+        let rows = shard.take_snapshot().rows;
+        query::measure_key_growth(&rows, group, commit, &count_records(), MAX_SHORT_KEY_BYTES)
     })
 }
 
