@@ -4,5 +4,5 @@ It failed once on a machine with a load of 140: a read found no leader for 120 s
 commits had resumed after the previous one. If the previous pair had been away for two seconds and had not caught up, a shard still had its core, and
 guarantees.md lets it wait for the new pair. That cause comes from reading, because the logs do not show cores.
 
-The test keeps its sequence. Only if the agents make no progress for 30 s does it resume the pair, wait for health, and pause the same pair again,
-which the cluster must then survive as before. No call may fail or read a stale value in either case.
+The test keeps the sequence of 95fe88a6, and repeats no pair: any stall fails it. Before each pause, it waits under load until no data shard has a core and each leader has four active voters, which is the
+condition of that guarantee. It does not wait for health, so one node of the previous pair may still lag. The wait must end too, so a core that outlasts the return of its pair fails the test.

@@ -13,6 +13,7 @@ An audit of the journal listed these tests. "This change" is the series of commi
 | `accepted_loss_of_an_archive_service_...` | Done. The original has no expected failure any more, and runs seeds 0 to 7. Since this change, the variant without later turns runs the original seed 0 too. The first still accepts either backup of each group. |
 | `snapshots_carry_inline_payloads` at the newest version | Done in this change: `attached_payloads_survive_the_loss_of_each_disk_in_turn`. |
 | `test_search_reads_no_vector` | Done in this change. It also requires exactly 10 hits, each smaller than a vector, and no call of `get_search_fields`. |
+| `paused_nodes_cause_no_stale_read` | Done. It excuses no stall, and [waits for the end of the cores](replaced-tests-paused-nodes.md) before each pause. |
 | `deterministic = []` | Done earlier; bugs.toml has entries again. |
 | `interfaces bursts` | Left. From reading: the trim removes no check of the write modes, because each commit still checks its offset, and each read its last 100 records. No test repairs 400,000 records. |
 | `slow_copy_replacement_starts_ttl_early`, `slow_export_neither_delays_nor_fails_...`, `restart_after_outage_stops_idle_shards`, the `fsfreeze` scripts | Left. They avoid QUORUM-84, ERASE-34, QUORUM-77 and DISK-15, which the known issues list. |
@@ -28,6 +29,5 @@ An audit of the journal listed these tests. "This change" is the series of commi
 |---|---|
 | `Cluster::is_healthy` of the simulation | Once a member is at 90%, a stuck move passes the final checks, so the scenario of SPACE-24 no longer requires its move to end. |
 | `only_times_of_a_dispute_without_a_later_jump_are_found`, deleted | No test asserts that a conversion rejects another epoch. |
-| `paused_nodes_cause_no_stale_read` | It repeats a pair after a stall that a core explains. |
 
 `scattered_group_is_repacked_and_returns_in_one_fetch` counted over two GETs once, at a load average of about 175, and then passed 16 of 16 runs. A second hedge is the likely cause, which is unproven. The test is unchanged.

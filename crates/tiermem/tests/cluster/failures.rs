@@ -46,43 +46,35 @@ async fn killing_all_processes_loses_nothing() {
     commit_turns(&agents, 1).await;
 }
 
-/// Asserts that some data shard has no leader, and that each such shard has both `paused` nodes in its core.
-async fn assert_cores_lack_quorums(cluster: &TestCluster, paused: [usize; 2]) {
-    let mut nodes = Vec::new();
-    for index in (0..5).filter(|index| !paused.contains(index)) {
-        nodes.push(cluster.get_node_status(index).await.unwrap());
-    }
-    let is_running = |id: &&u32| nodes.iter().any(|node| node.node_id == **id);
-    let mut shards = BTreeMap::<u32, Vec<_>>::new();
-    for replica in nodes.iter().flat_map(|node| &node.replicas) {
-        shards.entry(replica.shard_id).or_default().push(replica);
-    }
-    shards.retain(|id, replicas| *id != 0 && replicas.iter().all(|r| r.active_voter_count == 0));
-    assert!(!shards.is_empty(), "commits have stalled, although each shard has a leader");
-    for replicas in shards.values() {
-        let mut cores = replicas.iter().filter(|r| r.has_core).map(|r| &r.core_ids);
-        let lacks_quorum = cores.any(|core| core.iter().filter(is_running).count() < 2);
-        assert!(lacks_quorum, "no core explains the stall: {replicas:?}");
-    }
+/// Waits until no data shard has a core or is about to start one. A pause of two seconds starts a core, and
+/// the guarantees cover the failure of two other members only once it has ended.
+async fn wait_until_cores_end(cluster: &TestCluster) {
+    let list_shards_with_core = async || {
+        let mut shards = BTreeMap::<u32, Vec<_>>::new();
+        for status in join_all((0..5).map(|index| cluster.get_node_status(index))).await {
+            for replica in status.unwrap().replicas.into_iter().filter(|r| r.shard_id != 0) {
+                shards.entry(replica.shard_id).or_default().push(replica);
+            }
+        }
+        shards.retain(|_, replicas| {
+            // Only a leader counts the active voters, and a deposed one has an outdated count.
+            let counts = replicas.iter().map(|r| r.active_voter_count).filter(|count| *count > 0);
+            counts.min() < Some(4) || replicas.iter().any(|replica| replica.has_core)
+        });
+        shards
+    };
+    wait_until("no shard has a core", list_shards_with_core, BTreeMap::is_empty).await;
 }
 
 #[tokio::test]
 async fn paused_nodes_cause_no_stale_read() {
-    const CORE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
     let mut cluster = TestCluster::start().await;
     let agents = create_agents(&cluster.client, 12).await;
     run_under_load(&agents, async {
         for pair in [[0, 1], [2, 3], [4, 0]] {
+            wait_until_cores_end(&cluster).await;
             pair.into_iter().for_each(|index| cluster.node_mut(index).pause().unwrap());
-            // A shard waits for this pair if it still has a core, because the previous pair has not
-            // caught up. It must then serve without this pair once the cluster has been healthy.
-            if tokio::time::timeout(CORE_TIMEOUT, wait_for_progress(&agents)).await.is_err() {
-                assert_cores_lack_quorums(&cluster, pair).await;
-                pair.into_iter().for_each(|index| cluster.node_mut(index).resume().unwrap());
-                cluster.wait_until_healthy().await.unwrap();
-                pair.into_iter().for_each(|index| cluster.node_mut(index).pause().unwrap());
-                wait_for_progress(&agents).await;
-            }
+            wait_for_progress(&agents).await;
             pair.into_iter().for_each(|index| cluster.node_mut(index).resume().unwrap());
             wait_for_progress(&agents).await;
         }
