@@ -11,3 +11,6 @@ The bundled service accepts any date, so the leak would only need a longer delay
 - With several services, a read reports a tombstone as a truncated pack, and skips the identity check that follows a 404.
 
 It costs a PUT on each service for each deleted pack, and longer listings.
+
+A second reading could not show that the design spares live packs. A tombstone on each service makes a read of a pack that a restore or a merge of services has brought back fail as truncated, and the merge itself can
+replace a pack with it (ARCHIVE-42). Deleting a tombstone without knowing all records of fenced uploads would admit the late upload that E4 excludes. It was not built.
