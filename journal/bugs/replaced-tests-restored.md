@@ -28,6 +28,6 @@ An audit of the journal listed these tests. "This change" is the series of commi
 | Test | Why |
 |---|---|
 | `Cluster::is_healthy` of the simulation | Once a member is at 90%, a stuck move passes the final checks, so the scenario of SPACE-24 no longer requires its move to end. |
-| `only_times_of_a_dispute_without_a_later_jump_are_found`, deleted | No test asserts that a conversion rejects another epoch. |
+| `only_times_of_a_dispute_without_a_later_jump_are_found`, deleted | Closed: `conversion_rejects_a_time_of_another_epoch` asserts that a conversion returns nothing after a jump and after a restart. |
 
 `scattered_group_is_repacked_and_returns_in_one_fetch` counted over two GETs once, at a load average of about 175, and then passed 16 of 16 runs. A second hedge is the likely cause, which is unproven. The test is unchanged.

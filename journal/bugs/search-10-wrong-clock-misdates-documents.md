@@ -5,9 +5,9 @@ Two model testers found it in 95fe88a6. After the jump of one follower, or a res
 **Cause.** The write time was the midpoint of `estimate_bounds`, which one message or one disputing clock extends.
 
 **Fix.** `fetch_agreed_time_us` takes the time of a round under 1 s old. In a dispute, that is the time of at least two machines, and of more than any other time. Without one the commit is `UNAVAILABLE`, before any effect.
-Two agreeing nodes suffice while no third answers, so the two voters of a core still commit documents.
+Since [SEARCH-39](search-39-two-wrong-clocks-agree.md), that round needs three nodes.
 
-**Test.** `one_wrong_clock_does_not_change_write_times`, `two_voters_of_a_core_commit_documents` and `agreed_offset_is_that_of_a_plurality`.
+**Test.** `one_wrong_clock_does_not_change_write_times` and `agreed_offset_is_that_of_a_plurality`.
 
 **Cost.** A commit with search fields waits for a round of clock samples if the last one is over 1 s old. It is refused if two of three or four reachable machines have wrong clocks and no time has a plurality.
 

@@ -31,7 +31,7 @@ has no sign of either, so an irreversible step does not rely on an old round.
 | Expiry of a [token](../../docs/operations/security.md#a-token-for-one-user) | Accepted by the end, and refused by the start of the interval of a round that is under 1 s old |
 | End of the retention of a backup | The start of the interval of the latest round, advanced by at most 1 s |
 | Time of a backup | The median of a round that is under 1 s old |
-| Write time of a document | The time that most machines of a round under 1 s old have. Two agreeing nodes suffice while no third answers. A time from a dispute is [corrected later](../bugs/search-22-disputed-write-times.md). |
+| Write time of a document | The time that most machines of a round under 1 s old have. The round needs three nodes, as the commit does. A time from a dispute is [corrected later](../bugs/search-22-disputed-write-times.md). |
 | Repair of [times in the future](../../docs/operations/clocks.md#times-in-the-future) | None during a dispute |
 
 An idle node starts a round every 10 s. It also does so after it has won an election, after a step of its wall clock, and

@@ -110,7 +110,7 @@ pub struct ClusterClock {
     /// The zero of the monotonic clock to which all offsets refer.
     origin: Instant,
     state: RwLock<State>,
-    /// The samples of `State::agreed_round`, if they are disputed. This lock is taken after `state`.
+    /// The samples of `State::round`, if they are disputed. This lock is taken after `state`.
     disputed_samples: Mutex<Vec<Sample>>,
     monotonic_epoch: Mutex<MonotonicEpoch>,
     /// A `watch` channel wakes its receivers in a random order, with which a seed of the simulation
@@ -139,7 +139,7 @@ impl ClusterClock {
     /// `latest_us` is not before the time of the call, even if this machine has just been paused.
     pub async fn sample_bounds(&self) -> Result<TimeBounds> {
         let round_number = self.state.read().next_round_number;
-        self.compute_bounds(&self.wait_for_round(round_number, |state| state.round).await?)
+        self.compute_bounds(&self.wait_for_round(round_number).await?)
     }
 
     /// As [`Self::sample_bounds`], but it reuses a round that is under 1 s old. `latest_us` is then in
@@ -153,17 +153,12 @@ impl ClusterClock {
         self.sample_bounds().await
     }
 
-    /// Returns the time of the machines of a round under 1 s old.
+    /// Returns the time of the machines of a round under 1 s old, or `Unavailable` if no quorum answers.
+    /// Fewer machines can all have the same wrong time, and cannot complete a commit either.
     pub async fn fetch_write_time(&self) -> Result<WriteTime> {
-        self.detect_wall_clock_step();
-        let state = *self.state.read();
-        if state.agreed_round.number < state.min_valid_round_number
-            || self.measure_age(state.agreed_round.start_time) >= RECENT_ROUND_AGE
-        {
-            self.wait_for_round(state.next_round_number, |state| state.agreed_round).await?;
-        }
+        self.fetch_recent_bounds().await?;
         let state = self.state.read();
-        if let Some(offset_us) = state.agreed_offset_us.filter(|_| !state.is_agreement_disputed) {
+        if let Some(offset_us) = state.agreed_offset_us.filter(|_| !state.has_dispute()) {
             return Ok(WriteTime::Agreed(self.convert_to_time(offset_us)));
         }
         let samples = self.disputed_samples.lock();
@@ -263,22 +258,18 @@ impl ClusterClock {
         }
     }
 
-    async fn wait_for_round(
-        &self,
-        min_round_number: u64,
-        get_round: fn(&State) -> Round,
-    ) -> Result<State> {
+    async fn wait_for_round(&self, min_round_number: u64) -> Result<State> {
         let deadline = Instant::now() + ROUND_TIMEOUT;
         loop {
             let state_change = self.state_change.notified();
             let state = *self.state.read();
-            if get_round(&state).number >= min_round_number {
+            if state.round.number >= min_round_number {
                 return Ok(state);
             } else if Instant::now() >= deadline {
                 return Err(create_unconfirmed_error());
             }
             // All callers that arrive during one round share the next one.
-            if get_round(&state).number + 1 == state.next_round_number {
+            if state.round.number + 1 == state.next_round_number {
                 self.sampling_request.notify_one();
             }
             if timeout(ROUND_RETRY_INTERVAL, state_change).await.is_err() {
@@ -418,12 +409,9 @@ impl ClusterClock {
     ) -> bool {
         let now = self.wall_clock.get_monotonic_time();
         let mut state = self.state.write();
-        let (previous_number, previous_count) = (state.agreed_round.number, state.agreement_count);
         let is_sufficient =
             state.record_samples(samples, quorum_size, round, is_round_complete, now);
-        let has_new_agreement = state.agreed_round.number != previous_number;
-        let is_disputed = state.agreement_count != previous_count && state.is_agreement_disputed;
-        if is_disputed {
+        if is_sufficient && state.round.number == round.number && state.has_dispute() {
             samples.clone_into(&mut self.disputed_samples.lock());
         }
         if state.round.number == round.number
@@ -434,7 +422,7 @@ impl ClusterClock {
             state.last_undisputed_time_us = start_us.saturating_add_signed(estimate.bounds.min_us);
         }
         drop(state);
-        if is_sufficient || has_new_agreement {
+        if is_sufficient {
             self.state_change.notify_waiters();
         }
         is_sufficient
@@ -444,4 +432,54 @@ impl ClusterClock {
 /// The error of a call that needs a time which this node does not have yet.
 pub fn create_unconfirmed_error() -> Error {
     Error::unavailable("the clocks of three nodes have not confirmed the cluster time yet")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const START_US: u64 = 1_800_000_000_000_000;
+
+    struct ManualClock {
+        origin: Instant,
+        elapsed_time: Mutex<Duration>,
+    }
+
+    impl Clock for ManualClock {
+        fn get_unix_time_us(&self) -> u64 {
+            START_US + self.elapsed_time.lock().as_micros() as u64
+        }
+
+        fn get_monotonic_time(&self) -> Instant {
+            self.origin + *self.elapsed_time.lock()
+        }
+    }
+
+    /// Completes a round with a quorum of one node, and converts `times`.
+    fn convert_times(clock: &ClusterClock, times: &[MonotonicTime]) -> Vec<Option<u64>> {
+        let round = clock.start_round();
+        let sample = clock.create_sample(NodeId(1), clock.read_clocks(), round.start_time);
+        assert!(clock.record_samples(&[sample], 1, round, true));
+        clock.convert_monotonic_times(times).now_or_never().unwrap().unwrap()
+    }
+
+    #[test]
+    fn conversion_rejects_a_time_of_another_epoch() {
+        let machine =
+            Arc::new(ManualClock { origin: Instant::now(), elapsed_time: Mutex::default() });
+        let clock = ClusterClock::new(machine.clone(), BootId([1; 16]));
+        let first_time = clock.read_monotonic_time();
+        *machine.elapsed_time.lock() = Duration::from_secs(10);
+        assert_eq!(convert_times(&clock, &[first_time]), [Some(START_US)], "without a jump");
+
+        *machine.elapsed_time.lock() = Duration::from_secs(900);
+        let times = [first_time, clock.read_monotonic_time()];
+        let expected = [None, Some(START_US + 900_000_000)];
+        assert_eq!(convert_times(&clock, &times), expected, "after a jump");
+
+        let restarted_clock = ClusterClock::new(machine, BootId([2; 16]));
+        assert_eq!(convert_times(&restarted_clock, &times), [None, None], "after a restart");
+    }
 }

@@ -32,16 +32,8 @@ pub(super) struct State {
     pub last_undisputed_time_us: u64,
     /// The sample count of the latest complete round that had a quorum.
     reachable_node_count: usize,
-    /// Whether the latest complete round had no quorum, and no round has had one since.
-    lacks_quorum: bool,
-    /// The offset that most machines of `agreed_round` had, if any.
+    /// The offset that most machines of `round` had, if any.
     pub agreed_offset_us: Option<i64>,
-    /// Whether the machines of `agreed_round` disagree, and are too few to tell which of them are wrong.
-    pub is_agreement_disputed: bool,
-    /// Counts the changes of these fields.
-    pub agreement_count: u64,
-    /// Unlike `round`, it also advances while only two voters of a core are running.
-    pub agreed_round: Round,
 }
 
 impl State {
@@ -57,11 +49,7 @@ impl State {
             message_offset_us: None,
             last_undisputed_time_us: 0,
             reachable_node_count: usize::MAX,
-            lacks_quorum: false,
             agreed_offset_us: None,
-            is_agreement_disputed: false,
-            agreement_count: 0,
-            agreed_round: Round { number: 0, start_time },
         }
     }
 
@@ -85,6 +73,11 @@ impl State {
         })
     }
 
+    /// Whether the machines of `round` disagree, and are too few to tell which of them are wrong.
+    pub fn has_dispute(&self) -> bool {
+        self.estimate.is_some_and(|estimate| estimate.dispute.is_some())
+    }
+
     /// The bounds of `estimate`, without the round trips if the time is confirmed, and extended to
     /// `message_offset_us`.
     pub fn estimate_range(&self) -> Option<OffsetRange> {
@@ -106,14 +99,7 @@ impl State {
         is_round_complete: bool,
         now: Instant,
     ) -> bool {
-        if is_round_complete || samples.len() >= quorum_size {
-            self.lacks_quorum = samples.len() < quorum_size;
-        }
         if samples.len() < quorum_size {
-            if self.lacks_quorum && samples.len() > 1 {
-                let offset_us = find_agreed_offset_us(samples);
-                self.record_agreement(round, offset_us, offset_us.is_none());
-            }
             return false;
         }
         if is_round_complete {
@@ -139,19 +125,10 @@ impl State {
             next.message_offset_us = None;
         }
         *self = next;
-        let agreed_offset_us = match estimate.dispute {
+        self.agreed_offset_us = match estimate.dispute {
             None => Some(estimate.median_offset_us),
             Some(_) => find_agreed_offset_us(samples).map(|us| estimate.bounds.clamp_offset(us)),
         };
-        self.record_agreement(round, agreed_offset_us, estimate.dispute.is_some());
         true
-    }
-
-    fn record_agreement(&mut self, round: Round, offset_us: Option<i64>, is_disputed: bool) {
-        if round.number >= self.agreed_round.number {
-            (self.agreed_round, self.agreed_offset_us) = (round, offset_us);
-            self.is_agreement_disputed = is_disputed;
-            self.agreement_count += 1;
-        }
     }
 }

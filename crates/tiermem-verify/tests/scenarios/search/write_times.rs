@@ -309,24 +309,66 @@ fn streamed_commit_has_the_write_time_of_its_end() -> Result<()> {
     })
 }
 
+/// SEARCH-39: a commit begins while only two voters of a core run, and ends after the restart of the third.
 #[test]
-fn two_voters_of_a_core_commit_documents() -> Result<()> {
-    run_script_once(ClusterOptions::new(0), async |scenario| {
-        let followers = scenario.list_followers()?;
-        followers[..2].iter().for_each(|index| scenario.cluster.power_off(*index));
-        sleep_seconds(30).await;
-        let (leader, model) = (scenario.find_leader()?, create_model(1));
-        let third = followers[2..].iter().find(|index| **index != leader).unwrap();
-        scenario.cluster.power_off(*third);
-        sleep_seconds(3).await;
-        let service = scenario.get_service(leader)?;
-        let actual =
-            service.get_node()?.member.clock.fetch_write_time().await?.require_plurality()?;
-        ensure!(actual.abs_diff(scenario.cluster.get_unix_time_us()) < 1_000_000);
-        scenario.cluster.heal();
-        scenario.client.commit(build_commit(&model)).await?;
-        Ok(())
-    })
+fn commit_during_the_restart_of_a_third_voter_has_the_correct_write_time() -> Result<()> {
+    let cases = [
+        ("correct clocks", 0, 0),
+        ("two clocks jump before the stop", ERROR_SECONDS, ERROR_SECONDS),
+        ("two clocks jump after the stop", 0, ERROR_SECONDS),
+    ];
+    for (case_name, initial_error_seconds, final_error_seconds) in cases {
+        let result = run_script_once(ClusterOptions::new(0), async |scenario| {
+            let (cluster, followers) = (&scenario.cluster, scenario.list_followers()?);
+            followers[..2].iter().for_each(|index| cluster.power_off(*index));
+            sleep_seconds(30).await;
+            let leader = scenario.find_leader()?;
+            let is_other_voter =
+                |index: &usize| *index != leader && !followers[..2].contains(index);
+            let others = Vec::from_iter((0..5).filter(is_other_voter));
+            let set_errors = |seconds| {
+                [leader, others[0]].map(|index| shift_both_clocks(scenario, index, seconds))
+            };
+            set_errors(initial_error_seconds);
+            sleep_seconds(3).await;
+            cluster.power_off(others[1]);
+            set_errors(final_error_seconds);
+            let (node, start_us) =
+                (scenario.get_service(leader)?.get_node()?.clone(), cluster.get_unix_time_us());
+            let restart_third_voter = async {
+                sleep_seconds(3).await;
+                let time_us = node
+                    .member
+                    .clock
+                    .fetch_write_time()
+                    .await
+                    .and_then(|time| time.require_plurality());
+                cluster.power_on(others[1]);
+                (time_us.ok(), cluster.get_unix_time_us())
+            };
+            let commit = async {
+                let result = scenario.client.commit(build_commit(&create_model(1))).await;
+                result.map(|_| cluster.get_unix_time_us())
+            };
+            let (end_us, (unconfirmed_us, restart_us)) = tokio::join!(commit, restart_third_voter);
+            let end_us = end_us?;
+            ensure!(end_us >= restart_us, "two voters have completed a commit");
+            let is_correct = unconfirmed_us.is_none_or(|us| us.abs_diff(restart_us) < 1_000_000);
+            ensure!(is_correct, "unconfirmed_us={unconfirmed_us:?}, restart_us={restart_us}");
+            cluster.heal();
+            sleep_seconds(30).await;
+            let client = scenario.connect_directly(scenario.find_leader()?)?;
+            let times_us = search_around(&client, start_us).await?;
+            let expected = start_us - 1_000_000..end_us + 1_000_000;
+            ensure!(
+                matches!(&times_us[..], [us] if expected.contains(us)),
+                "times_us={times_us:?}"
+            );
+            Ok(())
+        });
+        anyhow::Context::context(result, case_name)?;
+    }
+    Ok(())
 }
 
 #[test]
