@@ -2,13 +2,15 @@
 //!
 //! Each such commit has stored the Unix times and the monotonic times of all reachable nodes. After the
 //! dispute, those nodes can convert their monotonic times, so any leader can ask which time was correct.
+//! A correction is final, so the plurality decides only after each of those nodes has answered, has been
+//! declared lost or has been removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use tiermem_member::ConvertMonotonicTimes;
 use tiermem_placement::reconciler::TaskReport;
-use tiermem_proto::{DisputedTime, Result};
+use tiermem_proto::{DisputedTime, NodeId, Result};
 use tiermem_shard::write_times::WriteTimeCorrection;
 use tiermem_shard::{Command, query};
 use tiermem_transport::CALL_TIMEOUT;
@@ -19,18 +21,26 @@ use crate::housekeeping::Housekeeper;
 
 /// The groups that are read without yielding.
 const PAGE_LENGTH: usize = 256;
-/// How often nodes that do not answer are asked, if no other node can correct a time.
-const MAX_ATTEMPT_COUNT: usize = 10;
 
 impl Housekeeper {
     pub(crate) async fn correct_write_times(&self) -> Result<TaskReport> {
-        let (member, shard) = (&self.engine.member, &self.engine.shard);
-        if self.engine.get_shard_extension()?.disputed_time_version.is_none() {
-            return Ok(TaskReport::DONE);
+        while self.engine.get_shard_extension()?.disputed_time_version.is_some() {
+            self.wait_for_undisputed_time().await;
+            let version = self.engine.get_shard_extension()?.disputed_time_version;
+            let awaited_nodes = self.correct_all_groups(version).await?;
+            if awaited_nodes.is_empty() {
+                break;
+            }
+            self.wait_for_new_evidence(&awaited_nodes, version).await?;
         }
-        self.wait_for_undisputed_time().await;
-        let completed_version = self.engine.get_shard_extension()?.disputed_time_version;
-        let (mut cursor, mut remaining_retry_count) = (None, MAX_ATTEMPT_COUNT - 1);
+        Ok(TaskReport::DONE)
+    }
+
+    /// Scans all groups, which have disputed times up to `version`. Returns the nodes without whose answer
+    /// a range has stayed unresolved.
+    async fn correct_all_groups(&self, version: Option<u64>) -> Result<BTreeSet<NodeId>> {
+        let (member, shard) = (&self.engine.member, &self.engine.shard);
+        let (mut cursor, mut awaited_nodes) = (None, BTreeSet::new());
         loop {
             let page = query::list_group_records(
                 &shard.take_snapshot().rows,
@@ -39,33 +49,29 @@ impl Housekeeper {
             );
             let page = member.check_index(page)?;
             cursor = page.get(PAGE_LENGTH - 1).map(|(group, _)| group.clone());
-            let (mut corrections, mut times) = (Vec::new(), Vec::new());
+            let (mut ranges, mut times) = (Vec::new(), Vec::new());
             for (group, record) in &page {
                 for range in &record.get_search_state().write_time_ranges {
                     let Some(time) = range.get_disputed_time() else { continue };
-                    let (group, versions) = (group.clone(), range.versions);
-                    corrections.push(WriteTimeCorrection { group, versions, correction_us: 0 });
+                    ranges.push((group.clone(), range.versions));
                     times.push(time);
                 }
             }
-            if !times.is_empty() {
-                let corrected_times_us =
-                    self.fetch_corrected_times(&times, &mut remaining_retry_count).await;
-                let now_us = member.clock.sample_bounds().await?.latest_us;
-                for ((correction, time), corrected_us) in
-                    corrections.iter_mut().zip(times).zip(corrected_times_us)
-                {
-                    correction.correction_us = time.select_correction_us(&corrected_us, now_us);
-                }
-            }
-            let completed_version = completed_version.filter(|_| cursor.is_none());
-            if !corrections.is_empty() || cursor.is_none() {
+            let corrections_us = self.fetch_corrections_us(&times, &mut awaited_nodes).await?;
+            let corrections = Vec::from_iter(ranges.into_iter().zip(corrections_us).filter_map(
+                |((group, versions), correction_us)| {
+                    Some(WriteTimeCorrection { group, versions, correction_us: correction_us? })
+                },
+            ));
+            let completed_version =
+                version.filter(|_| cursor.is_none() && awaited_nodes.is_empty());
+            if !corrections.is_empty() || completed_version.is_some() {
                 shard
                     .propose(&Command::CorrectWriteTimes { corrections, completed_version })
                     .await?;
             }
             if cursor.is_none() {
-                return Ok(TaskReport::DONE);
+                return Ok(awaited_nodes);
             }
             tokio::task::yield_now().await;
         }
@@ -78,12 +84,42 @@ impl Housekeeper {
         }
     }
 
-    /// Returns, for each of `times`, the correct values according to the nodes that have reported it.
-    async fn fetch_corrected_times(
+    /// Waits until one of `nodes` converts times or can no longer return, or a commit after `version` has
+    /// a disputed time. A node can be down for days, so the groups are not scanned meanwhile.
+    async fn wait_for_new_evidence(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        version: Option<u64>,
+    ) -> Result<()> {
+        let call_node =
+            |node| self.engine.member.call(node, ConvertMonotonicTimes(Vec::new()), CALL_TIMEOUT);
+        loop {
+            sleep(RETRY_DELAY).await;
+            if self.engine.get_shard_extension()?.disputed_time_version != version
+                || !nodes.iter().all(|node| self.can_node_return(*node))
+                || join_all(nodes.iter().copied().map(call_node)).await.iter().any(Result::is_ok)
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    fn can_node_return(&self, node: NodeId) -> bool {
+        let member = &self.engine.member;
+        member.get_map().nodes.contains_key(&node)
+            && !member.cluster.get_lost_nodes().contains_key(&node)
+    }
+
+    /// Asks the nodes that have reported `times`, and returns the correction of each. It is `None` if it
+    /// depends on nodes that have not answered, which are added to `awaited_nodes`.
+    async fn fetch_corrections_us(
         &self,
         times: &[&DisputedTime],
-        remaining_retry_count: &mut usize,
-    ) -> Vec<Vec<u64>> {
+        awaited_nodes: &mut BTreeSet<NodeId>,
+    ) -> Result<Vec<Option<i64>>> {
+        if times.is_empty() {
+            return Ok(Vec::new());
+        }
         let nodes =
             BTreeSet::from_iter(times.iter().flat_map(|time| time.monotonic_times.keys().copied()));
         let call_node = async |node| {
@@ -94,24 +130,31 @@ impl Housekeeper {
             );
             let call = ConvertMonotonicTimes(reported_times.values().copied().collect());
             let reply = self.engine.member.call(node, call, CALL_TIMEOUT).await;
-            reply.map(|corrected_us| reported_times.into_keys().zip(corrected_us))
+            (node, reply.map(|corrected_us| reported_times.into_keys().zip(corrected_us)))
         };
-        loop {
-            self.wait_for_undisputed_time().await;
-            let replies = join_all(nodes.iter().copied().map(call_node)).await;
-            let has_all_replies = replies.iter().all(Result::is_ok);
-            let mut corrected_times_us = vec![Vec::new(); times.len()];
-            for (index, time_us) in replies.into_iter().flatten().flatten() {
-                corrected_times_us[index].extend(time_us);
+        self.wait_for_undisputed_time().await;
+        let mut corrected_times_us = vec![Vec::new(); times.len()];
+        let mut unresponsive_nodes = Vec::new();
+        for (node, reply) in join_all(nodes.into_iter().map(call_node)).await {
+            match reply {
+                Ok(reply) => reply.for_each(|(index, us)| corrected_times_us[index].extend(us)),
+                Err(_) if self.can_node_return(node) => unresponsive_nodes.push(node),
+                Err(_) => {}
             }
-            if has_all_replies
-                || *remaining_retry_count == 0
-                || !corrected_times_us.iter().any(Vec::is_empty)
-            {
-                return corrected_times_us;
-            }
-            *remaining_retry_count -= 1;
-            sleep(RETRY_DELAY).await;
         }
+        let now_us = self.engine.member.clock.sample_bounds().await?.latest_us;
+        let select_correction = |(time, corrected_us): (&&DisputedTime, Vec<u64>)| {
+            let has_reading = |node: &&NodeId| time.monotonic_times.contains_key(node);
+            let missing_nodes = Vec::from_iter(unresponsive_nodes.iter().filter(has_reading));
+            if missing_nodes.is_empty() {
+                return Some(time.select_correction_us(&corrected_us, now_us));
+            }
+            let correction_us = time.find_supported_correction_us(&corrected_us, now_us);
+            if correction_us.is_none() {
+                awaited_nodes.extend(missing_nodes);
+            }
+            correction_us
+        };
+        Ok(times.iter().zip(corrected_times_us).map(select_correction).collect())
     }
 }

@@ -71,17 +71,47 @@ impl DisputedTime {
     /// `min_correction_us` leave a choice, the time of the most machines wins, and then `time_us`.
     pub fn select_correction_us(&self, corrected_times_us: &[u64], now_us: u64) -> i64 {
         let rank = |correction_us: &i64| {
-            let time_us = self.time_us.saturating_add_signed(*correction_us);
-            let is_confirmed = |us: &&u64| us.abs_diff(time_us) <= 2 * TOLERANCE_US;
             (
-                time_us <= now_us.saturating_add(TOLERANCE_US),
-                corrected_times_us.iter().filter(is_confirmed).count(),
-                correction_us.saturating_add_unsigned(2 * TOLERANCE_US) >= self.min_correction_us,
+                self.is_in_past(*correction_us, now_us),
+                self.count_confirmations(*correction_us, corrected_times_us),
+                self.is_after_last_agreement(*correction_us),
                 self.corrections_us.values().filter(|us| is_close(**us, *correction_us)).count(),
                 *correction_us == 0,
             )
         };
         self.corrections_us.values().copied().max_by_key(rank).unwrap_or(0)
+    }
+
+    /// Returns the result of [`Self::select_correction_us`] if it needs no plurality: a corrected time
+    /// confirms it, or it is the only possible one. A corrected time that confirms no reading is no
+    /// evidence, because the monotonic clock of a paused machine stops without a new epoch.
+    pub fn find_supported_correction_us(
+        &self,
+        corrected_times_us: &[u64],
+        now_us: u64,
+    ) -> Option<i64> {
+        let selected_us = self.select_correction_us(corrected_times_us, now_us);
+        let is_possible = |us| self.is_in_past(us, now_us) && self.is_after_last_agreement(us);
+        let is_only_possibility = is_possible(selected_us)
+            && self
+                .corrections_us
+                .values()
+                .all(|us| is_close(*us, selected_us) || !is_possible(*us));
+        (is_only_possibility || self.count_confirmations(selected_us, corrected_times_us) > 0)
+            .then_some(selected_us)
+    }
+
+    fn is_in_past(&self, correction_us: i64, now_us: u64) -> bool {
+        self.time_us.saturating_add_signed(correction_us) <= now_us.saturating_add(TOLERANCE_US)
+    }
+
+    fn is_after_last_agreement(&self, correction_us: i64) -> bool {
+        correction_us.saturating_add_unsigned(2 * TOLERANCE_US) >= self.min_correction_us
+    }
+
+    fn count_confirmations(&self, correction_us: i64, corrected_times_us: &[u64]) -> usize {
+        let time_us = self.time_us.saturating_add_signed(correction_us);
+        corrected_times_us.iter().filter(|us| us.abs_diff(time_us) <= 2 * TOLERANCE_US).count()
     }
 }
 
@@ -110,6 +140,28 @@ mod tests {
             let corrected_us = Vec::from_iter(corrected.iter().map(convert));
             let actual_us = time.select_correction_us(&corrected_us, convert(&now_days));
             assert_eq!(actual_us, expected_days * DAY_US, "{case_name}");
+        }
+    }
+
+    #[test]
+    fn supported_correction_is_confirmed_or_the_only_possible_one() {
+        let convert = |days: &i64| ((100 + days) * DAY_US) as u64;
+        let cases: [(_, &[i64], &[i64], _); 6] = [
+            ("a confirmed time", &[0, 0, 1], &[3, 1], Some(1)),
+            ("corrected times that no node had", &[0, 0, 1], &[3, 3], None),
+            ("no corrected time", &[0, 0, 1], &[], None),
+            ("the other time is in the future", &[0, 0, 9], &[], Some(0)),
+            ("the other time precedes the last agreement", &[-3, -3, 1], &[], Some(1)),
+            ("no time is possible", &[-3, -3, 9], &[], None),
+        ];
+        for (case_name, corrections, corrected, expected_days) in cases {
+            let corrections_us =
+                (1..).map(NodeId).zip(corrections.iter().map(|days| days * DAY_US));
+            let time =
+                DisputedTime::new(convert(&0), corrections_us, BTreeMap::new(), convert(&-2));
+            let corrected_us = Vec::from_iter(corrected.iter().map(convert));
+            let actual_us = time.find_supported_correction_us(&corrected_us, convert(&5));
+            assert_eq!(actual_us, expected_days.map(|days| days * DAY_US), "{case_name}");
         }
     }
 }

@@ -371,6 +371,71 @@ fn commit_during_the_restart_of_a_third_voter_has_the_correct_write_time() -> Re
     Ok(())
 }
 
+/// Commits a document while two of three machines are 10 s behind. Those two then pause or restart, and
+/// the dispute ends while the correct machine is partitioned. Returns it, and the time of the commit.
+async fn end_dispute_without_correct_node(
+    scenario: &Scenario,
+    restarts_nodes: bool,
+) -> Result<(usize, u64)> {
+    let cluster = &scenario.cluster;
+    let (leader, followers) = start_dispute(scenario, -10).await?;
+    sleep_seconds(20).await;
+    let start_us = cluster.get_unix_time_us();
+    let client = scenario.connect_directly(scenario.find_leader()?)?;
+    client.commit(build_commit(&create_model(1))).await?;
+    let provisional_us = search_around(&client, start_us).await?[0];
+    ensure!(provisional_us < start_us - 8_000_000, "provisional_us={provisional_us}");
+    for index in &followers[2..] {
+        if restarts_nodes {
+            cluster.power_off(*index);
+            cluster.power_on(*index);
+        } else {
+            shift_both_clocks(scenario, *index, -14);
+        }
+        sleep_seconds(10).await;
+    }
+    cluster.heal();
+    cluster.partition(&[leader]);
+    sleep_seconds(60).await;
+    Ok((leader, start_us))
+}
+
+/// SEARCH-40.
+#[test]
+fn correction_waits_for_the_only_node_that_can_confirm_a_time() -> Result<()> {
+    for restarts_nodes in [false, true] {
+        run_script_once(ClusterOptions::new(0), async |scenario| {
+            let (_, start_us) = end_dispute_without_correct_node(scenario, restarts_nodes).await?;
+            scenario.cluster.heal();
+            sleep_seconds(30).await;
+            let client = scenario.connect_directly(scenario.find_leader()?)?;
+            let error_us = search_around(&client, start_us).await?[0].abs_diff(start_us);
+            ensure!(error_us < 2_000_000, "restarts_nodes={restarts_nodes}, error_us={error_us}");
+            export_entries(scenario, 4).await??;
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn correction_stops_waiting_for_a_node_that_is_declared_lost() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (correct_machine, _) = end_dispute_without_correct_node(scenario, true).await?;
+        let names = vec![scenario.cluster.get_machine(correct_machine).name()];
+        scenario.cluster.destroy(correct_machine);
+        scenario.cluster.heal();
+        let error_kind = export_entries(scenario, 4).await?.err().map(|error| error.kind());
+        ensure!(error_kind == Some(ErrorKind::Unavailable), "error_kind={error_kind:?}");
+        let request = api::DeclareLostRequest { names, ..Default::default() };
+        scenario.get_service(scenario.find_leader()?)?.declare_lost(&request).await?;
+        sleep_seconds(30).await;
+        export_entries(scenario, 4).await??;
+        scenario.cluster.add_machine();
+        Ok(())
+    })
+}
+
 #[test]
 fn write_time_after_the_year_9999_is_refused_or_clamped_in_an_import() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
