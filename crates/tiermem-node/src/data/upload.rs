@@ -32,7 +32,8 @@ impl CommitUpload {
     pub async fn add_put_data(&mut self, put_index: u32, data: Bytes) -> Result<()> {
         let (PendingCommit { header, values, .. }, index) = (&mut self.commit, put_index as usize);
         let put = get_operation(&header.puts, "put_index", index)?;
-        limits::validate_object_size(&put.name, values.as_slice()[index].size + data.len() as u64)?;
+        let size = values.measure_with_write_time(index) + data.len() as u64;
+        limits::validate_object_size(&put.name, size)?;
         values.add_part(index, data);
         self.stage_received_data().await
     }

@@ -27,6 +27,8 @@ const BATCH_BYTES: usize = BULK_STEP_BYTES as usize;
 const MAX_PAYLOAD_COUNT: u64 = 65_536;
 /// Bounds what one commit writes through to DRAM.
 const MAX_CACHED_BYTES: usize = 8 << 20;
+/// The tag and the varint of `SearchFields.write_time_us`, for a time between the years 1988 and 4252.
+const WRITE_TIME_BYTES: u64 = 9;
 
 /// A put or an append.
 pub(in crate::data) struct Value {
@@ -156,6 +158,13 @@ impl Values {
     /// The puts, then the appends.
     pub fn as_slice(&self) -> &[Value] {
         &self.values
+    }
+
+    /// The size of the value with `index`, including the write time that its search fields still lack.
+    pub fn measure_with_write_time(&self, index: usize) -> u64 {
+        let lacks_write_time = (self.deferred_indexes.binary_search(&index))
+            .is_ok_and(|position| !self.deferred_documents[position].has_write_time);
+        self.values[index].size + if lacks_write_time { WRITE_TIME_BYTES } else { 0 }
     }
 
     /// The stored size of the payloads of all recorded batches.

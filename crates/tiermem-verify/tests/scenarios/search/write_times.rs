@@ -436,6 +436,27 @@ fn correction_stops_waiting_for_a_node_that_is_declared_lost() -> Result<()> {
     })
 }
 
+/// SEARCH-42: an import sends the write time in the header, where it counts toward the size.
+#[test]
+fn size_limit_of_a_streamed_document_includes_its_write_time() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let service = scenario.get_service(scenario.find_leader()?)?;
+        let part = bytes::Bytes::from(vec![0; tiermem_proto::limits::MAX_OBJECT_BYTES as usize]);
+        let mut errors = Vec::new();
+        for write_time_us in [0, scenario.cluster.get_unix_time_us()] {
+            let header = build_dated_commit(&[("a", write_time_us)]);
+            let mut upload = service.begin_commit(DEFAULT_TENANT, &header).await?;
+            errors.push(upload.add_put_data(0, part.clone()).await.unwrap_err());
+        }
+        let has_equal_sizes = errors[0].message == errors[1].message;
+        ensure!(
+            errors[0].kind() == ErrorKind::LimitExceeded && has_equal_sizes,
+            "errors={errors:?}"
+        );
+        Ok(())
+    })
+}
+
 #[test]
 fn write_time_after_the_year_9999_is_refused_or_clamped_in_an_import() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
