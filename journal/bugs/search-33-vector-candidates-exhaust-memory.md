@@ -13,4 +13,4 @@ group for ever. Rescoring during the first pass would fetch all of an early clus
 **Test.** `search_of_similar_embeddings_needs_little_memory`; `overlapping_bounds_keep_few_candidates_and_give_exact_hits` checks the hits of the second pass.
 
 **Cost.** Each vector search reserves 256 KiB more. One that exceeds the limit reads its pages twice, compares all codes even if it is approximate, and fetches
-its candidates 1 MiB at a time. It still rescores each document that the codes cannot exclude, so many such searches at once time out.
+its candidates 1 MiB at a time ([16 MiB from the archive](search-41-serial-reads-of-candidates.md)). It still rescores each document that the codes cannot exclude, so many such searches at once time out.

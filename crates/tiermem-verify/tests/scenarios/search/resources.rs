@@ -156,6 +156,35 @@ fn search_of_similar_embeddings_needs_little_memory() -> Result<()> {
     })
 }
 
+/// SEARCH-41.
+#[test]
+fn second_pass_fetches_archived_candidates_in_large_batches() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        // The bounds of all scores overlap, and the names exceed the memory limit of the candidates.
+        for first_index in (0..500).step_by(50) {
+            let create_object = |index: u32| (format!("{index:01000}"), 16_000_000 + index % 100);
+            let mut request =
+                build_commit(&(first_index..first_index + 50).map(create_object).collect());
+            request.puts.iter_mut().for_each(|put| put.data = vec![0; 30_000].into());
+            client.commit(request).await?;
+        }
+        sleep_seconds(5).await;
+        move_group(scenario, Tier::Archive).await?;
+        let count_reads = || get_status(scenario, Resource::ArchiveReads).map(|s| s.admitted_count);
+        let (initial_count, metric) = (count_reads()?, api::Metric::Dot.into());
+        let request =
+            api::SearchRequest { limit: 1, metric, no_touch: true, ..build_namespace_search() };
+        let hits = client.search(request).await?.hits;
+        let names = Vec::from_iter(hits.into_iter().map(|hit| hit.object.unwrap().name));
+        ensure!(names == [format!("{:01000}", 99)], "names={names:?}");
+        // The candidates have 15 MB, so batches of 1 MiB would take 15 serial reads.
+        let read_count = count_reads()? - initial_count;
+        ensure!(read_count < 12, "read_count={read_count}");
+        Ok(())
+    })
+}
+
 #[test]
 fn large_filter_is_compiled_in_a_step() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {

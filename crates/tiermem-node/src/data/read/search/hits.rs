@@ -19,7 +19,7 @@ use super::memory::SearchMemory;
 use super::{CONCURRENCY, Search, run_step};
 
 /// The limits of the hits that are planned and fetched at a time. The bytes are those of their first payloads.
-const BATCH_BYTES: u64 = 16 << 20;
+pub(super) const BATCH_BYTES: u64 = 16 << 20;
 const BATCH_LENGTH: usize = 256;
 /// The memory of one metadata entry of a hit, without its key and its value.
 const METADATA_ENTRY_BYTES: u64 = 128;

@@ -6,9 +6,18 @@ use tiermem_proto::Result;
 use tiermem_search::{PageInput, Scan};
 
 use super::group::SearchedGroup;
-use super::hits::select_candidates;
+use super::hits::{BATCH_BYTES, select_candidates};
 use super::memory::MIN_BUFFER_BYTES;
 use super::{Search, run_step};
+
+/// The buffer for a batch of candidates beside each window, or 0 if [`MIN_BUFFER_BYTES`] suffice. A batch
+/// from the archive takes a slow round trip, so it must be large.
+fn compute_extra_buffer_bytes(groups: &[SearchedGroup]) -> u64 {
+    match groups.iter().any(|group| group.record.usage.cold_bytes > 0) {
+        true => BATCH_BYTES,
+        false => 0,
+    }
+}
 
 impl Search<'_> {
     /// Runs the second pass of `scan`, if it needs one. Returns `None` if a document has been collected.
@@ -20,8 +29,10 @@ impl Search<'_> {
         if !scan.begin_second_pass() {
             return Ok(Some(scan));
         }
-        let visit = |scan, pages| self.rescan_window(groups, scan, pages);
-        Box::pin(self.visit_windows(groups, scan, visit)).await
+        let extra_bytes = compute_extra_buffer_bytes(groups);
+        let batch_bytes = extra_bytes.max(MIN_BUFFER_BYTES);
+        let visit = |scan, pages| self.rescan_window(groups, scan, pages, batch_bytes);
+        Box::pin(self.visit_windows(groups, scan, extra_bytes, visit)).await
     }
 
     async fn rescan_window(
@@ -29,6 +40,7 @@ impl Search<'_> {
         groups: &Arc<[SearchedGroup]>,
         mut scan: Scan,
         window: Vec<PageInput>,
+        batch_bytes: u64,
     ) -> Result<Option<Scan>> {
         for mut pages in self.split_into_steps(window, true).await? {
             loop {
@@ -37,7 +49,7 @@ impl Search<'_> {
                 if pages.is_empty() {
                     break;
                 }
-                let Some(next) = self.drain_candidates(groups, scan).await? else {
+                let Some(next) = self.drain_candidates(groups, scan, batch_bytes).await? else {
                     return Ok(None);
                 };
                 scan = next;
@@ -46,18 +58,19 @@ impl Search<'_> {
         Ok(Some(scan))
     }
 
-    /// Rescores all candidates. The window keeps its buffer meanwhile, so each batch must fit into the
-    /// minimum buffer that every search holds.
+    /// Rescores all candidates. The window keeps its buffer meanwhile, so the search must already hold
+    /// `batch_bytes` for each batch.
     async fn drain_candidates(
         &self,
         groups: &Arc<[SearchedGroup]>,
         mut scan: Scan,
+        batch_bytes: u64,
     ) -> Result<Option<Scan>> {
         while scan.get_candidate_count() > 0 {
             let step_groups = groups.clone();
             let step = move || {
                 let keys = scan.take_candidates();
-                Ok((select_candidates(&step_groups, keys, MIN_BUFFER_BYTES)?, scan))
+                Ok((select_candidates(&step_groups, keys, batch_bytes)?, scan))
             };
             let batches;
             (batches, scan) = run_step(self.node, self.flow, step).await?;
