@@ -404,3 +404,19 @@ def test_delayed_append_does_not_follow_the_next_one(urls, group):
 
     send_request("POST", f"{urls[0]}/commit", delay_body(), {"Content-Type": "application/json"})
     assert group.read(traces={"log": None}).traces["log"].records[-1] == b"second"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-135: no observed version")
+def test_delayed_creation_does_not_restore_a_deleted_group(urls, group):
+    appends = [{"name": "log", "records": [encode_base64(b"late")]}]
+    body = json.dumps({"if_version": 0, "appends": appends}).encode()
+
+    def delay_body():
+        """The caller has crashed, and the network delays the last byte of its request."""
+        yield body[:-1]
+        group.commit({"state": b"value"})
+        group.delete()
+        yield body[-1:]
+
+    send_request("POST", f"{urls[0]}/commit", delay_body(), {"Content-Type": "application/json"})
+    assert "log" not in group.read(traces={"log": None}).traces
