@@ -15,4 +15,5 @@ message, and now require the order of the transcript.
 
 - The summary folds each batch, so it has the title and the last prompt of the import until the next turn. The expected failure is `test_import_of_an_older_transcript_keeps_the_summary`. A fix would keep the
   latest timestamp with the summary, and fold the whole transcript again if a batch is older. That makes an append depend on a read of all records, and was not built.
-- The SDK imports 500 entries at a time. A last batch with only dropped entries equals the next turn of a process that still runs, so it still becomes the latest branch. That is from reading.
+- The SDK imports 500 entries or 1 MiB at a time. A last batch with only dropped entries equals the next turn of a process that still runs, so it still becomes the latest branch. A model tester
+  showed that with the real CLI (`clients/import_in_several_batches_hides_resumed_turns`).

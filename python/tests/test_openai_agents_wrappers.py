@@ -16,6 +16,7 @@ from agents import (
     Runner,
     RunState,
     SessionSettings,
+    SQLiteSession,
     function_tool,
     output_guardrail,
 )
@@ -440,3 +441,34 @@ def test_run_resumes_after_an_interrupted_append_that_omits_a_compaction_item(
 
     names = [item.get("call_id") or item.get("role") for item in asyncio.run(run_agent())]
     assert names == ["user", "first", "first", "second", "second", "assistant"]
+
+
+@pytest.mark.parametrize("source", ["add_input", "cancelled stream"])
+def test_compaction_item_of_the_input_of_a_deserialized_run_is_stored(
+    session: Any, source: str
+) -> None:
+    @function_tool(needs_approval=True)
+    async def look_up() -> None:
+        pass
+
+    steps: Any = [[function_call("look_up", {}, call_id="call")], [assistant_message("answer")]]
+    agent = Agent(name="agent", tools=[look_up])
+    input_items: Any = [SUMMARY, ITEM]
+
+    async def run_agent(session: Any) -> Any:
+        agent.model = ScriptedModel(steps if source == "add_input" else steps[1:])
+        if source == "add_input":
+            state = (await Runner.run(agent, "question", session=session)).to_state()
+            state.approve(state.get_interruptions()[0])
+            state.add_input(input_items)
+        else:
+            result = Runner.run_streamed(agent, input_items, session=session)
+            result.cancel(mode="after_turn")
+            async for _ in result.stream_events():
+                pass
+            state = result.to_state()
+        state = await RunState.from_string(agent, state.to_string())
+        await Runner.run(agent, state, session=session)
+        return await session.get_items()
+
+    assert asyncio.run(run_agent(session)) == asyncio.run(run_agent(SQLiteSession("chat")))

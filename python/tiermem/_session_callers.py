@@ -21,6 +21,7 @@ from types import FrameType
 from typing import Any, NamedTuple, TypeAlias
 
 from agents import Session
+from agents.items import InputItem
 from agents.memory import openai_responses_compaction_session as sdk_compaction
 
 from ._errors import TiermemError
@@ -231,16 +232,26 @@ def find_run_append(group: GroupBase, item_count: int) -> tuple[RunHistory, set[
         history = RunHistory(weakref.ref(context), key, _get_tail_ids(context).get(key))
     # These are the items before an encryption. A compaction item of the input has no other copy.
     items = variables["items"] if len(variables["items"]) == item_count else []
-    save_call = calls.get("save_result_to_session", {})
-    # For a response that was held back until an approval, `original_input` is the model's output.
-    run_input = None if save_call.get("settling_held_batch") else save_call.get("original_input")
-    input_items = run_input if isinstance(run_input, list) else []
+    input_items = _list_input_items(calls)
     input_contents = [i.get("encrypted_content") for i in input_items if isinstance(i, dict)]
     return history, {
         index
         for index, item in enumerate(items)
         if item.get("type") == "compaction" and item.get("encrypted_content") not in input_contents
     }
+
+
+def _list_input_items(calls: _Calls) -> list[Any]:
+    """Return the items that the application has passed to the appending run at any time."""
+    save_call = calls.get("save_result_to_session", {})
+    # For a response that was held back until an approval, `original_input` is the model's output.
+    inputs = [] if save_call.get("settling_held_batch") else [save_call.get("original_input")]
+    run_items = list(save_call.get("new_items", ()))
+    if state := calls.get("resume_pending_session_write", {}).get("run_state"):
+        inputs.append(state._original_input)
+        run_items += state._generated_items
+    inputs.append([item.raw_item for item in run_items if isinstance(item, InputItem)])
+    return [item for items in inputs if isinstance(items, list) for item in items]
 
 
 def create_omission_callback(indexes: set[int]) -> Callable[[], None]:
