@@ -6,7 +6,7 @@
 
 **Fix.** Those three commits are undone in `typescript/src`, because a refusal is less harmful than a loss. 40 of the 294 combinations failed with them, and none without.
 
-**Tests.** "a compaction through a ... session" in `session-wrappers.test.ts` combines 8 wrappers, 11 concurrent changes, 3 earlier turns, 5 moments, and one or two session objects. On the source of 1ac1a985, 55 of its 88 tests fail, including those of the queued, the rewriting and the deferring wrapper.
+**Tests.** "a compaction through a ... session" in `session-wrappers.test.ts` combines 8 wrappers, 11 concurrent changes, 3 earlier turns, 5 moments, and one or two session objects. On the source of 1ac1a985, 55 of its 88 tests fail, including those of the queued, the rewriting and the deferring wrapper. 24 of them are expected failures of [JS-71 and JS-72](js-71-views-of-other-runs.md).
 There are also the scripts `direct_object_behind_queue_loses_items`, `rewriting_wrapper_hides_turn_during_approval` and `deferred_clear_loses_concurrent_turn`, which `cargo xtask regressions` runs.
 
-**Cost.** JS-65, JS-66 and JS-67 needed other fixes.
+**Cost.** JS-65, JS-66 and JS-67 are open. Their second fixes [were undone too](js-73-to-75-undone-fixes.md).

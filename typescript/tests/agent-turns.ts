@@ -27,7 +27,7 @@ export function listMessages(items): string[] {
 
 export type Turn = {
   question: string;
-  /** For each response with tool calls, the decisions about them. "none" needs no approval. */
+  /** For each response with tool calls, the decisions about them. "none" and "handoff" need no approval. */
   decisions?: string[][];
   /** The index of the response that starts with a compaction item. The default is the last. */
   compactionIndex?: number;
@@ -53,7 +53,7 @@ export async function runTurn(getSession, turn: Turn): Promise<void> {
     const output = decisions[index]?.map((decision, position) => ({
       type: "function_call",
       callId: `${question}/${index}/${position}/${decision}`,
-      name: decision === "none" ? "search" : "book",
+      name: { none: "search", handoff: "transfer_to_expert" }[decision] ?? "book",
       arguments: "{}",
     })) ?? [{ type: "message", role: "assistant", status: "completed", content }];
     const summary = { type: "compaction", encrypted_content: JSON.stringify(listMessages(input)) };
@@ -78,10 +78,13 @@ export async function runTurn(getSession, turn: Turn): Promise<void> {
   );
   let checkCount = 0;
   const checkOutput = async () => ({ tripwireTriggered: checkCount++ === 0, outputInfo: {} });
+  const model = { getResponse, getStreamedResponse };
+  const hasHandoff = decisions.flat().includes("handoff");
   const agent = new Agent({
     name: "agent",
-    model: { getResponse, getStreamedResponse },
+    model,
     tools,
+    handoffs: hasHandoff ? [new Agent({ name: "expert", model, tools })] : [],
     outputGuardrails: turn.isBlocked ? [{ name: "review", execute: checkOutput }] : [],
   });
   async function runAgent(input) {

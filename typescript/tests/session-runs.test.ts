@@ -250,12 +250,12 @@ describe.each([true, false])("with tracingDisabled %s, a nested compaction", (tr
     const skipChange = () => {};
     const clearSession = () => createSession().clearSession();
 
-    test("is superseded by that of its caller", async () => {
+    test.fails("JS-67: is superseded by that of its caller", async () => {
       await runNestedTurns(skipChange, skipChange);
       expect(await readMessages()).toEqual(["secret", "question"]);
     });
 
-    test("hides no item of another writer", async () => {
+    test.fails("JS-67: lets its caller keep the items of another writer", async () => {
       await runNestedTurns(
         () => addNote("before"),
         () => addNote("after"),
@@ -277,7 +277,33 @@ describe.each([true, false])("with tracingDisabled %s, a nested compaction", (tr
       expect(await readMessages()).toContain("other");
     });
 
-    test("does not hide the turn of a caller that has ended", async () => {
+    test("does not hide the turn of a parallel nested run", async () => {
+      const [session, options] = [createSession(), { tracingDisabled, stream }];
+      let secondOutcome: unknown;
+      async function duringTool(context) {
+        const runNestedTurn = (question, duringModelCall) =>
+          runTurn(() => session, { question, context, duringModelCall, ...options });
+        let firstRun: Promise<void> | undefined;
+        const secondModelCall = new Promise((resolve) => {
+          const waitForFirstRun = () => {
+            resolve(null);
+            return firstRun;
+          };
+          secondOutcome = runNestedTurn("second", waitForFirstRun).catch((error) => error);
+        });
+        firstRun = runNestedTurn("first", () => secondModelCall);
+        await secondOutcome;
+      }
+      const turn = { question: "question", decisions: [["none"]], compactionIndex: -1, duringTool };
+      await runTurn(() => session, { ...turn, ...options });
+      expect(await readMessages()).toEqual(["first", "question"]);
+      expect(await secondOutcome).toBeInstanceOf(ConflictError);
+    });
+
+    test.each([
+      ["has ended", [["none"]]],
+      ["has ended after a handoff", [["none"], ["handoff"]]],
+    ])("does not hide the turn of a caller that %s", async (_, decisions) => {
       const [session, options] = [createSession(), { tracingDisabled, stream }];
       let nestedOutcome: Promise<unknown> | undefined;
       const duringTool = (context) =>
@@ -289,7 +315,7 @@ describe.each([true, false])("with tracingDisabled %s, a nested compaction", (tr
           const nested = { question: "nested", context, duringModelCall, ...options };
           nestedOutcome = runTurn(() => session, nested).catch((error) => error);
         });
-      const turn = { question: "question", decisions: [["none"]], duringTool, ...options };
+      const turn = { question: "question", decisions, duringTool, ...options };
       const outcome = runTurn(() => session, turn);
       await outcome;
       expect(await nestedOutcome).toBeInstanceOf(ConflictError);

@@ -1,6 +1,6 @@
 /**
  * A model compacts through each kind of wrapper, beside each kind of concurrent change. A call may be
- * refused, but the next model input has each acknowledged message, and no cleared one.
+ * refused, but the next model input must have each acknowledged message, and no cleared one.
  */
 
 import { MemorySession, withTraceContext } from "@openai/agents-core";
@@ -178,26 +178,57 @@ async function runScenario(wrapSession, steps, earlierTurn, [hook, decisions], i
   ];
 }
 
-describe.each(Object.entries(WRAPPERS))("a compaction through a %s session", (_, wrapSession) => {
-  test.each(Object.entries(CHANGES))("preserves %s", async (_, steps) => {
-    const scenarios = Object.entries(EARLIER_TURNS).flatMap(([earlierName, earlierTurn]) =>
-      Object.entries(MOMENTS).flatMap(([momentName, moment]) =>
-        (moment[1].length > 0 ? [true, false] : [true]).map(async (isObjectShared) => {
-          const name = `${earlierName}, during ${momentName}, isObjectShared=${isObjectShared}`;
-          const violations = await runScenario(
-            wrapSession,
-            steps,
-            earlierTurn,
-            moment,
-            isObjectShared,
-          );
-          return violations.map((violation) => `${name}: ${violation}`);
-        }),
-      ),
-    );
-    expect((await Promise.all(scenarios)).flat()).toEqual([]);
-  });
-});
+const JS_71_QUEUED_CHANGES = [
+  "appends by another client and the wrapper",
+  "a run through the wrapper",
+  "a run through another wrapper",
+  "a pending run through another wrapper",
+];
+const JS_71_CHANGES = [
+  ...JS_71_QUEUED_CHANGES,
+  "an append to the object",
+  "a direct run on the object",
+];
+const JS_72_CHANGES = ["a pending run through another wrapper"];
+
+/** By wrapper, the changes that JS-71 or JS-72 hides or deletes in some scenarios. */
+const EXPECTED_FAILURES = {
+  delegating: JS_72_CHANGES,
+  deferring: JS_72_CHANGES,
+  trimming: JS_71_CHANGES,
+  filtering: JS_71_CHANGES,
+  rewriting: JS_71_CHANGES,
+  "queued rewriting": JS_71_QUEUED_CHANGES,
+};
+
+describe.each(Object.entries(WRAPPERS))(
+  "a compaction through a %s session",
+  (kind, wrapSession) => {
+    async function expectNoViolations(steps) {
+      const scenarios = Object.entries(EARLIER_TURNS).flatMap(([earlierName, earlierTurn]) =>
+        Object.entries(MOMENTS).flatMap(([momentName, moment]) =>
+          (moment[1].length > 0 ? [true, false] : [true]).map(async (isObjectShared) => {
+            const name = `${earlierName}, during ${momentName}, isObjectShared=${isObjectShared}`;
+            const violations = await runScenario(
+              wrapSession,
+              steps,
+              earlierTurn,
+              moment,
+              isObjectShared,
+            );
+            return violations.map((violation) => `${name}: ${violation}`);
+          }),
+        ),
+      );
+      expect((await Promise.all(scenarios)).flat()).toEqual([]);
+    }
+
+    for (const [change, steps] of Object.entries(CHANGES)) {
+      const fails = EXPECTED_FAILURES[kind]?.includes(change) ?? false;
+      test(`preserves ${change}`, { fails }, () => expectNoViolations(steps));
+    }
+  },
+);
 
 /** Runs the same turns on a `TiermemSession` and a `MemorySession`, and compares the model inputs. */
 async function expectEqualInputs(wrapSession, turns, isObjectShared = true) {
@@ -229,31 +260,39 @@ async function expectEqualInputs(wrapSession, turns, isObjectShared = true) {
 const createLimitingWrapper = (session) =>
   createTrimmingWrapper(session, (items) => items.length > 12 && items.slice(-12));
 
-describe.each(Object.entries({ ...WRAPPERS, limiting: createLimitingWrapper }))(
+function generateTurns(seed: number) {
+  const choose = createRandom(seed);
+  const turns = createRange(6).map((index) => generateTurn(choose, `question ${index}`));
+  return turns.map((turn) => () => turn);
+}
+
+describe.each(["plain", "delegating", "deferring", "queued"])(
   "one writer of a %s session",
-  (_, wrapSession) => {
+  (kind) => {
     test.each(createRange(SEED_COUNT))("equals MemorySession (seed %d)", async (seed) => {
-      const choose = createRandom(seed);
-      const turns = createRange(6).map((index) => generateTurn(choose, `question ${index}`));
-      await expectEqualInputs(
-        wrapSession,
-        turns.map((turn) => () => turn),
-        seed % 2 === 0,
-      );
+      await expectEqualInputs(WRAPPERS[kind], generateTurns(seed), seed % 2 === 0);
     });
   },
 );
 
-test.each(["filtering", "rewriting"])(
-  "appends through a %s wrapper repeat no item",
+test.fails.each(["trimming", "filtering", "rewriting", "queued rewriting", "limiting"])(
+  "JS-66: one writer of a %s session equals MemorySession",
   async (kind) => {
-    const session = new TiermemSession("chat", client, { namespace: createNamespace() });
-    const wrapper = WRAPPERS[kind](session);
-    await runCompactingTurn(wrapper, "question");
-    for (const message of ["first", "second"]) await appendMessage(wrapper, message);
-    expect(listMessages(await session.getItems())).toEqual(["question", "first", "second"]);
+    const wrappers = { ...WRAPPERS, limiting: createLimitingWrapper };
+    await expectEqualInputs(wrappers[kind], generateTurns(0));
   },
 );
+
+test("a wrapper that stores a summary again after a read and an append repeats no item", async () => {
+  const session = new TiermemSession("chat", client, { namespace: createNamespace() });
+  await session.addItems([{ type: "compaction", encrypted_content: JSON.stringify(["question"]) }]);
+  const wrapper = WRAPPERS.filtering(session);
+  for (const message of ["first", "second"]) {
+    await wrapper.getItems();
+    await appendMessage(wrapper, message);
+  }
+  expect(listMessages(await session.getItems())).toEqual(["question", "first", "second"]);
+});
 
 describe.each(["delegating", "trimming", "filtering", "rewriting", "deferring"])(
   "the pending call of another run through a %s wrapper",
@@ -261,12 +300,13 @@ describe.each(["delegating", "trimming", "filtering", "rewriting", "deferring"])
     const runChangedTurn = (steps, moment) =>
       runScenario(WRAPPERS[kind], steps, EARLIER_TURNS["no earlier run"], MOMENTS[moment], true);
 
-    test.each(["wrapper", "session"])(
-      "is not hidden if it has used the same %s",
-      async (target) => {
+    for (const target of ["wrapper", "session"]) {
+      // JS-72. Through the other wrappers, JS-66 refuses the compaction.
+      const fails = target === "session" || ["delegating", "deferring"].includes(kind);
+      test(`is not hidden if it has used the same ${target}`, { fails }, async () => {
         expect(await runChangedTurn([[startPendingTurn, target]], "the model call")).toEqual([]);
-      },
-    );
+      });
+    }
 
     // The calls equal those of the other run, if that resumes after a rejection.
     test.fails("JS-72: does not let a rejected run undo a clear", async () => {
@@ -279,24 +319,61 @@ describe.each(["delegating", "trimming", "filtering", "rewriting", "deferring"])
   },
 );
 
-// The calls equal those of the first run, if it overlaps a run that stops for an approval.
-test("after a failed run, one compaction after a rejection is refused", async () => {
-  const session = new TiermemSession("chat", client, { namespace: createNamespace() });
-  const wrapper = createDelegatingWrapper(session);
-  const duringModelCall = () => Promise.reject(new Error("injected fault"));
-  await expect(runTurn(() => wrapper, { question: "failed", duringModelCall })).rejects.toThrow();
-  await runCompactingTurn(wrapper, "first");
-  await runTurn(() => wrapper, { question: "second", decisions: [["approve"]] });
-  const runRejectedTurn = (question) =>
-    runTurn(() => wrapper, { question, decisions: [["reject"]] });
-  await expect(runRejectedTurn("third")).rejects.toThrow(ConflictError);
-  await runCompactingTurn(wrapper, "fourth");
-  await runRejectedTurn("fifth");
-  const expected = ["first", "second", "third", "fourth", "fifth"];
-  expect(listMessages(await session.getItems())).toEqual(expected);
+describe("each compaction after a rejection succeeds through a delegating wrapper", () => {
+  async function expectRejectedTurns(runEarlierTurn, earlierMessages: string[]) {
+    const session = new TiermemSession("chat", client, { namespace: createNamespace() });
+    const wrapper = createDelegatingWrapper(session);
+    await runEarlierTurn(wrapper);
+    const questions = createRange(4).map((index) => `question ${index}`);
+    for (const question of questions)
+      await runTurn(() => wrapper, { question, decisions: [["reject"]] });
+    expect(listMessages(await session.getItems())).toEqual([...earlierMessages, ...questions]);
+  }
+
+  test("after a failed run", async () => {
+    const duringModelCall = () => Promise.reject(new Error("injected fault"));
+    const runFailingTurn = (wrapper) =>
+      expect(runTurn(() => wrapper, { question: "failed", duringModelCall })).rejects.toThrow();
+    await expectRejectedTurns(runFailingTurn, []);
+  });
+
+  test.fails("JS-75: after an abandoned approval", async () => {
+    await expectRejectedTurns((wrapper) => startPendingTurn(wrapper, "abandoned"), ["abandoned"]);
+  });
 });
 
-test("a failed append of a trimming wrapper after the summary keeps the history", async () => {
+test("a summary within the runner's append keeps a message that was appended meanwhile", async () => {
+  const session = new TiermemSession("chat", client, { namespace: createNamespace() });
+  let hasSummarized = false;
+  async function addItems(items) {
+    await session.addItems(items);
+    const messages = listMessages(await session.getItems());
+    if (hasSummarized) return;
+    hasSummarized = true;
+    await withTraceContext(null, () => appendMessage(wrapper, "note"));
+    await session.clearSession();
+    await session.addItems([{ type: "compaction", encrypted_content: JSON.stringify(messages) }]);
+  }
+  const wrapper = { ...createDelegatingWrapper(session), addItems };
+  await runPlainTurn(wrapper, "question");
+  expect(listMessages(await session.getItems())).toEqual(["question", "note"]);
+});
+
+test("the application can trim the items before a summary while a run awaits an approval", async () => {
+  const session = new TiermemSession("chat", client, { namespace: createNamespace() });
+  const wrapper = createDelegatingWrapper(session);
+  await appendMessage(wrapper, "first");
+  await runCompactingTurn(wrapper, "second");
+  async function duringApproval() {
+    const items = await wrapper.getItems();
+    await wrapper.clearSession();
+    await wrapper.addItems(items.slice(1));
+  }
+  await runTurn(() => wrapper, { question: "third", decisions: [["approve"]], duringApproval });
+  expect(listMessages(await session.getItems())).toEqual(["first", "second", "third"]);
+});
+
+test.fails("JS-66: a failed append of a trimming wrapper after the summary keeps the history", async () => {
   const session = new TiermemSession("chat", client, { namespace: createNamespace() });
   await appendMessage(session, "first");
   let appendCount = 0;
@@ -343,12 +420,12 @@ describe("with a bundled SDK", () => {
     return { question: "question", decisions: [["none"]], compactionIndex: -1, duringTool };
   }
 
-  test("a tool can read and clear the history", async () => {
+  test.fails("JS-65: a tool can read and clear the history", async () => {
     replaceFrames(removePath);
     await expectEqualInputs(WRAPPERS.plain, [createResetTurn]);
   });
 
-  test("a wrapper can trim the history", async () => {
+  test.fails("JS-65: a wrapper can trim the history", async () => {
     replaceFrames(removePath);
     const turns = [-1, 0].map((compactionIndex) => () => ({
       question: "question",

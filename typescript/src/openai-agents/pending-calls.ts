@@ -4,8 +4,8 @@
  */
 
 import { type AgentInputItem, protocol, type RunContext } from "@openai/agents-core";
-import { decodeItem, digestItems, type EncodedItem, parseIndex, type Tail } from "./history.js";
-import { createView, listUnseenItems, type View } from "./run-views.js";
+import { decodeItem, type EncodedItem, parseIndex, type Tail } from "./history.js";
+import { createView, type View } from "./run-views.js";
 
 type IndexRange = [start: number, end: number];
 /** `batch` is what the run has stored at the group version `version`. `index` is that of the call. */
@@ -81,16 +81,9 @@ export function restoreView({ objects }: Tail, resumedIds: Set<string>): View | 
   return { start: 0, items: [...seen, ...results].map(({ name, version }) => ({ name, version })) };
 }
 
-/** Both views must be restored from the same tail, in which a name identifies an item. */
-function intersectViews(left: View | undefined, right: View | undefined): View | undefined {
-  if (!left || !right) return undefined;
-  const names = new Set(right.items.map(({ name }) => name));
-  return { start: 0, items: left.items.filter(({ name }) => names.has(name)) };
-}
-
 /**
- * After a rejection, the runner appends no result before it stores a compaction item. Returns the items
- * in the views of all calls that such a run may have resumed, because any other item may be unseen.
+ * After a rejection, the runner appends no result before it stores a compaction item. Returns the view
+ * of the oldest call that such a run may have resumed, because a later view could hide an unseen item.
  */
 export function restorePendingView(
   tail: Tail,
@@ -106,54 +99,15 @@ export function restorePendingView(
   const end = items.findLastIndex((item) => !getCall(item)?.isResult) + 1;
   const hasView = (id: string) =>
     tail.objects.some((object) => object.metadata.view && isCallOf(object, new Set([id])));
-  const callIds = [...findUnpairedIds(items.slice(start, end)).pendingIds].filter(
+  const callId = [...findUnpairedIds(items.slice(start, end)).pendingIds].find(
     (id) => isCandidate(id) && (pendingIds.has(id) || hasView(id)),
   );
-  if (callIds.length > 0)
-    return callIds.map((id) => restoreView(tail, new Set([id]))).reduce(intersectViews);
+  if (callId !== undefined) return restoreView(tail, new Set([callId]));
   // If the application encrypts whole items, no call is recognizable, and so none has a view.
   const isEncrypted = items.some(
     (item) => !("role" in item || protocol.ModelItem.safeParse(item).success),
   );
   return isEncrypted ? createView(tail.objects) : undefined;
-}
-
-/** The items that a run has cleared before an append, and whether it had seen all of them. */
-export type Rewrite = { deleted: Tail; isCovered: boolean };
-
-/**
- * A wrapper that trims or rewrites the history stores the calls and items of other runs again.
- * `pendingIds` are the calls whose run has seen all of `items`, so only those may get a view of them.
- * `resumedIds` are the deleted calls to which `items` add a result.
- */
-export function findRewrittenIds({ deleted, isCovered }: Rewrite, items: EncodedItem[]) {
-  const deletedItems = deleted.objects.map(decodeItem);
-  const oldIds = findUnpairedIds(deletedItems).pendingIds;
-  const unansweredIds = findUnpairedIds(items.map(decodeItem)).pendingIds;
-  const pendingIds = new Set([...unansweredIds].filter((id) => isCovered && !oldIds.has(id)));
-  const resumedIds = new Set<string>();
-  // By index, the deleted calls whose run has seen all deleted items.
-  const coveringIds = new Map<number, string>();
-  for (const [index, item] of deletedItems.entries()) {
-    const id = deleted.objects[index]?.metadata.view && getCall(item)?.id;
-    const view = id && restoreView(deleted, new Set([id]));
-    if (view && listUnseenItems(deleted, view)?.length === 0) coveringIds.set(index, id);
-  }
-  for (const [index, id] of coveringIds) {
-    const suffix = deleted.objects.slice(index);
-    const start = items.findLastIndex((item) => isCallOf(item, new Set([id])));
-    const end = start + suffix.length;
-    const addsOnlyResults = items.slice(end).every((item) => {
-      const call = getCall(decodeItem(item));
-      return call?.isResult && [...coveringIds.values()].includes(call.id);
-    });
-    const hasSuffix = start >= 0 && digestItems(items.slice(start, end)) === digestItems(suffix);
-    if (hasSuffix && addsOnlyResults) pendingIds.add(id);
-  }
-  for (const call of items.map(decodeItem).map(getCall))
-    if (call?.isResult && oldIds.has(call.id) && !unansweredIds.has(call.id))
-      resumedIds.add(call.id);
-  return { pendingIds, resumedIds };
 }
 
 /** Returns whether the application has approved or rejected the call for the run of `runContext`. */

@@ -25,19 +25,9 @@ type Views = {
   beforeRead?: { view?: View; trace?: object };
   /** Whether the run is an agent that a tool has started. */
   isNested?: boolean;
-  /**
-   * The agents that have started a nested run with the context. If it is set, a commit may be that
-   * of another run.
-   */
-  callers?: Set<object | undefined>;
+  /** Whether a nested run uses the context too, so that a commit may be that of another run. */
+  isShared?: boolean;
 };
-
-/** Identifies the agent of the current run. The SDK clones spans, but not their data. */
-function getCurrentAgent(): object | undefined {
-  let span = getCurrentSpan() ?? undefined;
-  while (span && span.spanData.type !== "agent") span = span.previousSpan;
-  return span?.spanData;
-}
 
 /** By context and group, the views of the last outermost run, which another object may resume. */
 const resumableViews = new WeakMap<object, Map<string, Views>>();
@@ -57,7 +47,7 @@ export class RunViews {
     if (stack.includes("prepareInputItemsWithSession")) {
       const isNested = ["agent", "function"].includes(getCurrentSpan()?.spanData.type ?? "");
       if (isNested && this.#views.has(runContext) && views.current && !views.isNested) {
-        views.callers = (views.callers ?? new Set()).add(getCurrentAgent());
+        views.isShared = true;
         return;
       }
       const created = { current: createView(objects), isNested };
@@ -74,20 +64,10 @@ export class RunViews {
     }
   }
 
-  /**
-   * `stored` has replaced the items from the name `startName` on, if any. Only the summary of a
-   * nested run extends a shared view: its caller gets the result, and supersedes it with its own.
-   */
-  recordCommit(
-    runContext: object | undefined,
-    stored: ItemVersion[],
-    startName?: string,
-    hasSummary = false,
-  ): void {
+  /** `stored` has replaced the items from the name `startName` on, if any. */
+  recordCommit(runContext: object | undefined, stored: ItemVersion[], startName?: string): void {
     const views = runContext && this.#getViews(runContext);
-    if (!views?.current) return;
-    const agent = getCurrentAgent();
-    if (views.callers && (!hasSummary || !agent || views.callers.has(agent))) return;
+    if (!views?.current || views.isShared) return;
     const { start, items } = views.current;
     const kept = items.filter(({ name }) => startName === undefined || name < startName);
     this.setCurrentView(runContext, { start, items: [...kept, ...stored] });

@@ -28,7 +28,6 @@ import {
 } from "./history.js";
 import {
   attachView,
-  findRewrittenIds,
   findUnpairedIds,
   hasDecision,
   restorePendingView,
@@ -36,7 +35,7 @@ import {
 } from "./pending-calls.js";
 import { ReplacementGuard } from "./replacement-guard.js";
 import { captureCallStack, captureRunContexts, getRunContext } from "./run-context.js";
-import { EMPTY_VIEW, listUnseenItems, planInsertion, RunViews, type View } from "./run-views.js";
+import { listUnseenItems, planInsertion, RunViews, type View } from "./run-views.js";
 
 export interface TiermemSessionOptions {
   /** The tiermem namespace, which must hold nothing else. The default is "openai-agents-js". */
@@ -134,7 +133,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
           : { version: (await this.group.stat()).version, objects: [] };
       const action = this.#guard.decideClear(stack, run, tail);
       if (action === "delete")
-        this.#guard.recordClear(stack, run, tail, await clearGroup(this.group, tail.version));
+        this.#guard.recordClear(tail, await clearGroup(this.group, tail.version));
       return action;
     });
     if (action === "refuse") this.#refuseDeletion("clearSession");
@@ -204,7 +203,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       const commit = planReplacement(tail, plan.count, [...plan.seen, ...plan.unseen]);
       commit.puts.set(name, { data: digest });
       const stored = (await this.commitItems(commit)).items.slice(0, plan.seen.length);
-      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start, hasSummary);
+      this.views.recordCommit(runContext, stored, commit.deleteRanges[0]?.start);
       return undefined;
     });
     if (error) throw error;
@@ -216,11 +215,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   ): Promise<ItemVersion[]> {
     const encoded = encodeItems("items", items);
     if (encoded.length === 0) return [];
-    const run = runContext ? undefined : this.#guard.getRun();
-    const rewrite = this.#guard.takeRewrite(run);
-    const { pendingIds, resumedIds } = rewrite
-      ? findRewrittenIds(rewrite, encoded)
-      : findUnpairedIds(items);
+    const { pendingIds, resumedIds } = findUnpairedIds(items);
     if (
       runContext &&
       (this.#compactingRuns.delete(runContext) || items[0]?.type === "compaction")
@@ -233,31 +228,25 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
         pendingIds,
         (tail) => covered ?? restorePendingView(tail, (id) => hasDecision(runContext, id)),
       );
-      this.views.recordCommit(runContext, seen, seen[0]?.name, true);
+      this.views.recordCommit(runContext, seen, seen[0]?.name);
       return seen;
     }
+    const run = runContext ? undefined : this.#guard.getRun();
     const hasSummary = !runContext && items.some(({ type }) => type === "compaction");
-    // After any other clear, `items` may have calls of runs that have not seen all of them.
-    const viewIds = rewrite || run?.replacement ? pendingIds : new Set<string>();
-    const followsSkippedClear = run?.clearAction === "skip" && run.replacement;
     const replacement = this.#guard.takeReplacement(run, encoded, hasSummary);
-    if (run && resumedIds.size > 0 && (rewrite || !replacement)) run.resumedIds = resumedIds;
     if (replacement) {
-      this.#guard.recordAppend(run);
       const batch = [...encoded, ...(replacement.laterItems ?? [])];
-      const seen = await this.#insertCompaction(batch, viewIds, () => replacement.view);
-      const item = seen.at(-batch.length);
-      if (followsSkippedClear && item) run.summary = { item };
-      return seen;
+      return await this.#insertCompaction(batch, pendingIds, () => replacement.view);
     }
+    if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
     const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
     const stored = await this.runMutation(async () => {
       const tail = await (needsHistory ? readTail(this.group) : readTail(this.group, 1, true));
       if (resumedIds.size > 0)
         this.views.setCurrentView(runContext, runContext && restoreView(tail, resumedIds));
-      const getRunView = () =>
-        run ? this.#guard.getView(run, tail) : this.views.getCurrentView(runContext);
-      const view = needsHistory && (rewrite ? EMPTY_VIEW : getRunView());
+      const view =
+        needsHistory &&
+        (run ? this.#guard.getView(run, tail) : this.views.getCurrentView(runContext));
       const unseenItems = view && listUnseenItems(tail, view);
       const position = { version: tail.version, start: tail.objects.length };
       const batch = unseenItems
@@ -265,7 +254,6 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
         : encoded;
       return (await this.commitItems(planReplacement(tail, 0, batch))).items;
     });
-    this.#guard.recordAppend(run);
     this.views.recordCommit(runContext, stored);
     return stored;
   }
