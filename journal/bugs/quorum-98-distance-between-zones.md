@@ -17,3 +17,5 @@ probes its two neighbors in its own zone, which report one. `distance_to_a_small
 **Cost.** A node must exceed three times the latency between zones, unless its own zone shows that it is the cause. [QUORUM-99](quorum-99-congested-link-between-zones.md) has the rule for a link that becomes slow.
 
 **Limits.** A distant zone still counts as slow if it has one node beside one other zone, or if two other zones are near each other. Its nodes then exceed the limit of G14, and nothing tells that from a fault.
+The expected failures are `distance_to_a_zone_of_one_node_makes_no_node_slow` and `distance_to_two_adjacent_zones_makes_no_node_slow`. The first has the measurements of a single node
+whose fault precedes its start, which must count as slow. A fix needs a configured distance for each pair of zones.

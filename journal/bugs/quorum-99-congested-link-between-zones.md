@@ -14,3 +14,5 @@ The floors of copies, appends and transfers are not capped, because those grow w
 **Cost.** If the distance grows for good to over three times the earlier one, the smaller zone is slow until its nodes restart.
 
 **Limits.** A node that starts while the link of its zone is congested takes that latency for the distance. A lack of bandwidth between the zones counts only if it delays the probes.
+The expected failures are `smaller_zone_stays_slow_if_it_restarts_behind_a_congested_link` and `link_that_delays_only_appends_makes_a_smaller_zone_slow`. A distance that outlasted a restart would
+remove the remedy for a link that has become slower for good, and a cap on the floor of appends would count large payloads as a fault.

@@ -12,3 +12,4 @@
 
 **Open.** At twice the limit, the overwrites and appends of every tenant with long addresses are refused ([SERVER-28](server-28-overwrites-bypass-long-name-bound.md)), and a deletion in a later commit refunds no
 allowance. [The rejected designs](../attempts/server-29-fair-hard-limit.md) have the reasons.
+The expected failures are `overwrites_of_one_tenant_cause_no_refusal_for_another` and `tenant_that_deletes_each_object_keeps_its_allowance`. They call the decision, `LongKeyUsage::admit_write`, with given sizes of the index.

@@ -32,3 +32,9 @@ The test is `approval_includes_a_node_that_the_answering_node_does_not_know`, wi
 
 Approved nodes without a common zone still leave the guard of their group at a second `--defer-repairs`, because the map has one end time for each node. The drain of a crashed node still waits for a planned stop
 if its only targets would be the third voter that stops.
+
+| Remainder | Expected failure | Why it has no small fix |
+|---|---|---|
+| A second `--defer-repairs` among nodes without a common zone | `second_planned_stop_of_one_node_keeps_the_guard_without_zones` | The map must store the sets of approved nodes. If all planned stops counted together, those of earlier batches would block moves until they expire. |
+| An earlier plan at cluster version 6 | `planned_stop_cancels_an_earlier_plan_at_cluster_version_6` | The released build applies that entry, and all replicas must agree. |
+| The drain of a crashed node waits | `planned_stop_delays_no_drain_of_a_crashed_node` | The control group checks the move against the map, which does not record the failure of a draining node. |

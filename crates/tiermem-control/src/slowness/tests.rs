@@ -42,6 +42,10 @@ struct Model {
     packet_counts: BTreeMap<NodeId, u64>,
     now: Duration,
     cross_zone_round_trip: Duration,
+    /// Zones between which `cross_zone_round_trip` does not apply.
+    adjacent_zones: &'static [&'static str],
+    /// What a lack of bandwidth adds to an append across zones, but not to a probe.
+    cross_zone_queue_delay: Duration,
     slow_nodes: BTreeSet<u32>,
     /// The times at which `slow_nodes` has changed.
     change_times: Vec<Duration>,
@@ -83,6 +87,8 @@ impl Model {
             packet_counts: BTreeMap::new(),
             now: Duration::ZERO,
             cross_zone_round_trip,
+            adjacent_zones: &[],
+            cross_zone_queue_delay: Duration::ZERO,
             slow_nodes: BTreeSet::new(),
             change_times: Vec::new(),
         };
@@ -100,8 +106,11 @@ impl Model {
     fn run_window(&mut self, get_condition: impl Fn(NodeId) -> Condition) {
         let is_same_zone =
             |node, peer| self.map.nodes[&node].info.zone == self.map.nodes[&peer].info.zone;
-        let get_distance =
-            |node, peer| self.cross_zone_round_trip * u32::from(!is_same_zone(node, peer));
+        let is_adjacent = |node| self.adjacent_zones.contains(&&*self.map.nodes[&node].info.zone);
+        let get_distance = |node, peer| {
+            let is_near = is_same_zone(node, peer) || is_adjacent(node) && is_adjacent(peer);
+            self.cross_zone_round_trip * u32::from(!is_near)
+        };
         let mut send_packet = |node| {
             let Condition { delay_ms, loss_period, .. } = get_condition(node);
             let count = self.packet_counts.entry(node).or_default();
@@ -134,7 +143,8 @@ impl Model {
             }
             for &peer in &self.peers[node] {
                 let latency = Duration::from_millis(3 + get_condition(peer).sync_ms)
-                    + get_distance(*node, peer);
+                    + get_distance(*node, peer)
+                    + self.cross_zone_queue_delay * u32::from(!is_same_zone(*node, peer));
                 detector.record_latency(LatencySignal::Append, Some(peer), latency);
             }
             let (now, is_peer_slow) = (self.now, &|_| false);
@@ -219,6 +229,49 @@ fn distance_to_a_small_zone_makes_no_node_slow() {
     layouts.extend([vec![10, 2, 2], vec![12, 4, 3], vec![5, 5, 2], vec![40, 7]]);
     layouts.retain(|node_counts| !Model::with_zones(node_counts).change_times.is_empty());
     assert_eq!(layouts, Vec::<Vec<u32>>::new());
+}
+
+/// The remainder of QUORUM-98. No other node reports the round trip between the two zones.
+#[test]
+#[should_panic(expected = "the distant zone is slow: slow_nodes={5}")]
+fn distance_to_a_zone_of_one_node_makes_no_node_slow() {
+    let Model { slow_nodes, .. } = Model::with_zones(&[4, 1]);
+    assert!(slow_nodes.is_empty(), "the distant zone is slow: slow_nodes={slow_nodes:?}");
+}
+
+/// The remainder of QUORUM-98. The lowest score across zones is that between the two adjacent zones.
+#[test]
+#[should_panic(expected = "the distant zone is slow: slow_nodes={9, 10, 11, 12}")]
+fn distance_to_two_adjacent_zones_makes_no_node_slow() {
+    let mut model = Model::with_zones(&[4, 4, 4]);
+    model.adjacent_zones = &["0", "1"];
+    model.detectors.clear();
+    model.run_windows(40, &[]);
+    let Model { slow_nodes, .. } = model;
+    assert!(slow_nodes.is_empty(), "the distant zone is slow: slow_nodes={slow_nodes:?}");
+}
+
+/// The remainder of QUORUM-99. A restarted node takes the congested round trip for the distance of its zone.
+#[test]
+#[should_panic(expected = "the restart hides the congestion")]
+fn smaller_zone_stays_slow_if_it_restarts_behind_a_congested_link() {
+    let mut model = Model::with_zones(&[3, 2]);
+    model.cross_zone_round_trip = Duration::from_millis(300);
+    model.run_windows(40, &[]);
+    assert_eq!(model.slow_nodes, [4, 5].into());
+    model.detectors.retain(|node, _| node.0 <= 3);
+    model.run_windows(40, &[]);
+    assert_eq!(model.slow_nodes, [4, 5].into(), "the restart hides the congestion");
+}
+
+/// The remainder of QUORUM-99. The reference latency of appends rises with their latency across zones.
+#[test]
+#[should_panic(expected = "the lack of bandwidth is not detected")]
+fn link_that_delays_only_appends_makes_a_smaller_zone_slow() {
+    let mut model = Model::with_zone_distance(&[3, 2], Duration::ZERO);
+    model.cross_zone_queue_delay = Duration::from_millis(300);
+    model.run_windows(40, &[]);
+    assert_eq!(model.slow_nodes, [4, 5].into(), "the lack of bandwidth is not detected");
 }
 
 /// QUORUM-99

@@ -33,7 +33,38 @@ const WARNING_TTL: Duration = Duration::from_secs(300);
 #[derive(Default)]
 pub(crate) struct LongKeyUsage(Mutex<BTreeMap<String, u64>>);
 
+/// The decision on a write while the index is above its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Admission {
+    /// The write is admitted without an allowance.
+    Exempt,
+    /// The write is admitted, and uses the allowance of its tenant.
+    Charged,
+    Refused,
+}
+
 impl LongKeyUsage {
+    /// Decides on a write that adds `key_bytes` of long keys to an index whose `used_bytes` exceed `limit_bytes`.
+    fn admit_write(
+        &self,
+        tenant: &str,
+        key_bytes: u64,
+        writes_objects: bool,
+        used_bytes: u64,
+        limit_bytes: u64,
+    ) -> Admission {
+        let is_within_hard_limit = used_bytes <= HARD_LIMIT_FACTOR * limit_bytes;
+        if key_bytes == 0 && (is_within_hard_limit || !writes_objects) {
+            Admission::Exempt
+        } else if is_within_hard_limit
+            && self.try_charge(tenant, key_bytes, limit_bytes / ALLOWANCE_DIVISOR)
+        {
+            Admission::Charged
+        } else {
+            Admission::Refused
+        }
+    }
+
     /// Charges `key_bytes` to `tenant`, unless it has used `allowance_bytes`.
     fn try_charge(&self, tenant: &str, key_bytes: u64, allowance_bytes: u64) -> bool {
         let mut usage = self.0.lock();
@@ -98,8 +129,9 @@ fn check_index_memory(
         return Ok(());
     }
     let key_bytes = node.member.check_index(measure_growth())?;
-    let is_within_hard_limit = used_bytes <= HARD_LIMIT_FACTOR * limit_bytes;
-    if key_bytes == 0 && (is_within_hard_limit || !writes_objects) {
+    let admission =
+        node.long_key_usage.admit_write(tenant, key_bytes, writes_objects, used_bytes, limit_bytes);
+    if admission == Admission::Exempt {
         return Ok(());
     }
     let cause = format!(
@@ -108,9 +140,7 @@ fn check_index_memory(
     );
     let remedy = "use shorter names, give the nodes more memory, or delete such objects and run `tiermem erase`";
     node.member.warnings.set(Warning::new("index_memory", &cause, remedy).with_ttl(WARNING_TTL));
-    if is_within_hard_limit
-        && node.long_key_usage.try_charge(tenant, key_bytes, limit_bytes / ALLOWANCE_DIVISOR)
-    {
+    if admission == Admission::Charged {
         return Ok(());
     }
     let message = format!(
@@ -129,5 +159,58 @@ mod tests {
         let usage = LongKeyUsage::default();
         let results = ["a", "a", "a", "b"].map(|tenant| usage.try_charge(tenant, 600, 1000));
         assert_eq!(results, [true, true, false, true]);
+    }
+
+    const LIMIT_BYTES: u64 = 1000 * ALLOWANCE_DIVISOR;
+    const HARD_LIMIT_BYTES: u64 = HARD_LIMIT_FACTOR * LIMIT_BYTES;
+
+    #[test]
+    fn only_deletions_are_admitted_above_the_hard_limit() {
+        let cases = [
+            ("deletion", 0, false, [Admission::Exempt, Admission::Exempt]),
+            ("overwrite", 0, true, [Admission::Exempt, Admission::Refused]),
+            ("creation", 600, true, [Admission::Charged, Admission::Refused]),
+            ("namespace", 600, false, [Admission::Charged, Admission::Refused]),
+        ];
+        for (case_name, key_bytes, writes_objects, expected) in cases {
+            let usage = LongKeyUsage::default();
+            let admissions = [HARD_LIMIT_BYTES, HARD_LIMIT_BYTES + 1].map(|used_bytes| {
+                usage.admit_write("a", key_bytes, writes_objects, used_bytes, LIMIT_BYTES)
+            });
+            assert_eq!(admissions, expected, "case: {case_name}");
+        }
+    }
+
+    /// The remainder of SERVER-29. The hard limit applies to all tenants, whichever has reached it.
+    #[test]
+    #[should_panic(expected = "the overwrite of tenant b is refused")]
+    fn overwrites_of_one_tenant_cause_no_refusal_for_another() {
+        let usage = LongKeyUsage::default();
+        let overwrite =
+            |tenant, used_bytes| usage.admit_write(tenant, 0, true, used_bytes, LIMIT_BYTES);
+        let mut used_bytes = LIMIT_BYTES + 1;
+        while overwrite("a", used_bytes) != Admission::Refused {
+            assert!(used_bytes <= HARD_LIMIT_BYTES, "used_bytes={used_bytes}");
+            used_bytes += 600;
+        }
+        assert_ne!(
+            overwrite("b", used_bytes),
+            Admission::Refused,
+            "the overwrite of tenant b is refused"
+        );
+    }
+
+    /// The remainder of SERVER-29. The growth of a deletion is 0, so it refunds no allowance.
+    #[test]
+    #[should_panic(expected = "creation 2 is refused")]
+    fn tenant_that_deletes_each_object_keeps_its_allowance() {
+        let usage = LongKeyUsage::default();
+        let admit_write = |key_bytes, writes_objects| {
+            usage.admit_write("a", key_bytes, writes_objects, LIMIT_BYTES + 1, LIMIT_BYTES)
+        };
+        for index in 0..10 {
+            assert_ne!(admit_write(600, true), Admission::Refused, "creation {index} is refused");
+            assert_eq!(admit_write(0, false), Admission::Exempt);
+        }
     }
 }

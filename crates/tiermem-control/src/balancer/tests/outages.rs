@@ -160,8 +160,12 @@ fn planned_stop_keeps_all_replicas_until_it_expires() {
 /// Returns a model of eight nodes, those with a planned stop, and a move to one of them that was planned before it.
 /// They have two voters of each group.
 fn plan_stop_after_joins() -> (Model, BTreeSet<NodeId>, Command) {
+    plan_stop_at_version(ClusterVersion::V7)
+}
+
+fn plan_stop_at_version(version: ClusterVersion) -> (Model, BTreeSet<NodeId>, Command) {
     let mut model = Model::new(5, 8, 1);
-    model.map.apply(Command::ActivateVersion(ClusterVersion::V7)).unwrap();
+    model.map.apply(Command::ActivateVersion(version)).unwrap();
     model.add_nodes(3);
     let nodes = BTreeSet::from_iter((4..=8).map(NodeId));
     let change =
@@ -203,6 +207,49 @@ fn second_planned_stop_of_one_node_keeps_the_guard_of_its_zone() {
     model.map.apply(Command::Outage(stop)).unwrap();
     model.run_until_stable();
     assert_eq!(model.map.find_dependent_shard(&nodes), None);
+}
+
+/// The remainder of ZONE-8. The map has one end time for each node, so the second stop separates it from the others.
+#[test]
+#[should_panic(expected = "a shard has no quorum during the planned stop")]
+fn second_planned_stop_of_one_node_keeps_the_guard_without_zones() {
+    let (mut model, nodes, _) = plan_stop_after_joins();
+    model.map.nodes.values_mut().for_each(|node| node.info.zone.clear());
+    let stop = OutageCommand::PlanStop { nodes: [NodeId(6)].into(), end_time_us: 20 };
+    model.map.apply(Command::Outage(stop)).unwrap();
+    model.run_until_stable();
+    let shard = model.map.find_dependent_shard(&nodes);
+    assert_eq!(shard, None, "a shard has no quorum during the planned stop");
+}
+
+/// The remainder of ZONE-8. At cluster version 6, the control group applies a plan that precedes the stop.
+#[test]
+#[should_panic(expected = "a shard has no quorum during the planned stop")]
+fn planned_stop_cancels_an_earlier_plan_at_cluster_version_6() {
+    let (mut model, nodes, earlier_plan) = plan_stop_at_version(ClusterVersion::V6);
+    assert_eq!(model.map.find_dependent_shard(&nodes), None);
+    model.map.apply(earlier_plan).unwrap();
+    let shard = model.map.find_dependent_shard(&nodes);
+    assert_eq!(shard, None, "a shard has no quorum during the planned stop");
+}
+
+/// The remainder of ZONE-8. The map does not record the failure of a draining node, so it counts as a voter.
+#[test]
+#[should_panic(expected = "the drain waits for the planned stop")]
+fn planned_stop_delays_no_drain_of_a_crashed_node() {
+    for has_planned_stop in [false, true] {
+        let (Model { mut map, .. }, ..) = plan_stop_after_joins();
+        if !has_planned_stop {
+            map.apply(Command::Outage(OutageCommand::ExpireStops { time_us: 10 })).unwrap();
+        }
+        map.apply(Command::Drain(NodeId(1))).unwrap();
+        let responsive_nodes = map.list_up_nodes().collect();
+        let command = Balancer::new(OPTIONS).plan_command(&map, &responsive_nodes, ROUND_INTERVAL);
+        command.into_iter().for_each(|command| map.apply(command).unwrap());
+        let has_moves = map.shards.values().any(|shard| !shard.replicas.contains(&NodeId(1)));
+        assert!(has_moves || has_planned_stop, "the drain does not start");
+        assert!(has_moves, "the drain waits for the planned stop");
+    }
 }
 
 #[test]
