@@ -13,7 +13,7 @@ An audit of the journal listed these tests. "This change" is the series of commi
 | `accepted_loss_of_an_archive_service_...` | Done. The original has no expected failure any more, and runs seeds 0 to 7. Since this change, the variant without later turns runs the original seed 0 too. The first still accepts either backup of each group. |
 | `snapshots_carry_inline_payloads` at the newest version | Done in this change: `attached_payloads_survive_the_loss_of_each_disk_in_turn`. |
 | `test_search_reads_no_vector` | Done in this change. It also requires exactly 10 hits, each smaller than a vector, and no call of `get_search_fields`. |
-| `paused_nodes_cause_no_stale_read` | Done. It excuses no stall, and [waits for the end of the cores](replaced-tests-paused-nodes.md) before each pause. |
+| `paused_nodes_cause_no_stale_read` | Done. It excuses no stall, and [waits for the end of the cores](replaced-tests-paused-nodes.md) before each pause. It is [slightly weaker](#review-of-the-test-of-paused-nodes) than in 95fe88a6, and two scenarios check the difference. |
 | `deterministic = []` | Done earlier; bugs.toml has entries again. |
 | `interfaces bursts` | Left. From reading: the trim removes no check of the write modes, because each commit still checks its offset, and each read its last 100 records. No test repairs 400,000 records. |
 | `slow_copy_replacement_starts_ttl_early`, `slow_export_neither_delays_nor_fails_...`, `restart_after_outage_stops_idle_shards`, the `fsfreeze` scripts | Left. They avoid QUORUM-84, ERASE-34, QUORUM-77 and DISK-15, which the known issues list. |
@@ -22,6 +22,19 @@ An audit of the journal listed these tests. "This change" is the series of commi
 | The three upgrade scripts, that of BACKUP-37, the 41 session scripts, and the fsync shims | Left. |
 | The tails of values in two erasure scripts, the combined `declare-lost` in `chaos`, compression in scenarios, and the log of an absent member | Left. |
 | `unequal_nodes.rs`, the scenarios that depend on their seed, and the expected failure of QUORUM-36 | Not examined in this change. |
+
+## Review of the test of paused nodes
+
+A model that did not write 38b2b536 compared `paused_nodes_cause_no_stale_read` with its version in 95fe88a6, by reading. **It is as strict for stale reads and failed calls, and slightly weaker for availability.**
+The pairs, the load, the checks of each call and the timeout are the same, and no stall is excused. The only difference is `wait_until_cores_end`. The former test could demand more than guarantees.md, so a wait is right.
+But this one trusts the replicas' own reports for up to 120 s, and so hides two faults at which the former test could stall:
+
+| Fault | Scenario in `core_quorum.rs` that now checks it |
+|---|---|
+| A core starts after less than two seconds, or the next pair cannot pause directly after a short pause. | `pause_of_under_two_seconds_lets_another_pair_pause_at_once` |
+| A core ends long after its absent voters have caught up. | `core_ends_within_a_second_of_the_resumption_of_its_absent_voters` |
+
+Both scenarios use simulated time, wait for no report between the two pauses, and check the history of their load. The test on real processes is unchanged.
 
 ## Judged weaker by model testers, and not repaired
 

@@ -99,6 +99,46 @@ fn core_ends_when_the_absent_voters_return_or_are_replaced() -> Result<()> {
     Ok(())
 }
 
+/// Pauses a pair of machines for `pause_duration` under load, and then commits without another pair. Its pause
+/// starts `catch_up_duration` after the first commit that follows the resumption, whatever the replicas report.
+async fn pause_pairs(
+    scenario: &Scenario,
+    pause_duration: Duration,
+    catch_up_duration: Duration,
+) -> Result<()> {
+    let set_paused = |pair: [usize; 2], is_paused| {
+        pair.iter().for_each(|index| scenario.cluster.get_machine(*index).set_paused(is_paused))
+    };
+    scenario.write_turns().await?;
+    scenario.spawn_load();
+    for (previous_pair, pair) in [([0, 1], [2, 3]), ([2, 3], [4, 0]), ([4, 0], [1, 2])] {
+        set_paused(previous_pair, true);
+        tokio::time::sleep(pause_duration).await;
+        set_paused(previous_pair, false);
+        scenario.write_turn(0).await?;
+        tokio::time::sleep(catch_up_duration).await;
+        set_paused(pair, true);
+        scenario.write_turn(0).await.with_context(|| format!("pair={pair:?}"))?;
+        set_paused(pair, false);
+        scenario.wait_until_healthy().await?;
+    }
+    Ok(())
+}
+
+#[test]
+fn pause_of_under_two_seconds_lets_another_pair_pause_at_once() -> Result<()> {
+    run_script(async |scenario| {
+        pause_pairs(scenario, Duration::from_millis(1900), Duration::ZERO).await
+    })
+}
+
+#[test]
+fn core_ends_within_a_second_of_the_resumption_of_its_absent_voters() -> Result<()> {
+    run_script(async |scenario| {
+        pause_pairs(scenario, Duration::from_secs(5), Duration::from_secs(1)).await
+    })
+}
+
 /// Restarts `machine` as soon as the data shard has a joint configuration, and then commits.
 async fn restart_during_replacement(scenario: &Scenario, machine: usize) -> Result<()> {
     wait_until_joint(scenario).await?;
