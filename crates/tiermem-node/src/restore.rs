@@ -80,7 +80,7 @@ impl NodeService {
         incomplete_backups::validate_policy(request, &founders)?;
         let claim_id = compute_claim_id(&founders.nodes);
         let is_requested_cluster =
-            |id: BootId| ["", &id.to_string()].contains(&request.cluster_id.as_str());
+            |id: BootId| request.cluster_id.is_empty() || request.cluster_id.parse() == Ok(id);
         let is_requested = |report: &Progress| {
             (report.options, report.claim_id) == (options, claim_id)
                 && is_requested_cluster(report.cluster_id)

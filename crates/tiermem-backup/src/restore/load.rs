@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tiermem_proto::{Error, KeyRange, Membership, PackId, ShardId};
+use tiermem_proto::{Error, KeyRange, Membership, PackId, ShardId, codec};
 use tiermem_shard::backup::export::{PAYLOAD_KEYS, get_absent_pack};
 use tiermem_shard::backup::import::{
     BackupPackReferences, RestoreParameters, get_restore_version, import_row, list_tenants,
     reset_shard,
 };
 use tiermem_shard::erasure::{UnrestoredData, get_garbage_queue};
-use tiermem_shard::{Command, Half, Outcome};
+use tiermem_shard::{Command, Half, Outcome, PayloadRecord};
 use tiermem_storage::index::{Direction, Index, IndexRead, Keyspace, Transaction, WriteBatch};
 use tiermem_storage::pack::PackStore;
-use tiermem_storage::{Result, StorageError};
+use tiermem_storage::scheduler::Priority;
+use tiermem_storage::{Extent, Result, StorageError};
 use tokio::task::yield_now;
 
 use super::{RestorePlan, convert_error};
@@ -102,30 +103,57 @@ pub async fn load_replica(
     Ok(None)
 }
 
-/// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and still are.
-/// Also returns the packs that `rows` mark as damaged.
+/// Lists the packs with live payloads that are absent or truncated, or that the source found damaged and in
+/// which a payload of `rows` is unreadable. Also returns the packs that `rows` mark as damaged.
 async fn list_missing_packs(
     packs: &PackStore,
     rows: &Keyspace,
     plan: &RestorePlan,
 ) -> Result<(BTreeSet<PackId>, BTreeSet<PackId>)> {
     let files = read_required_packs(rows).await?;
-    let mut missing = select_missing_packs(packs, &files).await?;
+    let missing = select_missing_packs(packs, &files).await?;
     let damaged = files.iter().filter(|(_, file)| file.is_damaged);
     let marked_packs = BTreeSet::from_iter(damaged.map(|(pack, _)| *pack));
-    for pack in files.into_keys() {
-        let is_marked = marked_packs.contains(&pack)
-            || plan.extension.damaged_rows.marked_packs.contains(&pack);
-        if is_marked && missing.is_empty() {
-            match packs.verify_in_one_request(pack, packs.fetch_size(pack).await?).await {
-                Err(StorageError::Corrupt(_) | StorageError::NotFound(_)) => {
-                    missing.insert(pack);
-                }
-                result => result?,
+    if !missing.is_empty() {
+        return Ok((missing, marked_packs));
+    }
+    let suspect_packs = files.into_keys().filter(|pack| {
+        marked_packs.contains(pack) || plan.extension.damaged_rows.marked_packs.contains(pack)
+    });
+    // The damage may be in a deleted payload, or in one of another shard that shares the pack since a split.
+    for (pack, extents) in list_extents(rows, &suspect_packs.collect()).await? {
+        match packs.read(pack, &extents, Priority::Scrub).await {
+            Err(StorageError::Corrupt(_) | StorageError::NotFound(_)) => {
+                return Ok((BTreeSet::from([pack]), marked_packs));
             }
+            result => drop(result?),
         }
     }
     Ok((missing, marked_packs))
+}
+
+/// Lists the extents of the payloads that `rows` have in each of `packs`.
+async fn list_extents(
+    rows: &Keyspace,
+    packs: &BTreeSet<PackId>,
+) -> Result<BTreeMap<PackId, Vec<Extent>>> {
+    let mut extents = BTreeMap::<_, Vec<_>>::new();
+    let mut next_key = (!packs.is_empty()).then(|| PAYLOAD_KEYS[0].to_vec());
+    while let Some(start) = next_key.take() {
+        for row in rows.scan(&start, PAYLOAD_KEYS[1], Direction::Forward).take(SCAN_PAGE_LENGTH) {
+            let (key, value) = row?;
+            let PayloadRecord { size, checksum, locations, .. } = codec::decode(&value)?;
+            for location in locations {
+                if let Some(pack) = location.pack().filter(|pack| packs.contains(pack)) {
+                    let extent = Extent { offset: location.offset, size, checksum };
+                    extents.entry(pack).or_default().push(extent);
+                }
+            }
+            next_key = Some([&key[..], &[0]].concat());
+        }
+        yield_now().await;
+    }
+    Ok(extents)
 }
 
 /// Finds the first map version of the last restore before the backup `manifest` from the markers in the

@@ -619,3 +619,60 @@ fn later_of_two_overlapping_restores_finishes_and_the_earlier_one_fails() -> Res
     }
     Ok(())
 }
+
+/// BACKUP-70. Groups 0 and 1 share a pack, but not a shard, and only a payload of group 0 is damaged.
+#[test]
+fn skip_keeps_a_shard_whose_payloads_in_a_damaged_pack_are_intact() -> Result<()> {
+    let mut options = create_options(900, 3600);
+    options.config.policy.upload_delay = Duration::from_secs(60);
+    run_script_once(options, async |scenario| {
+        let source = &scenario.cluster;
+        scenario.write_turns().await?;
+        source.create_backup().await?;
+        let old_groups = read_groups(scenario, source).await?;
+        let find_shared_location = || {
+            let files = Vec::from_iter(scenario.list_locations(1).iter().map(|copy| copy.file));
+            let mut locations = scenario.list_locations(0).into_iter();
+            locations.find(|copy| copy.pack().is_some() && files.contains(&copy.file))
+        };
+        let has_shared_pack = async || find_shared_location().is_some();
+        wait_until("the groups share a pack", 300, has_shared_pack).await?;
+        scenario.move_group(0, Tier::Archive).await?;
+        split_after_group(scenario, 0).await?;
+        scenario.wait_until_healthy().await?;
+        source.accept_payload_loss();
+        source.skip_deletion_audits();
+        source.flip_pack_bit(find_shared_location().context("no shared pack")?)?;
+        let reader = Workload::new(scenario.workload.options.clone());
+        let client = SimulatedClient::new(source.clone());
+        ensure!(reader.read(&client, 0, None, false).await.is_err(), "the pack is intact");
+        scenario.commit(1, scenario.build_append()).await?;
+        expect_incomplete_backup(scenario).await?;
+
+        let target = create_isolated_nodes(scenario);
+        target.accept_payload_loss();
+        target.skip_deletion_audits();
+        let rolled_back_ids = finish_restore(&target, create_skip_request()).await?;
+        ensure!(rolled_back_ids == [1], "rolled_back_ids={rolled_back_ids:?}");
+        let expected = [old_groups[0].clone(), reader.read(&client, 1, None, false).await?];
+        ensure!(read_groups(scenario, &target).await?[..2] == expected, "the groups differ");
+        target.power_off_all();
+        scenario.delete_group(0).await?;
+        source.create_backup().await
+    })
+}
+
+/// BACKUP-71
+#[test]
+fn restore_accepts_a_cluster_id_in_upper_case() -> Result<()> {
+    run_script_once(create_options(900, 3600), async |scenario| {
+        scenario.write_turns().await?;
+        scenario.cluster.create_backup().await?;
+        let target = create_isolated_nodes(scenario);
+        let cluster_id = scenario.cluster.get_cluster_id().to_string().to_uppercase();
+        target.restore(api::RestoreRequest { cluster_id, ..CLONE }).await?;
+        check_groups(scenario, &target, &read_groups(scenario, &scenario.cluster).await?).await?;
+        target.power_off_all();
+        Ok(())
+    })
+}
