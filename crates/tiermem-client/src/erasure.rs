@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tiermem_proto::boundary::get_divided_scope;
+
 use crate::api::{EraseRequest, EraseResponse};
 use crate::request_id::generate_nonce;
 use crate::retry::Semantics;
@@ -46,8 +48,14 @@ impl Client {
                 request,
                 |mut stub, request| async move { stub.erase(request).await },
             );
-            let response: EraseResponse = poll.await?;
+            let mut response: EraseResponse = poll.await?;
             if response.pending.is_empty() {
+                if !response.reports_boundaries {
+                    let shards = self.get_routing().await?.shards.into_iter();
+                    let named =
+                        shards.filter(|shard| get_divided_scope(&shard.start_key).is_some());
+                    response.unchecked_shard_ids = named.map(|shard| shard.shard_id).collect();
+                }
                 return Ok(response);
             }
             report_progress(&response.pending);

@@ -1,6 +1,7 @@
 //! Routing, failover and streaming against mock gRPC servers.
 
 mod degraded_nodes;
+mod erasure;
 mod failover;
 mod first_read;
 mod identity;

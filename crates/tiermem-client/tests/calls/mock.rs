@@ -16,6 +16,7 @@ use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::erasure::OldAdminService;
 use crate::proxy::Proxy;
 
 pub const CLUSTER_TIME_US: u64 = 1_000_000_000_000;
@@ -64,6 +65,8 @@ pub struct State {
     pub identities: [Option<routing::Identity>; 3],
     /// The cluster identity in the latest call that was no probe, and not in a pipeline.
     pub expected_identity: u64,
+    /// The start key of a second shard in the routing.
+    pub boundary: Option<Bytes>,
     /// Replaces `READ_PART_BYTES`.
     pub read_part_bytes: Option<usize>,
     pub faults: VecDeque<Fault>,
@@ -106,7 +109,7 @@ impl MockCluster {
         for (node_id, listener) in (1..).zip(listeners) {
             let node = MockNode { node_id, cluster: cluster.clone() };
             let server = Server::builder().add_service(PipelineServer::new(node.clone()));
-            let server = server.add_service(MemoryServer::new(node));
+            let server = server.add_service(MemoryServer::new(node)).add_service(OldAdminService);
             let listener = listener.with_nodelay(Some(true));
             tokio::spawn(server.serve_with_incoming(listener));
         }
@@ -256,8 +259,12 @@ impl Memory for MockNode {
         });
         let (replica_ids, leader_id) = (vec![1, 2, 3], self.cluster.state.lock().leader_id);
         let leader_id = if self.is_isolated() { 0 } else { leader_id };
-        let shards =
+        let mut shards =
             vec![routing::Shard { shard_id: 1, replica_ids, leader_id, ..Default::default() }];
+        if let Some(start_key) = self.cluster.state.lock().boundary.clone() {
+            shards.push(routing::Shard { shard_id: 2, start_key, ..shards[0].clone() });
+            shards[0].end_key = shards[1].start_key.clone();
+        }
         let nodes = nodes.collect();
         let identity = self.cluster.state.lock().identities[self.node_id as usize - 1].clone();
         let skews = self.cluster.state.lock().disputed_skews;

@@ -465,5 +465,11 @@ pub async fn poll_erasure(store: &PayloadStore, token: u64) -> api::EraseRespons
         true => boundaries::list_retaining_shards(store, &map).await,
         false => Default::default(),
     };
-    api::EraseResponse { pending, lost_nodes, retaining_shard_ids, unchecked_shard_ids }
+    api::EraseResponse {
+        pending,
+        lost_nodes,
+        retaining_shard_ids,
+        unchecked_shard_ids,
+        reports_boundaries: true,
+    }
 }
