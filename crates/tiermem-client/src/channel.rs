@@ -187,8 +187,10 @@ impl Service<Request<Body>> for Channel {
             frame
         };
         let record_progress = self.record_progress.clone();
+        let call = self.socket.responses.begin_call(request.uri().path());
         let observe_body = |body: Body| {
-            ProgressBody::wrap_response(Body::new(body.map_frame(record_frame)), record_progress)
+            let body = call.wrap_response(body).map_frame(record_frame);
+            ProgressBody::wrap_response(Body::new(body), record_progress)
         };
         let observe_request = |body| ProgressBody::wrap_request(body, self.record_progress.clone());
         let Some(mismatch) = self.checksum_mismatch.clone() else {

@@ -46,6 +46,7 @@ mod progress_body;
 mod read;
 mod request_id;
 mod requirement;
+mod response_tracker;
 mod retry;
 mod router;
 mod row_repair;

@@ -2,6 +2,9 @@
 //!
 //! On a slow link, a probe waits behind an upload in the send queue, or behind a lost packet of a download.
 //! No frame arrives meanwhile, as on a dead connection.
+//!
+//! A node may have written megabytes of a response before the client abandons it. Those bytes are no activity,
+//! because only a new connection keeps later calls from waiting behind them.
 
 use std::io;
 use std::pin::Pin;
@@ -12,6 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::locks::Mutex;
+use crate::response_tracker::ResponseTracker;
 
 /// The kernel of a paused node acknowledges small requests too, but they form no send queue of this size.
 const MIN_QUEUED_BYTES: u64 = 16 << 10;
@@ -20,7 +24,10 @@ const MIN_RECEIVED_BYTES: u64 = 1 << 10;
 
 /// Reads the counters of the latest socket of a channel. It does not keep that socket open.
 #[derive(Clone, Default)]
-pub(crate) struct SocketMonitor(Arc<Mutex<Weak<Mutex<TcpStream>>>>);
+pub(crate) struct SocketMonitor {
+    socket: Arc<Mutex<Weak<Mutex<TcpStream>>>>,
+    pub responses: ResponseTracker,
+}
 
 pub(crate) struct MonitoredSocket(Arc<Mutex<TcpStream>>);
 
@@ -32,29 +39,33 @@ pub(crate) struct SocketCounters {
     delivered_packet_count: u32,
     received_bytes: u64,
     out_of_order_packet_count: u32,
+    /// See [`ResponseTracker::is_discarding`].
+    is_discarding: bool,
 }
 
 impl SocketCounters {
     /// Whether a large transfer has advanced since `previous`.
     pub fn has_advanced_since(&self, previous: &Self) -> bool {
-        previous.queued_bytes >= MIN_QUEUED_BYTES
-            && self.delivered_packet_count != previous.delivered_packet_count
-            || self.received_bytes >= previous.received_bytes + MIN_RECEIVED_BYTES
-            || self.out_of_order_packet_count > previous.out_of_order_packet_count
+        let has_sent = previous.queued_bytes >= MIN_QUEUED_BYTES
+            && self.delivered_packet_count != previous.delivered_packet_count;
+        let has_received = self.received_bytes >= previous.received_bytes + MIN_RECEIVED_BYTES
+            || self.out_of_order_packet_count > previous.out_of_order_packet_count;
+        has_sent || has_received && !self.is_discarding
     }
 }
 
 impl SocketMonitor {
     pub fn register_socket(&self, socket: TcpStream) -> MonitoredSocket {
         let socket = Arc::new(Mutex::new(socket));
-        *self.0.lock() = Arc::downgrade(&socket);
+        *self.socket.lock() = Arc::downgrade(&socket);
         MonitoredSocket(socket)
     }
 
     /// All counters are 0 without a socket, or if the operating system does not report them.
     pub fn read_counters(&self) -> SocketCounters {
-        let socket = self.0.lock().upgrade();
-        socket.and_then(|socket| read_tcp_info(&socket.lock())).unwrap_or_default()
+        let socket = self.socket.lock().upgrade();
+        let counters = socket.and_then(|socket| read_tcp_info(&socket.lock())).unwrap_or_default();
+        SocketCounters { is_discarding: self.responses.is_discarding(), ..counters }
     }
 }
 
@@ -79,6 +90,7 @@ fn read_tcp_info(socket: &TcpStream) -> Option<SocketCounters> {
         delivered_packet_count: info.tcpi_delivered,
         received_bytes: info.tcpi_bytes_received,
         out_of_order_packet_count: info.tcpi_rcv_ooopack,
+        is_discarding: false,
     })
 }
 

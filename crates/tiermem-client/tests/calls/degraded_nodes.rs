@@ -129,6 +129,20 @@ async fn upload_is_retried_after_its_source_was_idle_for_the_timeout() {
     assert_eq!(cluster.state.lock().value.len(), (2 << 20) + 3);
 }
 
+/// CLIENT-35. The sockets of the node and the proxy hold megabytes of the response, which take over 20 s.
+#[tokio::test]
+async fn commit_does_not_wait_behind_a_cancelled_read() {
+    let cluster = MockCluster::start([]).await;
+    let group = cluster.connect().group("n", "g");
+    group.commit().put("a", vec![7; 8_000_000]).await.unwrap();
+    group.read().object("a").await.unwrap();
+    cluster.proxies.iter().for_each(|proxy| proxy.limit_downloads());
+    let read = async { group.read().object("a").await };
+    assert!(tokio::time::timeout(Duration::from_secs(2), read).await.is_err());
+    let commit = async { group.commit().put("a", "value").await };
+    tokio::time::timeout(Duration::from_secs(10), commit).await.unwrap().unwrap();
+}
+
 #[tokio::test]
 async fn message_that_keeps_moving_outlasts_the_timeout() {
     let cluster = MockCluster::start([]).await;

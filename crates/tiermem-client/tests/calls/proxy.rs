@@ -17,6 +17,7 @@ struct Switches {
     freeze: CancellationToken,
     throttle: CancellationToken,
     slow_link: CancellationToken,
+    slow_download: CancellationToken,
 }
 
 #[derive(Clone)]
@@ -36,16 +37,16 @@ impl Proxy {
         let switches = proxy.switches.clone();
         tokio::spawn(async move {
             while let Ok((mut client, _)) = listener.accept().await {
-                let Switches { cut, freeze, throttle, slow_link } = switches.lock().clone();
+                let switches = switches.lock().clone();
                 let upstream = *upstream.lock();
                 tokio::spawn(async move {
                     let mut server = TcpStream::connect(upstream).await.unwrap();
                     client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
                     tokio::select! {
                         biased;
-                        () = cut.cancelled() => {}
-                        () = freeze.cancelled() => cut.cancelled().await,
-                        _ = relay_bytes(&mut client, &mut server, &throttle, &slow_link) => {}
+                        () = switches.cut.cancelled() => {}
+                        () = switches.freeze.cancelled() => switches.cut.cancelled().await,
+                        _ = relay_bytes(&mut client, &mut server, &switches) => {}
                     }
                 });
             }
@@ -78,6 +79,11 @@ impl Proxy {
         self.switches.lock().slow_link.cancel();
     }
 
+    /// Limits the responses on all connections to 100 kB/s, now and in the future.
+    pub fn limit_downloads(&self) {
+        self.switches.lock().slow_download.cancel();
+    }
+
     /// Closes the open connections.
     pub fn cut_connections(&self) {
         std::mem::take(&mut *self.switches.lock()).cut.cancel();
@@ -93,22 +99,24 @@ impl Proxy {
 async fn relay_bytes(
     client: &mut TcpStream,
     server: &mut TcpStream,
-    throttle: &CancellationToken,
-    slow_link: &CancellationToken,
+    Switches { throttle, slow_link, slow_download, .. }: &Switches,
 ) -> std::io::Result<()> {
     let ((requests, to_client), (responses, to_server)) = (client.split(), server.split());
-    let relay_direction = async |mut source: ReadHalf<'_>, mut sink: WriteHalf<'_>, is_request| {
-        let mut buffer = vec![0; 20_000];
-        while let length @ 1.. = source.read(&mut buffer).await? {
-            sink.write_all(&buffer[..length]).await?;
-            if slow_link.is_cancelled() {
-                tokio::time::sleep(Duration::from_micros(2 * length as u64)).await;
-            } else if is_request && throttle.is_cancelled() {
-                tokio::time::sleep(Duration::from_millis(10)).await;
+    let relay_direction =
+        async |mut source: ReadHalf<'_>, mut sink: WriteHalf<'_>, is_request: bool| {
+            let mut buffer = vec![0; 20_000];
+            while let length @ 1.. = source.read(&mut buffer).await? {
+                sink.write_all(&buffer[..length]).await?;
+                if slow_link.is_cancelled() {
+                    tokio::time::sleep(Duration::from_micros(2 * length as u64)).await;
+                } else if !is_request && slow_download.is_cancelled() {
+                    tokio::time::sleep(Duration::from_micros(10 * length as u64)).await;
+                } else if is_request && throttle.is_cancelled() {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
             }
-        }
-        Ok(())
-    };
+            Ok(())
+        };
     tokio::select! {
         result = relay_direction(requests, to_server, true) => result,
         result = relay_direction(responses, to_client, false) => result,
