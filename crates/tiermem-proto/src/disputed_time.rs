@@ -53,17 +53,22 @@ impl DisputedTime {
     }
 
     /// Adopts the readings of `later` if the same nodes have the same corrections, so that one
-    /// correction fits both times. Returns whether they do.
+    /// correction fits both times. Returns whether it has. If all nodes have a new epoch, their clocks
+    /// may have jumped together, so equal corrections do not imply equal errors.
     pub fn merge_readings(&mut self, later: &Self) -> bool {
         let has_same_corrections = self.corrections_us.keys().eq(later.corrections_us.keys())
             && (self.corrections_us.values().zip(later.corrections_us.values()))
                 .all(|(left_us, right_us)| is_close(*left_us, *right_us));
-        if has_same_corrections {
+        let has_common_epoch = self.monotonic_times.iter().any(|(node, time)| {
+            later.monotonic_times.get(node).is_some_and(|later| later.epoch == time.epoch)
+        });
+        let can_merge = has_same_corrections && has_common_epoch;
+        if can_merge {
             self.time_us = later.time_us;
             self.monotonic_times.clone_from(&later.monotonic_times);
             self.min_correction_us = self.min_correction_us.max(later.min_correction_us);
         }
-        has_same_corrections
+        can_merge
     }
 
     /// Selects the correction after the dispute. `corrected_times_us` are `monotonic_times` as their
@@ -140,6 +145,20 @@ mod tests {
             let corrected_us = Vec::from_iter(corrected.iter().map(convert));
             let actual_us = time.select_correction_us(&corrected_us, convert(&now_days));
             assert_eq!(actual_us, expected_days * DAY_US, "{case_name}");
+        }
+    }
+
+    #[test]
+    fn readings_merge_only_if_a_node_has_kept_its_epoch() {
+        let create_time = |epochs: [u64; 3]| {
+            let nodes = [1, 2, 3].map(NodeId).into_iter();
+            let times = epochs.map(|epoch| MonotonicTime { epoch, time_us: 0 });
+            DisputedTime::new(0, nodes.clone().zip([DAY_US, 0, 0]), nodes.zip(times).collect(), 0)
+        };
+        for (epochs, expected) in [([0, 0, 0], true), ([1, 1, 0], true), ([1, 1, 1], false)] {
+            let (mut time, later) = (create_time([0; 3]), create_time(epochs));
+            assert_eq!(time.merge_readings(&later), expected, "epochs={epochs:?}");
+            assert_eq!(time, if expected { later } else { create_time([0; 3]) });
         }
     }
 

@@ -436,6 +436,28 @@ fn correction_stops_waiting_for_a_node_that_is_declared_lost() -> Result<()> {
     })
 }
 
+/// The differences between the clocks stay the same, but the wrong clocks become the correct ones.
+#[test]
+fn commits_before_and_after_a_jump_of_all_clocks_get_separate_corrections() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let (leader, followers) = start_dispute(scenario, -ERROR_SECONDS).await?;
+        let start_us = scenario.cluster.get_unix_time_us();
+        scenario.connect_directly(leader)?.commit(build_dated_commit(&[("a", 0)])).await?;
+        shift_both_clocks(scenario, leader, ERROR_SECONDS);
+        followers[2..].iter().for_each(|index| shift_both_clocks(scenario, *index, 0));
+        sleep_seconds(12).await;
+        let client = scenario.connect_directly(scenario.find_leader()?)?;
+        client.commit(build_dated_commit(&[("b", 0)])).await?;
+        scenario.cluster.power_off(leader);
+        scenario.cluster.heal();
+        sleep_seconds(30).await;
+        let times_us =
+            search_around(&scenario.connect_directly(scenario.find_leader()?)?, start_us).await?;
+        ensure!(times_us.len() == 2, "times_us={times_us:?}");
+        Ok(())
+    })
+}
+
 /// SEARCH-42: an import sends the write time in the header, where it counts toward the size.
 #[test]
 fn size_limit_of_a_streamed_document_includes_its_write_time() -> Result<()> {
