@@ -4,10 +4,12 @@
 //! Invariants:
 //! - No change takes the number of copysets above [`COPYSETS_PER_NODE`] for each node that is up.
 //! - Each replaced replica has a [`ReplicaMove`] until the leader of its shard reports the end.
+//!   Before cluster version 7, a replica that is replaced as the target of a move has none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tiermem_proto::codec::version::{ClusterVersion, Feature};
 use tiermem_proto::{NodeId, ShardId, VOTER_COUNT};
 
 use crate::{ClusterMap, ShardAssignment};
@@ -45,15 +47,15 @@ impl ShardAssignment {
         self.replicas.iter().copied().collect()
     }
 
-    pub(crate) fn apply_change(&mut self, change: ShardChange) {
+    pub(crate) fn apply_change(&mut self, change: ShardChange, version: ClusterVersion) {
         match change {
             ShardChange::StartMove(ReplicaMove { source, target })
             | ShardChange::ReverseMove(ReplicaMove { source, target })
                 if !self.replicas.contains(&source) || self.replicas.contains(&target) => {}
-            ShardChange::StartMove(change) => self.start_move(change),
+            ShardChange::StartMove(change) => self.start_move(change, version),
             ShardChange::ReverseMove(change) => {
                 self.moves.retain(|earlier| earlier.source != change.target);
-                self.start_move(change);
+                self.start_move(change, version);
             }
             ShardChange::FinishMoves => self.moves.clear(),
             ShardChange::SetLeader(node) => self.set_leader(node),
@@ -61,9 +63,18 @@ impl ShardAssignment {
     }
 
     /// A replaced leader is succeeded by a follower, which can take over at once.
-    fn start_move(&mut self, ReplicaMove { source, target }: ReplicaMove) {
+    fn start_move(&mut self, ReplicaMove { source, target }: ReplicaMove, version: ClusterVersion) {
         self.replicas.retain(|node| *node != source);
         self.replicas.push(target);
+        if version.supports(Feature::REDIRECTED_MOVE_SOURCES) {
+            // A move may wait for space for any time, so its target may have copies of its own.
+            for earlier in self.moves.iter_mut().filter(|earlier| earlier.target == source) {
+                earlier.target = target;
+            }
+            self.moves.retain(|earlier| ![source, earlier.target].contains(&earlier.source));
+            self.moves.push(ReplicaMove { source, target });
+            return;
+        }
         let earlier = self.moves.iter().find(|earlier| earlier.target == source);
         let origin = earlier.map_or(source, |earlier| earlier.source);
         self.moves.retain(|earlier| earlier.target != source);
@@ -91,8 +102,9 @@ impl ClusterMap {
             | ShardChange::SetLeader(node) => self.is_up(node),
             ShardChange::FinishMoves => true,
         };
+        let version = self.extension.cluster_version;
         if let Some(shard) = self.shards.get_mut(&id).filter(|_| is_possible) {
-            shard.apply_change(change);
+            shard.apply_change(change, version);
         }
     }
 

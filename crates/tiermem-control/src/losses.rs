@@ -191,7 +191,7 @@ impl Declaration<'_> {
             let mut candidates = assignment.get_copyset();
             candidates.extend(assignment.moves.iter().map(|change| change.source));
             let is_target = |node| assignment.moves.iter().any(|change| change.target == node);
-            // The map forgets the target of a redirected move, so any node may be a voter.
+            // The map may have forgotten the target of a redirected move, so any node may be a voter.
             let is_missing = |node: &&NodeId| {
                 self.is_lost(node)
                     || candidates.contains(node) && is_empty(node) && !is_target(**node)

@@ -132,9 +132,11 @@ pub fn observe_node(service: &NodeService) -> api::NodeStatus {
             migrations.pending += leadership.count_pending_migrations();
         }
         if shard.get_leader() == Some(node.member.id) {
-            let move_count =
-                node.member.get_map().shards.get(&shard.id).map_or(0, |s| s.moves.len());
-            migrations.replica_moves += move_count as u64;
+            // A redirected move shares its target with another one.
+            let map = node.member.get_map();
+            let moves = map.shards.get(&shard.id).into_iter().flat_map(|shard| &shard.moves);
+            let targets = std::collections::BTreeSet::from_iter(moves.map(|change| change.target));
+            migrations.replica_moves += targets.len() as u64;
         }
         status.replicas.push(describe_replica(node, &shard));
     }

@@ -59,7 +59,7 @@ pub(super) fn plan_repairs(
         }
         let mut shard = map.shards[&unit[0]].clone();
         while let Some((change, target)) = planner.select_change(&shard, unit.len(), is_limited) {
-            shard.apply_change(change);
+            shard.apply_change(change, map.extension.cluster_version);
             changes.extend(unit.iter().map(|id| (*id, change)));
             if is_limited {
                 *planner.move_counts.entry(target).or_default() += unit.len();
@@ -103,8 +103,12 @@ fn count_excess_after(map: &ClusterMap, shard: &ShardAssignment, change: Replica
 impl<'a> Planner<'a> {
     fn new(round: &'a Round<'a>) -> Self {
         let mut move_counts = BTreeMap::new();
-        for change in round.moving_shards.iter().flat_map(|id| &round.map.shards[id].moves) {
-            *move_counts.entry(change.target).or_default() += 1;
+        // A redirected move shares its target with another one.
+        let list_targets = |id: &ShardId| {
+            BTreeSet::from_iter(round.map.shards[id].moves.iter().map(|change| change.target))
+        };
+        for target in round.moving_shards.iter().flat_map(list_targets) {
+            *move_counts.entry(target).or_default() += 1;
         }
         Self {
             round,

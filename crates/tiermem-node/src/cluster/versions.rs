@@ -87,7 +87,7 @@ fn is_drained(map: &ClusterMap, reports: &ReplicaReports, id: NodeId) -> bool {
     map.nodes[&id].state == NodeState::Draining && is_unused(map, reports, id)
 }
 
-/// Whether no shard has `id` as a member or a holder. The moves of the map end later, and omit the
+/// Whether no shard has `id` as a member or a holder. The moves of the map end later, and may omit the
 /// target of a redirected move, so they count only for a shard without a report.
 fn is_unused(map: &ClusterMap, reports: &ReplicaReports, id: NodeId) -> bool {
     map.shards.iter().all(|(shard_id, shard)| {

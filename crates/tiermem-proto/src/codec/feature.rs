@@ -196,6 +196,9 @@ impl Feature {
     /// Shard: a migration may replace the copy of a former member with another on the same node.
     pub const FORMER_MEMBER_ERASURE: Self = Self(ClusterVersion::V7);
 
+    /// Control: the target of an unfinished move becomes the source of another move when it is replaced.
+    pub const REDIRECTED_MOVE_SOURCES: Self = Self(ClusterVersion::V7);
+
     /// Map: it stores since when each awaited node has been down.
     pub const OUTAGE_START_TIMES: Self = Self(ClusterVersion::V7);
 

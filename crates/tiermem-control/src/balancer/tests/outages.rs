@@ -280,6 +280,33 @@ fn planned_stop_delays_no_repair_of_a_lost_node() {
     assert!(model.map.shards.values().all(|shard| !shard.replicas.contains(&NodeId(1))));
 }
 
+/// SPACE-25
+#[test]
+fn replaced_target_of_a_move_becomes_a_source_from_cluster_version_7() {
+    // (name, version, started moves, expected moves)
+    type Moves = &'static [(u32, u32)];
+    let cases: [(&str, _, Moves, Moves); 5] = [
+        ("stored entries", ClusterVersion::V6, &[(1, 6), (6, 7)], &[(1, 7)]),
+        ("stored entries, back to the source", ClusterVersion::V6, &[(1, 6), (6, 1)], &[(1, 1)]),
+        ("to a third node", ClusterVersion::V7, &[(1, 6), (6, 7)], &[(1, 7), (6, 7)]),
+        ("back to the source", ClusterVersion::V7, &[(1, 6), (6, 1)], &[(6, 1)]),
+        ("same source", ClusterVersion::V7, &[(1, 6), (2, 1), (1, 7)], &[(2, 7), (1, 7)]),
+    ];
+    let create_move = |&(source, target): &(u32, u32)| crate::ReplicaMove {
+        source: NodeId(source),
+        target: NodeId(target),
+    };
+    for (case_name, version, started, expected) in cases {
+        let replicas = (1..=5).map(NodeId).collect();
+        let mut shard = ShardAssignment { range: Default::default(), replicas, moves: Vec::new() };
+        for change in started.iter().map(create_move) {
+            shard.apply_change(ShardChange::StartMove(change), version);
+        }
+        let expected = Vec::from_iter(expected.iter().map(create_move));
+        assert_eq!(shard.moves, expected, "case: {case_name}");
+    }
+}
+
 /// Returns a model in which a zone has just been declared lost.
 fn lose_zone(node_count: usize, shard_count: u32, progress: RepairProgress) -> OutageModel {
     let mut outage = OutageModel::new(node_count, shard_count);
