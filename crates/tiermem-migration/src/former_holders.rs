@@ -2,7 +2,8 @@
 //! do not compare their segments with the shard after a restart.
 //!
 //! While the members are too full for them, the copies stay on a former member without a time limit. The
-//! leader then verifies all its segments, so that the shard is healthy until one of them is damaged.
+//! leader verifies all its segments, so that it counts no damaged copy. Unless that node is draining, the
+//! shard is healthy meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -74,6 +75,7 @@ impl Repairer {
             confirmed.extend(has_segments?.then_some(*node));
         }
         let (state, mut suspects) = (&self.engine.former_holders, &nodes - &confirmed);
+        let verified_nodes = &confirmed | &deferred_sources;
         *state.confirmed_nodes.lock() = confirmed;
         suspects.retain(|node| !member.get_map().has_planned_stop(*node));
         let failure_timeout = member.policy.get_config().cluster.failure_timeout;
@@ -82,7 +84,7 @@ impl Repairer {
             self.engine.trigger.request_task(Task::UrgentRepair);
         }
         let mut verifications = BTreeMap::new();
-        for node in deferred_sources {
+        for node in verified_nodes {
             let previous = state.verifications.lock().get(&node).copied().unwrap_or_default();
             let failed = Verification { is_complete: false, ..previous };
             verifications
