@@ -10,6 +10,6 @@ and nothing else awaits a repair, the leader reports `has_only_deferred_moves`, 
 
 **Test.** `return_of_a_node_above_ninety_percent_restores_health_without_copies` requires health, an erasure, no new copy on any node, and the report of a corrupt copy on the substitute.
 
-**Cost.** The move ends only when there is space. The copies of a draining node still make the cluster unhealthy. So do those on a substitute that runs 95fe88a6, which refuses the call.
+**Cost.** It needs cluster version 7 (ERASE-54). The move ends only when there is space. The copies of a draining node still make the cluster unhealthy. So do those on a substitute that runs 95fe88a6, which refuses the call.
 
 **Withdrawn.** The first fix let the successor take the copies above 90%. That broke the limit of G6.

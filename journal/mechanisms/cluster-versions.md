@@ -5,7 +5,8 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | New in version 7 | Content |
 |---|---|
 | Dimension counts | A commit compares its embeddings only with the visible ones. |
-| Former members | The peer calls `CompactForErasure`, `FindDeadPayload` and `WaitForDeletions`, and a migration that replaces the copy of a former member on the same node. The peer calls `FindDamagedSegments` and `ListUnlocatedPayloads` need no `finalize`. |
+| Former members | The peer calls `CompactForErasure`, `FindDeadPayload` and `WaitForDeletions`, and a migration that replaces the copy of a former member on the same node. The peer calls `FindDamagedSegments`, `ListSegmentReferences` and `ListUnlocatedPayloads` need no `finalize`. |
+| Redirected moves | The replaced target of an unfinished move becomes the source of another. |
 | Dashboard | `member_count` of a point in the file `history` |
 | Policy | The control command `ChangePolicyIf` |
 | Search pages | Index pages of format 4, and the shard command `DropSearchPages`. At version 6, this build stores no page. |

@@ -194,6 +194,16 @@ pub(crate) async fn report_unreadable_segment(store: Arc<PayloadStore>, segment:
     let _ = report_damage(&store, &BTreeMap::from([(FileId::Segment(segment), 0)])).await;
 }
 
+/// Has the shards replace their copies behind the readable part of `segment`, as the scrub would.
+pub(crate) async fn report_torn_segment(
+    store: &Arc<PayloadStore>,
+    segment: SegmentId,
+) -> Result<()> {
+    let valid_length = measure_valid_length(store, segment).await?;
+    store.valid_lengths.lower_length(segment, valid_length);
+    report_damage(store, &BTreeMap::from([(FileId::Segment(segment), valid_length)])).await
+}
+
 /// Marks the files to which a shard refers beyond their valid length.
 async fn report_damage(
     store: &Arc<PayloadStore>,

@@ -16,6 +16,8 @@ use tiermem_transport::{Lane, PeerCall};
 use tokio::time::Instant;
 
 use crate::device_reports::DeviceReports;
+use crate::erasure::CompactForErasure;
+use crate::former_references::FormerReferences;
 use crate::pins::HOLD_PERIOD;
 use crate::reclaim::{References, is_quiescent};
 use crate::store::PayloadStore;
@@ -68,6 +70,7 @@ pub(crate) struct Compactor {
     /// segment.
     held_copies: BTreeMap<SegmentId, HeldCopies>,
     device_reports: DeviceReports,
+    former_references: FormerReferences,
 }
 
 /// The copies of a held segment, which a long read keeps from returning their space.
@@ -136,8 +139,11 @@ impl Compactor {
         &mut self,
         store: &Arc<PayloadStore>,
         segments: &[SegmentSummary],
-        references: &References,
+        local_references: &References,
     ) {
+        self.former_references.refresh_references(store).await;
+        let merged_references = self.former_references.merge_references(local_references);
+        let references = merged_references.as_ref().unwrap_or(local_references);
         self.layouts.retain(|id, _| references.contains_key(id));
         self.stable_levels.retain(|id, _| references.contains_key(id));
         self.remove_ended_requests(store, references);
@@ -155,12 +161,13 @@ impl Compactor {
             .filter_map(|segment| self.assess_segment(segment, references))
             .collect();
         store.segments.update_compactions(|id| {
-            let Some(shards) = references.get(&id) else { return Some(0) };
+            let Some(shards) = local_references.get(&id) else { return Some(0) };
             Some((shards.values().sum::<u64>() as f64 * self.layouts.get(&id)?.expansion) as u64)
         });
-        let (running, candidates): (Vec<_>, Vec<_>) = candidates
+        let (running, mut candidates): (Vec<_>, Vec<_>) = candidates
             .into_iter()
             .partition(|segment| self.request_times.contains_key(&segment.id));
+        candidates.retain(|segment| self.former_references.allows_compaction(store, segment.id));
         let available_bytes = store.segments.available_bytes();
         let space = HolderSpace {
             capacity_bytes: match store.segments.is_limited_by_device() {
@@ -178,7 +185,7 @@ impl Compactor {
         let rate = store.segments.scheduler().get_status().rate_bytes_per_second;
         let mut backlog_bytes: u64 = running.iter().map(estimate_charge_bytes).sum();
         let free_count = MAX_RUNNING_COUNT.saturating_sub(self.request_times.len());
-        let mut requests = Vec::new();
+        let (mut requests, mut former_requests) = (Vec::new(), Vec::new());
         // Each relocation grows the index and the log of all members, and may use up the headroom of a
         // full one. A holder that is short of space must compact to accept commits, so it waits only for
         // a full device.
@@ -226,6 +233,10 @@ impl Compactor {
             // Without a directory, the scrub reports the segment, and repair empties it.
             let entries = store.segments.read_directory(id, priority).await.unwrap_or_default();
             self.layouts.insert(id, Layout::new(&entries, store));
+            self.former_references.record_directory(store, id, &entries);
+            if !self.former_references.allows_compaction(store, id) {
+                continue;
+            }
             let candidate = self.assess_segment(sealed[&id], references);
             let Some(candidate) =
                 candidate.filter(|candidate| candidate.is_worth_compacting(space))
@@ -243,7 +254,12 @@ impl Compactor {
                 rewritten_bytes: candidate.physical_bytes - candidate.garbage_bytes,
                 payload_count: candidate.live_payload_count,
             };
-            if !store.segments.admit_compaction(id, Some(size)) {
+            let former_shards = self.former_references.list_shards(id);
+            let is_admitted = match former_shards.is_empty() {
+                true => store.segments.admit_compaction(id, Some(size)),
+                false => store.segments.admit_full_rewrite(id),
+            };
+            if !is_admitted {
                 break;
             }
             if !is_quiescent(sealed[&id]) {
@@ -263,8 +279,16 @@ impl Compactor {
                     (shard.id, FileId::Segment(id), groups.cloned().collect());
                 requests.push(store.replicas.call_leader(shard, Compact { shard, file, groups }));
             }
+            let map = store.member.get_map();
+            for shard in former_shards {
+                let groups = groups.iter().filter(|g| map.find_shard(g.as_bytes()) == shard);
+                let request =
+                    Compact { shard, file: FileId::Segment(id), groups: groups.cloned().collect() };
+                let call = CompactForErasure { request, allows_local_rewrite: true };
+                former_requests.push(store.replicas.call_leader(shard, call));
+            }
         }
-        join_all(requests).await;
+        futures::join!(join_all(requests), join_all(former_requests));
     }
 
     /// Includes the payloads that an upload may still commit, once the directory has been read.

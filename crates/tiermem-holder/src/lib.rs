@@ -10,6 +10,7 @@ mod devices;
 mod dropped;
 mod erasure;
 mod fetch;
+mod former_references;
 mod hedging;
 mod payloads;
 mod pins;
@@ -33,6 +34,7 @@ pub use erasure::{
     compute_max_erasure_pause, load_hashes, measure_age, poll_erasure, request_compaction,
     rewrite_trimmed_payloads, wait_for_index_purge,
 };
+pub use former_references::{ListSegmentReferences, SegmentReferences};
 pub use payloads::{is_cacheable, is_cached_on_read, is_only_in_archive};
 pub use pins::{PackPins, Pin, limit_holds};
 pub use replicate::get_copy_count;

@@ -24,6 +24,13 @@ impl ValidLengths {
         self.0.lock().insert(segment, valid_length);
     }
 
+    /// As [`Self::record_length`], for a measurement that cannot disprove known damage.
+    pub fn lower_length(&self, segment: SegmentId, valid_length: u64) {
+        let mut lengths = self.0.lock();
+        let length = lengths.entry(segment).or_insert(valid_length);
+        *length = valid_length.min(*length);
+    }
+
     /// Forgets the deleted segments. `segments` must be in ID order.
     pub fn retain_segments(&self, segments: &[SegmentSummary]) {
         self.0.lock().retain(|id, _| segments.binary_search_by_key(id, |s| s.id).is_ok());

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tiermem_control::RepairProgress;
-use tiermem_holder::CompactForErasure;
+use tiermem_holder::{CompactForErasure, SegmentReferences};
 use tiermem_placement::parts::needs_payload_touch;
 use tiermem_proto::{AgingTime, Error, FileId, GroupKey, Result, Tier};
 use tiermem_replica::Shard;
-use tiermem_shard::query::Slice;
+use tiermem_shard::query::{self, Slice};
 use tiermem_shard::{GroupRecord, Slot};
 use tiermem_storage::Tasks;
 
@@ -95,12 +95,29 @@ impl Leadership {
 
     /// Serves [`CompactForErasure`].
     pub fn compact_for_erasure(&self, call: CompactForErasure) -> Result<bool> {
-        let CompactForErasure { request, allows_local_rewrite } = call;
+        let CompactForErasure { mut request, allows_local_rewrite } = call;
         if allows_local_rewrite {
             self.engine.erased_segments.insert(request.file);
+            // The holder cannot list the groups of a segment with a corrupt directory.
+            if request.groups.is_empty() {
+                request.groups = self.components.repairer.list_damaged_groups(request.file);
+            }
         }
         self.compact(request.file, request.groups);
         Ok(!self.engine.take_view()?.topology.exhausted.is_empty())
+    }
+
+    /// Serves [`tiermem_holder::ListSegmentReferences`].
+    pub fn list_segment_references(
+        &self,
+        node: tiermem_proto::NodeId,
+    ) -> Result<SegmentReferences> {
+        let view = self.engine.take_view()?;
+        let files = self.engine.member.check_index(query::list_segments(&view.rows, node))?;
+        Ok(SegmentReferences {
+            live_bytes: files.into_iter().map(|(id, file)| (id, file.live_bytes)).collect(),
+            lacks_space: !view.topology.exhausted.is_empty(),
+        })
     }
 
     /// Whether a migration of `group` is running, or an urgent erasure waits for the group.

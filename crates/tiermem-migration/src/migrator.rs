@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tiermem_backup::ArchiveAuthority;
-use tiermem_holder::{Compact, CompactForErasure, PayloadStore};
+use tiermem_holder::{Compact, CompactForErasure, ListSegmentReferences, PayloadStore};
 use tiermem_member::Member;
 use tiermem_placement::Policy;
 use tiermem_proto::{AgingTime, Error, Result, ShardId};
@@ -70,6 +70,10 @@ impl Migrator {
         self.member.calls.register(self, |migrator, call: CompactForErasure| async move {
             let shard = migrator.replicas.get_led_shard(call.request.shard)?;
             migrator.get_leadership(&shard)?.compact_for_erasure(call)
+        });
+        self.member.calls.register(self, |migrator, call: ListSegmentReferences| async move {
+            let shard = migrator.replicas.get_led_shard(call.shard)?;
+            migrator.get_leadership(&shard)?.list_segment_references(call.node)
         });
         self.member.calls.register(self, |migrator, SweepForeignPacks(shard)| async move {
             migrator

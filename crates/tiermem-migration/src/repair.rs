@@ -13,6 +13,7 @@ use tiermem_control::RepairProgress;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_placement::space::Pressure;
 use tiermem_placement::{Job, Purpose, Scope};
+use tiermem_proto::codec::version::Feature;
 use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::{BootId, FileId, GroupKey, NodeId, Result, SegmentId};
 use tiermem_shard::{DurableTier, FileRecord, GroupRecord, query};
@@ -135,6 +136,13 @@ impl Repairer {
         Ok(files)
     }
 
+    /// A superset of the groups with a copy in the damaged `file`. It is empty until a scan has covered that
+    /// file, and while a repair runs.
+    pub(crate) fn list_damaged_groups(&self, file: FileId) -> Vec<GroupKey> {
+        let state = self.state.try_lock().ok().filter(|state| state.damaged_files.contains(&file));
+        state.map(|state| state.groups.clone()).unwrap_or_default()
+    }
+
     /// Whether copies still have to follow a replica to its new node.
     pub(crate) fn is_moving_copies(&self) -> bool {
         self.engine.take_view().is_ok_and(|view| {
@@ -150,6 +158,10 @@ impl Repairer {
             return Ok(false);
         }
         let view = self.engine.take_view()?;
+        // Without the feature, an erasure waits for these moves, so the status must report them.
+        if !view.cluster_version.supports(Feature::FORMER_MEMBER_ERASURE) {
+            return Ok(false);
+        }
         self.forget_restored_groups(&view)?;
         let members = &self.engine.shard.get_membership().members;
         let deferred_sources = self.list_deferred_sources(&view);

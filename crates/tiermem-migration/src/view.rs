@@ -29,7 +29,7 @@ pub(crate) struct View {
     /// The bytes of all local copies of the shard.
     pub local_bytes: u64,
     pub now: AgingTime,
-    cluster_version: ClusterVersion,
+    pub cluster_version: ClusterVersion,
 }
 
 impl View {

@@ -48,7 +48,7 @@ pub struct Topology {
     pub zones: HolderZones,
     /// Files that are missing or corrupt.
     pub damaged: BTreeSet<FileId>,
-    /// Segments with deleted data. If no member has space, a former member rewrites them on its own disk.
+    /// Segments with dead payloads. If no member has space, a former member rewrites them on its own disk.
     pub erased: BTreeSet<FileId>,
 }
 

@@ -16,7 +16,9 @@ use tokio::time::{Instant, sleep};
 
 use super::replicas::Deletions;
 use super::{LiveBytes, POLL_INTERVAL, former_shards};
+use crate::check::report_torn_segment;
 use crate::compaction::Compact;
+use crate::former_references::{ListSegmentReferences, list_left_shards};
 use crate::pins::limit_holds;
 use crate::store::PayloadStore;
 
@@ -49,13 +51,13 @@ fn build_requests(store: &PayloadStore, file: FileId, entries: &[DirectoryEntry]
     shards.into_iter().map(|(shard, groups)| Compact { shard, file, groups }).collect()
 }
 
-/// As [`Compact`], for a segment of an erasure. The reply says whether a member of the shard has reached
-/// `MAX_REPAIR_UTILIZATION`, so that the copies of a former member may wait for space.
+/// As [`Compact`], for a segment of an erasure or of a former member. The reply says whether a member of the
+/// shard has reached `MAX_REPAIR_UTILIZATION`, so that the copies of a former member may wait for space.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactForErasure {
-    /// The segment and its groups in one shard.
+    /// The segment and its groups in one shard. Without groups, the leader takes those of its repair.
     pub request: Compact,
-    /// The segment is known to have deleted data. A former member rewrites the copies that would wait.
+    /// The segment is known to have dead payloads. A former member rewrites the copies that would wait.
     pub allows_local_rewrite: bool,
 }
 
@@ -131,14 +133,23 @@ pub(super) async fn erase_segments(
     let version = store.member.get_map().extension.cluster_version;
     let supports_local_rewrite = version.supports(Feature::FORMER_MEMBER_ERASURE);
     let (mut scan, mut former_result) = (SegmentScan::default(), Ok(()));
+    // The compactor may replace the last segment of such a shard between the listing and the read.
+    let (map, left_shards) = (store.member.get_map(), list_left_shards(store).into_iter());
+    scan.former_shards
+        .extend(left_shards.filter_map(|id| Some((id, map.shards.get(&id)?.range.clone()))));
+    drop(map);
     scan.add_new_segments(store, deletions).await?;
     if supports_local_rewrite && !scan.former_shards.is_empty() {
         former_result = former_shards::wait_for_deletions(store, &scan.former_shards).await;
-        // A rewrite for an earlier pass may have copied deleted payloads until now.
+        // A rewrite for the compactor or an earlier pass may have copied deleted payloads until now.
         scan.add_new_segments(store, deletions).await?;
     }
     let mut remaining = scan.pending_segments;
     let mut confirmation_time = None;
+    // A request for an unaffected segment would duplicate its payloads of the local shards.
+    if supports_local_rewrite && has_shard_without_space(store, &scan.former_shards).await {
+        remove_unaffected_segments(store, deletions, &mut remaining).await;
+    }
     while !remaining.is_empty() {
         store.erasure.set_activity(format!(
             "waits until the shards have moved the live payloads out of {} segments and released them",
@@ -154,6 +165,15 @@ pub(super) async fn erase_segments(
             if is_retry_due(state.request_time) && admit_segment() {
                 if compact_segment(store, *segment, allows_local_rewrite).await? {
                     (lacks_space, state.has_former_payloads) = (true, true);
+                }
+                // A segment that a crash has left open usually needs only the first request.
+                if state.request_time.is_some() && read_entries(store, *segment).await?.is_none() {
+                    if let Err(error) = report_torn_segment(store, *segment).await {
+                        tracing::debug!(?segment, %error, "cannot report a damaged segment");
+                    }
+                    if supports_local_rewrite {
+                        request_damaged_rewrite(store, *segment).await;
+                    }
                 }
                 state.request_time = Some(Instant::now());
             }
@@ -171,6 +191,17 @@ pub(super) async fn erase_segments(
     }
     store.segments.erase_deleted_segments().await?;
     Ok(former_result)
+}
+
+/// Whether the leader of one of `shards` reports that a member lacks space for the copies of this node.
+async fn has_shard_without_space(
+    store: &PayloadStore,
+    shards: &BTreeMap<ShardId, KeyRange>,
+) -> bool {
+    let calls = shards.keys().map(|&shard| {
+        store.replicas.call_leader(shard, ListSegmentReferences { shard, node: store.member.id })
+    });
+    join_all(Vec::from_iter(calls)).await.into_iter().flatten().any(|reply| reply.lacks_space)
 }
 
 fn is_retry_due(attempt_time: Option<Instant>) -> bool {
@@ -272,17 +303,31 @@ async fn compact_segment(
         Err(StorageError::NotFound(_)) => {}
         // Repair finds the groups in a file without its directory.
         Err(StorageError::Corrupt(_) | StorageError::Unreadable(_)) => {
-            let shards = store.replicas.list_data_shards().into_iter();
-            join_all(
-                shards.map(|shard| {
-                    store.replicas.propose(shard.id, Command::MarkDamaged(vec![file]))
-                }),
-            )
-            .await;
+            let mut shards = list_left_shards(store);
+            shards.extend(store.replicas.list_data_shards().iter().map(|shard| shard.id));
+            let mark_damaged =
+                |shard| store.replicas.propose(shard, Command::MarkDamaged(vec![file]));
+            join_all(shards.into_iter().map(mark_damaged)).await;
         }
         Err(error) => return Err(error.into()),
     }
     Ok(false)
+}
+
+/// Has the shards with unfinished moves rewrite their copies in `segment` on this node, if it is damaged.
+/// Its directory then omits their groups, and their repair may wait for space.
+async fn request_damaged_rewrite(store: &Arc<PayloadStore>, segment: SegmentId) {
+    let mut shards = Vec::from_iter(store.replicas.list_data_shards().iter().map(|shard| shard.id));
+    shards.retain(|id| store.member.get_map().shards.get(id).is_some_and(|s| !s.moves.is_empty()));
+    shards.extend(list_left_shards(store));
+    if !shards.is_empty() && store.segments.admit_full_rewrite(segment) {
+        let calls = shards.into_iter().map(|shard| {
+            let request = Compact { shard, file: FileId::Segment(segment), groups: Vec::new() };
+            let call = CompactForErasure { request, allows_local_rewrite: true };
+            store.replicas.call_leader(shard, call)
+        });
+        join_all(Vec::from_iter(calls)).await;
+    }
 }
 
 /// A deletion evicts its groups at once. This drops their move history, and the copies that a
