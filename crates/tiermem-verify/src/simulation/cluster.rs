@@ -461,11 +461,20 @@ impl Cluster {
         Some(self.find_machine(self.find_leader_status(shard_id)?.0)?.index)
     }
 
-    /// Whether every group has five active voters and every payload all its copies.
+    /// Whether every group has five active voters and every payload all its copies, each on a member.
     pub fn is_healthy(&self) -> bool {
+        self.has_full_redundancy(|leader| leader.pending_repair_count)
+    }
+
+    /// As [`Cluster::is_healthy`], but verified copies may wait for space on a former member.
+    pub fn is_healthy_with_deferred_moves(&self) -> bool {
+        self.has_full_redundancy(count_required_repairs)
+    }
+
+    fn has_full_redundancy(&self, count_repairs: fn(&api::ReplicaStatus) -> u64) -> bool {
         let is_shard_healthy = |shard_id| {
             self.find_leader_status(shard_id).is_some_and(|(_, leader)| {
-                (leader.active_voter_count, count_required_repairs(&leader)) == (5, 0)
+                (leader.active_voter_count, count_repairs(&leader)) == (5, 0)
                     && leader.learner_ids.is_empty()
             })
         };
@@ -476,6 +485,19 @@ impl Cluster {
 
     /// Waits until [`Cluster::is_healthy`] has held for longer than a leader takes to miss a voter.
     pub async fn wait_until_healthy(&self, timeout: Duration) -> Result<()> {
+        self.wait_for_health(timeout, Self::is_healthy).await
+    }
+
+    /// As [`Cluster::wait_until_healthy`], for [`Cluster::is_healthy_with_deferred_moves`].
+    pub async fn wait_until_healthy_with_deferred_moves(&self, timeout: Duration) -> Result<()> {
+        self.wait_for_health(timeout, Self::is_healthy_with_deferred_moves).await
+    }
+
+    async fn wait_for_health(
+        &self,
+        timeout: Duration,
+        is_healthy: fn(&Self) -> bool,
+    ) -> Result<()> {
         let (start, mut healthy_count) = (Instant::now(), 0);
         while healthy_count < 6 {
             if start.elapsed() > timeout {
@@ -484,7 +506,7 @@ impl Cluster {
                 bail!("not healthy after {timeout:?}; {missing_count} copies are missing\n{lines}");
             }
             tokio::time::sleep(POLL_INTERVAL).await;
-            healthy_count = if self.is_healthy() { healthy_count + 1 } else { 0 };
+            healthy_count = if is_healthy(self) { healthy_count + 1 } else { 0 };
         }
         Ok(())
     }

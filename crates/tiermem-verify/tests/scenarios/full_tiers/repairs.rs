@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
+use tiermem_proto::codec::version::ClusterVersion;
 use tiermem_proto::{Location, NodeId, PayloadId};
 
 use super::*;
-use crate::erasure::find_bytes;
+use crate::erasure::{find_bytes, poll_erasure};
 use crate::fixture::run_script_once;
-use crate::zone_outages::{has_condition, wait_for_status};
+use crate::zone_outages::{get_status, has_condition, wait_for_status};
 
 const FILE_BYTES: usize = 100_000;
 /// The part of `nvme.capacity` that commits cannot use.
@@ -232,17 +233,231 @@ fn return_of_a_node_above_ninety_percent_restores_health_without_copies() -> Res
         let initial_holders = list_payload_holders(scenario);
         cluster.power_on(5);
         sleep_seconds(30).await;
-        cluster.wait_until_healthy(Duration::from_secs(120)).await?;
-        wait_for_status(scenario, "the cluster is healthy", |status| status.healthy).await?;
+        wait_for_deferred_moves(scenario).await?;
         wait_for_erasure(scenario).await?;
         check_no_new_holders(scenario, &initial_holders)?;
 
         // Only the shard without a replica on the substitute can report this damage.
         let (machine, copy) = find_copy_on_former_member(scenario)?;
         cluster.flip_bit(machine, copy);
-        sleep_seconds(150).await;
-        let lacks_space = |status: &_| has_condition(status, "repair_lacks_space");
-        wait_for_status(scenario, "the repair of the corrupt copy waits", lacks_space).await?;
+        let group = (cluster.list_live_payloads().into_iter())
+            .find_map(|(group, payload)| payload.locations.contains(&copy).then_some(group));
+        let shard =
+            scenario.get_service(0)?.get_map()?.find_shard(group.context("no group")?.as_bytes());
+        // A compaction of the segment may replace the copy soon after the report.
+        let is_reported = async || {
+            let leader = cluster.find_leader(shard.0);
+            let status = leader.and_then(|leader| scenario.get_replica_status(leader, shard.0));
+            status.is_some_and(|status| status.lacks_repair_space)
+                && get_status(scenario).is_ok_and(|s| has_condition(&s, "repair_lacks_space"))
+        };
+        ensure!(!is_reported().await, "the report precedes the scrub");
+        wait_until("the repair of the corrupt copy waits", 210, is_reported).await?;
+        delete_half_of_values(scenario, &namespaces).await
+    })
+}
+
+/// Waits until the cluster is healthy although copies remain on a former member.
+async fn wait_for_deferred_moves(scenario: &Scenario) -> Result<()> {
+    scenario.cluster.wait_until_healthy_with_deferred_moves(Duration::from_secs(120)).await?;
+    wait_for_status(scenario, "the cluster is healthy", |status| status.healthy).await?;
+    find_copy_on_former_member(scenario).map(drop)
+}
+
+/// Stops machine 5 until it is replaced, and writes 100 values of `size` bytes. Returns their namespaces.
+async fn start_outage(scenario: &Scenario, prefix: &str, size: usize) -> Result<Vec<String>> {
+    scenario.cluster.power_off(5);
+    sleep_seconds(30).await;
+    let namespaces = Vec::from_iter((0..100).map(|index| format!("{prefix}-{index}")));
+    for namespace in &namespaces {
+        write_value(scenario, namespace, size).await?;
+    }
+    sleep_seconds(10).await;
+    Ok(namespaces)
+}
+
+async fn end_outage(scenario: &Scenario) {
+    scenario.cluster.power_on(5);
+    sleep_seconds(60).await;
+}
+
+/// The used bytes of the nodes that stay up in [`start_outage`].
+fn list_used_bytes(scenario: &Scenario) -> Result<Vec<u64>> {
+    (0..5).map(|machine| get_used_bytes(scenario, machine)).collect()
+}
+
+fn check_no_growth(scenario: &Scenario, initial_bytes: &[u64]) -> Result<()> {
+    const TOLERANCE_BYTES: u64 = 64 << 10;
+    let used_bytes = list_used_bytes(scenario)?;
+    ensure!(
+        used_bytes.iter().zip(initial_bytes).all(|(used, old)| *used <= old + TOLERANCE_BYTES),
+        "a node has grown: initial_bytes={initial_bytes:?}, used_bytes={used_bytes:?}"
+    );
+    Ok(())
+}
+
+/// SPACE-25
+#[test]
+fn second_outage_above_ninety_percent_restores_health_and_replicas() -> Result<()> {
+    run_script_once(create_cluster_options(6), async |scenario| {
+        let namespaces = write_files(scenario, 340).await;
+        set_utilization(scenario, 0.95).await?;
+        let (initial_holders, expected_count) =
+            (list_payload_holders(scenario), scenario.get_service(5)?.count_replicas());
+        for prefix in ["first", "second", "third"] {
+            start_outage(scenario, prefix, 1000).await?;
+            end_outage(scenario).await;
+            wait_for_deferred_moves(scenario).await.context(prefix)?;
+            let replica_count = scenario.get_service(5)?.count_replicas();
+            ensure!(replica_count == expected_count, "{prefix}: replica_count={replica_count}");
+        }
+        check_no_new_holders(scenario, &initial_holders)?;
+        delete_half_of_values(scenario, &namespaces).await
+    })
+}
+
+/// SPACE-26
+#[test]
+fn substitutes_store_no_payload_twice() -> Result<()> {
+    for initial_version in [ClusterVersion::V6, ClusterVersion::V7] {
+        let options = ClusterOptions { initial_version, ..create_cluster_options(6) };
+        run_script_once(options, async |scenario| {
+            let namespaces = write_files(scenario, 340).await;
+            set_utilization(scenario, 0.91).await?;
+            start_outage(scenario, "late", 15_000).await?;
+            let initial_bytes = list_used_bytes(scenario)?;
+            end_outage(scenario).await;
+            find_copy_on_former_member(scenario)?;
+            check_no_growth(scenario, &initial_bytes).context("after the return")?;
+            if initial_version == ClusterVersion::V7 {
+                wait_for_erasure(scenario).await?;
+                check_no_growth(scenario, &initial_bytes).context("after the erasure")?;
+            }
+            delete_half_of_values(scenario, &namespaces).await
+        })?;
+    }
+    Ok(())
+}
+
+/// SPACE-26: a segment with waiting copies must still return the space of its overwritten values.
+#[test]
+fn substitutes_compact_segments_with_waiting_copies() -> Result<()> {
+    run_script_once(create_cluster_options(6), async |scenario| {
+        let namespaces = write_files(scenario, 340).await;
+        set_utilization(scenario, 0.92).await?;
+        let initial_bytes: u64 = list_used_bytes(scenario)?.iter().sum();
+        let late_namespaces = start_outage(scenario, "late", 15_000).await?;
+        let late_bytes = list_used_bytes(scenario)?.iter().sum::<u64>() - initial_bytes;
+        end_outage(scenario).await;
+        let initial_holders = list_payload_holders(scenario);
+        for namespace in late_namespaces.iter().step_by(2) {
+            write_value(scenario, namespace, 100).await?;
+        }
+        sleep_seconds(60).await;
+        wait_for_deferred_moves(scenario).await?;
+        let used_bytes: u64 = list_used_bytes(scenario)?.iter().sum();
+        ensure!(
+            used_bytes <= initial_bytes + late_bytes * 2 / 3,
+            "initial_bytes={initial_bytes}, late_bytes={late_bytes}, used_bytes={used_bytes}"
+        );
+        check_no_new_holders(scenario, &initial_holders)?;
+        delete_half_of_values(scenario, &namespaces).await
+    })
+}
+
+/// ERASE-54
+#[test]
+fn moves_that_block_an_erasure_are_reported_until_the_upgrade_is_finalized() -> Result<()> {
+    let options =
+        ClusterOptions { initial_version: ClusterVersion::V6, ..create_cluster_options(6) };
+    run_script_once(options, async |scenario| {
+        let namespaces = write_files(scenario, 340).await;
+        set_utilization(scenario, 0.95).await?;
+        start_outage(scenario, "late", 1000).await?;
+        end_outage(scenario).await;
+        let lacks_space = |status: &api::ClusterStatus| {
+            !status.healthy && has_condition(status, "repair_lacks_space")
+        };
+        wait_for_status(scenario, "the moves are reported", lacks_space).await?;
+        delete_value(scenario, "late-99").await?;
+        poll_erasure(scenario).await;
+        sleep_seconds(30).await;
+
+        scenario.get_service(0)?.finalize_upgrade().await?;
+        wait_for_deferred_moves(scenario).await?;
+        wait_for_erasure(scenario).await?;
+        let kinds = find_bytes(scenario, format_marker("late-99").as_bytes()).await?;
+        ensure!(kinds.is_empty(), "the value remains in {kinds:?}");
+        delete_half_of_values(scenario, &namespaces).await
+    })
+}
+
+/// DISK-23
+#[test]
+fn corrupt_copy_on_a_draining_node_lowers_the_copy_count() -> Result<()> {
+    let mut options = create_cluster_options(6);
+    options.config.nvme.scrub_interval = Duration::from_secs(60);
+    run_script_once(options, async |scenario| {
+        let namespaces = write_files(scenario, 450).await;
+        start_stalled_drain(scenario).await?;
+        let has_tolerance = |node_count| {
+            move |status: &api::ClusterStatus| {
+                status.tolerance.as_ref().is_some_and(|actual| actual.node_count == node_count)
+            }
+        };
+        wait_for_status(scenario, "the cluster survives two failures", has_tolerance(2)).await?;
+        let (machine, copy) = find_copy_on_former_member(scenario)?;
+        scenario.cluster.flip_bit(machine, copy);
+        sleep_seconds(60).await;
+        wait_for_status(scenario, "the cluster survives one failure", has_tolerance(1)).await?;
+        delete_half_of_values(scenario, &namespaces).await
+    })
+}
+
+/// ERASE-57
+#[test]
+fn erasure_ends_with_a_corrupt_directory_on_a_former_member() -> Result<()> {
+    check_erasure_with_damaged_headers(false)
+}
+
+/// ERASE-58
+#[test]
+fn erasure_ends_with_a_torn_segment_on_a_former_member() -> Result<()> {
+    check_erasure_with_damaged_headers(true)
+}
+
+/// Corrupts the first batch and the directory of a segment. With `is_torn`, no valid header follows the
+/// first batch, so the whole segment looks like a torn tail.
+fn check_erasure_with_damaged_headers(is_torn: bool) -> Result<()> {
+    const BLOCK_BYTES: u64 = 4096;
+    const DIRECTORY_BODY_OFFSET: u64 = 200;
+    run_script_once(create_cluster_options(6), async |scenario| {
+        let cluster = &scenario.cluster;
+        let namespaces = write_files(scenario, 340).await;
+        set_utilization(scenario, 0.95).await?;
+        start_outage(scenario, "late", 1000).await?;
+        end_outage(scenario).await;
+        wait_for_deferred_moves(scenario).await?;
+        let initial_holders = list_payload_holders(scenario);
+        let (machine, copy) = find_copy_on_former_member(scenario)?;
+        let disk = cluster.get_machine(machine).get_storage().disk.clone();
+        let block_exists =
+            |offset: &u64| disk.read_durable(Location { offset: *offset, ..copy }, 1).is_some();
+        let mut offsets =
+            Vec::from_iter((0..).map(|index| index * BLOCK_BYTES).take_while(block_exists));
+        if !is_torn {
+            offsets = vec![0, offsets.last().context("no block")? + DIRECTORY_BODY_OFFSET];
+        }
+        for offset in offsets {
+            cluster.flip_bit(machine, Location { offset, ..copy });
+        }
+        delete_value(scenario, "late-99").await?;
+        wait_for_erasure(scenario).await?;
+        ensure!(disk.read_durable(copy, 1).is_none(), "{:?} remains", copy.file);
+        if !is_torn {
+            wait_for_deferred_moves(scenario).await?;
+        }
+        check_no_new_holders(scenario, &initial_holders)?;
         delete_half_of_values(scenario, &namespaces).await
     })
 }
