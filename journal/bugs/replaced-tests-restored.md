@@ -34,7 +34,8 @@ But this one trusts the replicas' own reports for up to 120 s, and so hides two 
 | A core starts after less than two seconds, or the next pair cannot pause directly after a short pause. | `pause_of_under_two_seconds_lets_another_pair_pause_at_once` |
 | A core ends long after its absent voters have caught up. | `core_ends_within_a_second_of_the_resumption_of_its_absent_voters` |
 
-Both scenarios use simulated time, wait for no report between the two pauses, and check the history of their load. The test on real processes is unchanged.
+Both scenarios use simulated time, wait for no report between the two pauses, and check the history of their load. The first fails with a core delay of 0.5 s, and the second with a core that may end only every 10 s.
+The test on real processes is unchanged.
 
 ## Judged weaker by model testers, and not repaired
 
