@@ -47,6 +47,9 @@ pub(crate) struct Progress {
     pub new_request_id: Option<RequestId>,
     /// The source of the upload has replaced the request ID of the call.
     pub source_request_id: Option<RequestId>,
+    /// For an upload with a `confirmation_id`: the shard of its group when the attempt began. The leader
+    /// of that shard completes the commit even if a split has moved the group.
+    pub initial_shard_id: Option<u32>,
 }
 
 fn record_progress(progress: &Mutex<Progress>, peer: &Peer) {
@@ -344,8 +347,13 @@ impl Client {
             sleep_until(deadline.min(start + STALL_THRESHOLD)).await;
             loop {
                 let now = Instant::now();
-                let Progress { last_time, is_waiting_for_source, is_incomplete, .. } =
-                    *attempt.progress.lock();
+                let Progress {
+                    last_time,
+                    is_waiting_for_source,
+                    is_incomplete,
+                    initial_shard_id,
+                    ..
+                } = *attempt.progress.lock();
                 let last_time = if is_waiting_for_source { Some(now) } else { last_time };
                 let deadline =
                     last_time.map_or(deadline, |time| deadline.max(time + self.options.timeout));
@@ -354,6 +362,9 @@ impl Client {
                 }
                 if last_time.is_none_or(|time| now - time >= STALL_THRESHOLD)
                     && let Some(reason) = self.router.check_route(target, &attempt.route)
+                    && initial_shard_id.is_none_or(|id| {
+                        self.router.check_route(Target::Shard(id), &attempt.route).is_some()
+                    })
                 {
                     return reason;
                 }

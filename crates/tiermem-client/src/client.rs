@@ -16,6 +16,7 @@ use crate::call::Attempt;
 use crate::call::MAX_FORWARDED_DURATION;
 use crate::channel::ChannelFactory;
 use crate::cluster_time::TimeCache;
+use crate::forwarded_streams::ForwardedStreams;
 use crate::late_commits::{TrackedWrite, WriteHistory};
 use crate::locks::Mutex;
 use crate::request_id::generate_request_id;
@@ -64,6 +65,7 @@ pub struct Client {
     pub(crate) forwarded_deadline: Option<Instant>,
     pub(crate) time_cache: Arc<Mutex<TimeCache>>,
     pub(crate) write_history: Arc<Mutex<WriteHistory>>,
+    pub(crate) forwarded_streams: Arc<ForwardedStreams>,
 }
 
 impl fmt::Debug for Client {
@@ -98,6 +100,7 @@ impl Client {
             forwarded_deadline: None,
             time_cache: Arc::default(),
             write_history: Arc::default(),
+            forwarded_streams: Arc::default(),
         })
     }
 

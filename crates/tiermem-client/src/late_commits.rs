@@ -182,17 +182,23 @@ pub(crate) fn create_confirmation(header: &CommitRequest) -> CommitRequest {
 
 /// Sends `confirmation` to the node of `attempt` with each version that the node asks for. It never
 /// returns, and ignores errors, because only the stream has the result of the commit.
-pub(crate) async fn send_confirmations(attempt: &Attempt, mut confirmation: CommitRequest) {
-    // These calls are no progress of the upload, so they must not extend its deadline.
-    let mut attempt = Attempt { progress: Arc::default(), ..attempt.clone() };
-    let mut interval = MIN_POLL_INTERVAL;
+pub(crate) async fn send_confirmations(upload: &Attempt, mut confirmation: CommitRequest) {
+    let mut attempt = Attempt { progress: Arc::default(), ..upload.clone() };
+    let (mut interval, mut has_response) = (MIN_POLL_INTERVAL, false);
     loop {
         sleep(interval).await;
         attempt.send_deadline = Instant::now() + POLL_TIMEOUT;
         let request = attempt.wrap_message(confirmation.clone());
         let response = attempt.create_memory_stub().commit(request).await;
+        let is_first_response = response.is_ok() && !std::mem::replace(&mut has_response, true);
         let version = response.map_or(0, |response| response.into_inner().version);
-        if version > confirmation.observed_version.unwrap_or(0) {
+        let is_new_version = version > confirmation.observed_version.unwrap_or(0);
+        // Each of these steps may wait behind other data on the connection. Their number is bounded,
+        // unlike that of the other polls, which must not extend the deadline.
+        if is_first_response || is_new_version {
+            upload.record_progress();
+        }
+        if is_new_version {
             (confirmation.observed_version, interval) = (Some(version), Duration::ZERO);
         } else {
             interval = (2 * interval).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);

@@ -32,6 +32,7 @@ mod commit;
 mod download;
 mod erasure;
 mod export;
+mod forwarded_streams;
 #[cfg(test)]
 mod fuzzing;
 mod group;

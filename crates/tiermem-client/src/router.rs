@@ -207,6 +207,10 @@ impl Router {
         self.state.read().map.cluster_version
     }
 
+    pub fn find_shard_id(&self, target: Target<'_>) -> Option<u32> {
+        self.state.read().map.find_shard(target).map(|shard| shard.shard_id)
+    }
+
     pub fn list_shard_ids(&self) -> Vec<u32> {
         self.state.read().map.shards.iter().map(|shard| shard.route.shard_id).collect()
     }

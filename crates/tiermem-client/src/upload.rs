@@ -4,8 +4,9 @@
 //! and never after the attempt loop has classified the attempt as not sent.
 
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use prost::Message;
+use tiermem_proto::GroupKey;
 use tiermem_proto::codec::version::Feature;
 use tokio::sync::{Mutex, mpsc};
 
@@ -18,6 +19,7 @@ use crate::request_id::{generate_nonce, generate_request_id};
 use crate::requirement::Requirement;
 use crate::retry::Failure;
 use crate::router::Router;
+use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Result, limits};
 
 /// A larger commit would delay the other calls of the pipeline.
@@ -74,6 +76,11 @@ impl Client {
             return self.send_commit_stream(request, parts, |_| true, true).await;
         }
         limits::validate_commit(&request)?;
+        if request.confirmation_id != 0
+            && let Some(response) = Box::pin(self.forward_confirmation(&request)).await
+        {
+            return Ok(response);
+        }
         let (request, state) = (&request, self.begin_write(request.request_id));
         let state = state.with_requirement(Requirement::find_for_commit(request));
         self.run_commit(request, state, true, |attempt, request| async move {
@@ -147,9 +154,20 @@ impl Client {
         let state = state.with_requirement(Requirement::find_for_commit(&header));
         self.run_commit(&header, state, is_repeatable, |attempt, header| {
             attempt.progress.lock().is_incomplete = true;
-            let needs_confirmation = header.confirmation_id != 0 && !self.options.forwarding;
-            let confirmation = needs_confirmation.then(|| create_confirmation(&header));
+            let (mut confirmation, mut registration) = (None, None);
+            if header.confirmation_id != 0 {
+                let group = GroupKey::new(self.get_tenant(), &header.namespace, &header.group);
+                let shard_id = self.router.find_shard_id(Target::Key(group.as_bytes()));
+                attempt.progress.lock().initial_shard_id = shard_id;
+                if self.options.forwarding {
+                    let (id, route) = (header.confirmation_id, attempt.route.clone());
+                    registration = Some(self.forwarded_streams.register_stream(group, id, route));
+                } else {
+                    confirmation = Some(create_confirmation(&header));
+                }
+            }
             send_upload(&self.router, attempt, header, confirmation, &upload)
+                .inspect(move |_| drop(registration))
         })
         .await
     }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use tiermem_client::api::{CommitRequest, DeleteNamespaceRequest, WriteCall};
+use tiermem_client::api::commit_part::{End, Part};
+use tiermem_client::api::{CommitRequest, CommitResponse, DeleteNamespaceRequest, Put, WriteCall};
 use tiermem_client::{Client, ClientOptions, Error, ErrorKind};
+use tokio::task::JoinHandle;
 
 use crate::mock::{Fault, MockCluster};
 
@@ -189,4 +191,80 @@ async fn observed_version_is_omitted_after_repeated_refusals() {
     let has_versions: Vec<_> =
         commits.iter().map(|request| request.observed_version.is_some()).collect();
     assert_eq!(has_versions, [true, true, true, true, false, true]);
+}
+
+/// Returns a stream with a `confirmation_id` that waits at node 1, after a split has given its group to node 2.
+async fn start_stream_and_split(
+    cluster: &MockCluster,
+    client: &Client,
+) -> JoinHandle<Result<CommitResponse, Error>> {
+    cluster.state.lock().faults.push_back(Fault::Hang(|cluster| {
+        let mut state = cluster.state.lock();
+        (state.waiting_node_id, state.child_leader_id) = (1, 2);
+    }));
+    let stream = tokio::spawn(send_unrepeatable_stream(client.clone()));
+    while client.get_routing().await.unwrap().shards.len() < 2 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    stream
+}
+
+fn create_confirmation(confirmation_id: u64) -> CommitRequest {
+    let (namespace, group, deletes) = ("n".into(), "g".into(), vec!["-".into()]);
+    let if_version = Some(u64::MAX);
+    CommitRequest { namespace, group, if_version, deletes, confirmation_id, ..Default::default() }
+}
+
+fn create_forwarder(cluster: &MockCluster) -> Client {
+    let options =
+        ClientOptions { timeout: Duration::from_secs(60), forwarding: true, credentials: None };
+    Client::new(&cluster.proxies[0].endpoint, options).unwrap()
+}
+
+#[tokio::test]
+async fn forwarder_sends_a_confirmation_to_the_node_of_its_stream_after_a_split() {
+    let (cluster, _) = start_cluster([]).await;
+    let forwarder = create_forwarder(&cluster);
+    let stream = start_stream_and_split(&cluster, &forwarder).await;
+    assert_eq!(forwarder.commit(create_confirmation(7)).await.unwrap().version, 40);
+    assert_eq!(forwarder.commit(create_confirmation(8)).await.unwrap().version, 0);
+
+    stream.abort();
+    stream.await.unwrap_err();
+    assert_eq!(forwarder.commit(create_confirmation(7)).await.unwrap().version, 0);
+}
+
+#[tokio::test]
+async fn unconfirmed_stream_continues_after_a_split_until_its_node_loses_the_parent_shard() {
+    for is_forwarded in [false, true] {
+        let (cluster, client) = start_cluster([]).await;
+        let client = if is_forwarded { create_forwarder(&cluster) } else { client };
+        let mut stream = start_stream_and_split(&cluster, &client).await;
+        let result = tokio::time::timeout(Duration::from_secs(1), &mut stream).await;
+        assert!(result.is_err(), "the stream has ended with {result:?}");
+
+        cluster.elect(3);
+        assert_eq!(stream.await.unwrap().unwrap_err().kind(), ErrorKind::OutcomeUnknown);
+    }
+}
+
+async fn send_unrepeatable_stream(client: Client) -> Result<CommitResponse, Error> {
+    let puts = vec![Put { name: "a".into(), ..Put::default() }];
+    let header =
+        CommitRequest { puts, if_version: Some(0), deletes: vec![], ..create_confirmation(7) };
+    let parts = futures::stream::iter([Ok(Part::End(End {}))]);
+    client.commit_stream_with_replay_limit(header, parts, |_| false).await
+}
+
+#[tokio::test]
+async fn only_polls_with_a_new_version_extend_the_deadline_of_a_stream() {
+    let timeout = Duration::from_secs(3);
+    let (cluster, client) = start_cluster([Fault::Delay(2 * timeout), Fault::Hang(|_| {})]).await;
+    cluster.state.lock().refusal_delay = Some(Duration::from_millis(100));
+    send_unrepeatable_stream(client.with_timeout(timeout)).await.unwrap();
+
+    cluster.state.lock().refusal_delay = None;
+    cluster.state.lock().waiting_node_id = 1;
+    let error = send_unrepeatable_stream(client.with_timeout(timeout)).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::OutcomeUnknown);
 }

@@ -11,7 +11,7 @@ use tiermem_client::api::memory_server::{Memory, MemoryServer};
 use tiermem_client::api::pipeline_server::{Pipeline, PipelineServer};
 use tiermem_client::api::*;
 use tiermem_client::{Bytes, Client, ClientOptions, Error};
-use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, DIRECT_METADATA_KEY, NodeId};
+use tiermem_proto::{CLUSTER_IDENTITY_METADATA_KEY, DIRECT_METADATA_KEY, GroupKey, NodeId};
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Status, Streaming};
@@ -39,6 +39,12 @@ pub enum Fault {
 #[derive(Default)]
 pub struct State {
     pub leader_id: u32,
+    /// Unless it is 0, a split has moved the group `n/g` to shard 2, which this node leads.
+    pub child_leader_id: u32,
+    /// This node answers a confirmation with the version 40, and the others with 0.
+    pub waiting_node_id: u32,
+    /// Each confirmation is answered after this delay, with a version above its `observed_version`.
+    pub refusal_delay: Option<Duration>,
     /// `GetRouting` never answers.
     pub ignores_probes: bool,
     /// This node belongs to no cluster.
@@ -265,6 +271,10 @@ impl Memory for MockNode {
             shards.push(routing::Shard { shard_id: 2, start_key, ..shards[0].clone() });
             shards[0].end_key = shards[1].start_key.clone();
         }
+        if let leader_id @ 1.. = self.cluster.state.lock().child_leader_id {
+            let start_key = GroupKey::new("default", "n", "a").as_bytes().to_vec().into();
+            shards.push(routing::Shard { shard_id: 2, start_key, leader_id, ..shards[0].clone() });
+        }
         let nodes = nodes.collect();
         let identity = self.cluster.state.lock().identities[self.node_id as usize - 1].clone();
         let skews = self.cluster.state.lock().disputed_skews;
@@ -296,7 +306,7 @@ impl Memory for MockNode {
             identity,
             cluster_version,
             max_cluster_version: if cluster_version == 0 { 0 } else { cluster_version.max(6) },
-            map_version: 1,
+            map_version: shards.len() as u64,
             cluster_time_us: time_us,
             unix_time_us: time_us,
             is_time_unconfirmed: is_time_unconfirmed || skews.is_some(),
@@ -313,7 +323,15 @@ impl Memory for MockNode {
             return std::future::pending().await;
         }
         if request.get_ref().confirmation_id != 0 {
-            return Ok(Response::new(CommitResponse::default()));
+            let refusal_delay = self.cluster.state.lock().refusal_delay;
+            if let Some(delay) = refusal_delay {
+                tokio::time::sleep(delay).await;
+                let version = request.get_ref().observed_version() + 1;
+                return Ok(Response::new(CommitResponse { version, ..CommitResponse::default() }));
+            }
+            let is_waiting = self.cluster.state.lock().waiting_node_id == self.node_id;
+            let version = if is_waiting { 40 } else { 0 };
+            return Ok(Response::new(CommitResponse { version, ..CommitResponse::default() }));
         }
         let fault = self.admit(&request)?;
         self.apply(request.into_inner(), fault).await

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tiermem_client::Client;
 use tiermem_node::{Caller, NodeService, read_small};
-use tiermem_proto::{Result, api};
+use tiermem_proto::{Error, Result, api};
 use tokio::time::Instant;
 
 use super::{CallOptions, DataService, attach_request_id};
@@ -60,7 +60,16 @@ impl DataService {
         let (request_id, metering) = (request.request_id, Metering::for_commit(&request));
         let write =
             async |service: &NodeService, caller: Caller<'_>, request: &api::CommitRequest| {
-                service.commit(caller, request).await
+                let response = service.commit(caller, request).await?;
+                // After a split, this node may lead the group of a stream that it has forwarded.
+                if request.confirmation_id != 0
+                    && response.version == 0
+                    && options.may_forward
+                    && self.gateway.get_forwarder(caller.tenant)?.is_forwarding_stream(request)
+                {
+                    return Err(Error::not_leader(None));
+                }
+                Ok(response)
             };
         let forward = async |client: Client, request| client.commit(request).await;
         let call = self.dispatch(options, request, Effect::Possible, metering, write, forward);
