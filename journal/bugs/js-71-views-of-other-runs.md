@@ -3,7 +3,7 @@
 **Found by** the table in `session-wrappers.test.ts`, which was written for [JS-68 to JS-70](js-68-to-70-undone-fixes.md). Each case needs a wrapper without `acceptsRunContext`.
 A model's summary hides an acknowledged message, or deletes it behind a queue.
 
-**They are open.** The fixes below, of 18c63400, [caused regressions and were undone](js-73-to-75-undone-fixes.md).
+**They are partly fixed**, [by refusals](#refusals). The fixes below, of 18c63400, [caused regressions and were undone](js-73-to-75-undone-fixes.md).
 
 | Bug | Cause | Undone fix |
 |---|---|---|
@@ -14,9 +14,35 @@ A model's summary hides an acknowledged message, or deletes it behind a queue.
 
 **What is fixed.** If the append starts with a copy of the deleted model input, from its summary on, `takeReplacement` does not add the items since the previous read again. A wrapper that changes or omits an item after the summary still repeats them.
 
-**Tests.** "a wrapper that stores a summary again after a read and an append repeats no item" fails on 1ef33200. The expected failures are 24 of the table's 88 tests, and most of "the pending call of another run". There is no script.
+**Tests.** "a wrapper that stores a summary again after a read and an append repeats no item" fails on 1ef33200. 17 tests of the table and "a new run compacts after the refusal of a run whose view is uncertain" fail without the refusals. The expected failures are 7 of the table's 88 tests, and most of "the pending call of another run". There is no script.
 
-## What those fixes left
+## Refusals
+
+Both rules only withhold a view, so that the compaction throws `ConflictError`.
+
+- JS-71: after a clear within a wrapper's `addItems`, a pending call in a batch with a summary gets a valid view only if its run had seen all deleted items and, for an old call, only results were added behind it.
+  Otherwise it gets an invalid view. Without any view, `restorePendingView` could use that of a later call.
+- JS-72: the view of the oldest pending call is not used if it has an item that the view of another pending call lacks.
+
+| Scenarios, run on both builds | Lost, restored or repeated a message before | Now |
+|---|---|---|
+| 2,376 of the table | 64 | 24 |
+| 4,933 random ones with up to three concurrent changes | 220 | 167 |
+
+No scenario is new. In one, the refusal leaves a duplicate of JS-66 in the model input, which the summary had hidden along with two messages.
+306 random conversations of one writer, with failed runs, abandoned approvals and trims, had the same results through plain, delegating, deferring and queued sessions.
+
+**Cost.** Such a clear reads the history. Two of the random scenarios were correct before, and are refused now. Through a trimming wrapper, one writer can be refused if the model compacts after a second approval in one run.
+Behind a queue, an append through a rewriting wrapper during an approval can fail the resumed run. A refused call stays pending as in [JS-75](js-73-to-75-undone-fixes.md), until another compaction succeeds.
+
+**Not tried, because each would refuse a single writer.**
+
+| Remaining case | Refusal | What else it would refuse |
+|---|---|---|
+| A queued wrapper rewrites the call of another run. | Invalidate that call's view too. | Each resumed run after one abandoned approval, because the clear is decided with the oldest view. |
+| A commit through a shared object discards a run's input. | Use no other view after that. | A rejection after a failed run, whose calls are the same. |
+
+## What the undone fixes left
 
 In 9,000 random scenarios with up to three concurrent changes, 409 broke the invariant on 1ef33200, and 61 on 18c63400. Each of the 61 has a pending call of another run, and those that were examined are of two kinds.
 

@@ -184,20 +184,12 @@ const JS_71_QUEUED_CHANGES = [
   "a run through another wrapper",
   "a pending run through another wrapper",
 ];
-const JS_71_CHANGES = [
-  ...JS_71_QUEUED_CHANGES,
-  "an append to the object",
-  "a direct run on the object",
-];
-const JS_72_CHANGES = ["a pending run through another wrapper"];
 
 /** By wrapper, the changes that JS-71 or JS-72 hides or deletes in some scenarios. */
 const EXPECTED_FAILURES = {
-  delegating: JS_72_CHANGES,
-  deferring: JS_72_CHANGES,
-  trimming: JS_71_CHANGES,
-  filtering: JS_71_CHANGES,
-  rewriting: JS_71_CHANGES,
+  trimming: ["appends by another client and the wrapper"],
+  filtering: ["appends by another client and the wrapper"],
+  rewriting: ["a pending run through another wrapper"],
   "queued rewriting": JS_71_QUEUED_CHANGES,
 };
 
@@ -340,6 +332,22 @@ describe("each compaction after a rejection succeeds through a delegating wrappe
   test.fails("JS-75: after an abandoned approval", async () => {
     await expectRejectedTurns((wrapper) => startPendingTurn(wrapper, "abandoned"), ["abandoned"]);
   });
+});
+
+test("a new run compacts after the refusal of a run whose view is uncertain", async () => {
+  const namespace = createNamespace();
+  const createSession = () => new TiermemSession("chat", client, { namespace });
+  const [wrapper, otherWrapper] = createRange(2).map(() => WRAPPERS.delegating(createSession()));
+  const pendingMessages = ["pending"];
+  async function duringModelCall() {
+    for (const message of pendingMessages.splice(0))
+      await withTraceContext(null, () => startPendingTurn(otherWrapper, message));
+  }
+  const turn = { question: "refused", decisions: [["reject"]], duringModelCall };
+  await expect(runTurn(() => wrapper, turn)).rejects.toThrow(ConflictError);
+  await runCompactingTurn(wrapper, "next");
+  await runTurn(() => wrapper, { question: "last", decisions: [["reject"]] });
+  expect(listMessages(await wrapper.getItems())).toEqual(["pending", "refused", "next", "last"]);
 });
 
 test("a summary within the runner's append keeps a message that was appended meanwhile", async () => {

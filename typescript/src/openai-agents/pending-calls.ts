@@ -5,13 +5,18 @@
 
 import { type AgentInputItem, protocol, type RunContext } from "@openai/agents-core";
 import { decodeItem, type EncodedItem, parseIndex, type Tail } from "./history.js";
-import { createView, type View } from "./run-views.js";
+import { coversItems, createView, type View } from "./run-views.js";
 
 type IndexRange = [start: number, end: number];
 /** `batch` is what the run has stored at the group version `version`. `index` is that of the call. */
 type StoredView = { version: number; batch: IndexRange; index: number; unseen: IndexRange[] };
 
+/** The items that a wrapper has cleared in its `addItems`, and whether the calling run had seen all. */
+export type Rewrite = { deleted: Tail; isCovered: boolean };
+
 const RESULT_TYPE = /_(result|output)$/;
+/** A view with this index is never restored. Unlike a missing view, no other call's view replaces it. */
+const INVALID_INDEX = -1;
 
 /** Returns the ID that relates a call or a request for an approval to its result. */
 function getCall(item: AgentInputItem): { id: string; isResult: boolean } | undefined {
@@ -43,6 +48,7 @@ export function attachView(
   items: EncodedItem[],
   pendingIds: Set<string>,
   { version, start, unseenItems }: { version: number; start: number; unseenItems: Tail["objects"] },
+  uncertainIds?: Set<string>,
 ): EncodedItem[] {
   const unseen: IndexRange[] = [];
   for (const index of unseenItems.map(({ name }) => parseIndex(name))) {
@@ -53,7 +59,8 @@ export function attachView(
   const batch: IndexRange = [start, start + items.length];
   return items.map((item, offset) => {
     if (!isCallOf(item, pendingIds)) return item;
-    const view: StoredView = { version, batch, index: start + offset, unseen };
+    const index = uncertainIds && isCallOf(item, uncertainIds) ? INVALID_INDEX : start + offset;
+    const view: StoredView = { version, batch, index, unseen };
     return { data: item.data, metadata: { ...item.metadata, view: JSON.stringify(view) } };
   });
 }
@@ -79,6 +86,35 @@ export function restoreView({ objects }: Tail, resumedIds: Set<string>): View | 
     return result?.isResult && pendingIds.delete(result.id);
   });
   return { start: 0, items: [...seen, ...results].map(({ name, version }) => ({ name, version })) };
+}
+
+/** Returns the number of items after the call `id` that are not results, or -1 without that call. */
+function countSuccessors(items: EncodedItem[], id: string): number {
+  const ids = new Set([id]);
+  const index = items.findLastIndex((item) => isCallOf(item, ids));
+  if (index < 0) return -1;
+  return items.slice(index + 1).filter((item) => !getCall(decodeItem(item))?.isResult).length;
+}
+
+/** Returns the pending calls of `items` whose run may not have seen all of `items`. */
+export function findUncertainIds({ deleted, isCovered }: Rewrite, items: EncodedItem[]) {
+  function isUncertain(id: string): boolean {
+    const successorCount = countSuccessors(deleted.objects, id);
+    if (successorCount < 0) return !isCovered;
+    const view = restoreView(deleted, new Set([id]));
+    return !coversItems(view, deleted) || countSuccessors(items, id) > successorCount;
+  }
+  return new Set([...findUnpairedIds(items.map(decodeItem)).pendingIds].filter(isUncertain));
+}
+
+/** Returns whether `view` has an item that the run of any pending call in `tail` may not have seen. */
+export function exceedsPendingViews(view: View, tail: Tail): boolean {
+  const items = tail.objects.map(decodeItem);
+  const start = items.findLastIndex(({ type }) => type === "compaction");
+  return [...findUnpairedIds(items.slice(Math.max(start, 0))).pendingIds].some((id) => {
+    const names = new Set(restoreView(tail, new Set([id]))?.items.map(({ name }) => name));
+    return view.items.some(({ name }) => !names.has(name));
+  });
 }
 
 /**

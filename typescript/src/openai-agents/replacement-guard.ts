@@ -11,9 +11,15 @@
 
 import { getCurrentTrace } from "@openai/agents-core";
 import { decodeItem, digestItems, type EncodedItem, type Tail } from "./history.js";
-import { restorePendingView, restoreView } from "./pending-calls.js";
+import {
+  exceedsPendingViews,
+  findUncertainIds,
+  type Rewrite,
+  restorePendingView,
+  restoreView,
+} from "./pending-calls.js";
 import { captureCallStack } from "./run-context.js";
-import { createView, EMPTY_VIEW, listUnseenItems, type View } from "./run-views.js";
+import { coversItems, createView, EMPTY_VIEW, type View } from "./run-views.js";
 
 type ClearAction = "skip" | "delete" | "refuse";
 
@@ -24,8 +30,13 @@ type Run = {
   /** The calls whose results the run has appended. */
   resumedIds?: Set<string>;
   /** Set from the runner's clear until its append. */
-  replacement?: { view?: View; laterItems?: EncodedItem[] };
+  replacement?: { view?: View; laterItems?: EncodedItem[]; uncertainIds?: Set<string> };
 };
+
+/** Returns whether the call stack of a clear has the `addItems` method of a wrapper. */
+export function isWithinAppend(stack: string): boolean {
+  return /\.addItems \(/.test(stack);
+}
 
 function sliceFromLastSummary(items: EncodedItem[]): EncodedItem[] {
   const start = items.findLastIndex((item) => decodeItem(item).type === "compaction");
@@ -48,6 +59,8 @@ export class ReplacementGuard {
   #laterItems: EncodedItem[] = [];
   /** With `#laterItems`, the deleted items from the last summary on. */
   #deletedInput: EncodedItem[] = [];
+  /** Set from a clear within a wrapper's `addItems` until the next commit. */
+  #rewrite?: Rewrite;
   /** The SDK needs one read or clear for its summary, and a later read for its rollback. */
   #snapshotCount = 0;
   #commitCount = 0;
@@ -82,7 +95,7 @@ export class ReplacementGuard {
     if (this.#knownVersion === previousVersion) this.#knownVersion = version;
     this.#commitCount++;
     this.#lastCall = "commit";
-    this.#input = undefined;
+    this.#input = this.#rewrite = undefined;
     this.#hasRefusal = false;
     this.#laterItems = this.#deletedInput = [];
   }
@@ -93,9 +106,15 @@ export class ReplacementGuard {
     return !this.hasRunContext && this.#lastCall === "read" && version !== this.#knownVersion;
   }
 
-  recordClear({ objects }: Tail, version: number): void {
+  recordClear(stack: string, run: Run | undefined, tail: Tail, version: number): void {
+    const { objects } = tail;
+    const isRewrite = objects.length > 0 && isWithinAppend(stack);
+    const rewrite = isRewrite
+      ? { deleted: tail, isCovered: coversItems(run && this.getView(run, tail), tail) }
+      : undefined;
     const summaryVersion = (this.hasLaterItems() ? this.#summaryVersion : undefined) ?? Infinity;
     this.recordCommit(version, version);
+    this.#rewrite = rewrite;
     this.#laterItems = objects.filter((object) => object.version > summaryVersion);
     if (this.#laterItems.length > 0) this.#deletedInput = sliceFromLastSummary(objects);
     this.#read = this.#summaryVersion = undefined;
@@ -109,7 +128,10 @@ export class ReplacementGuard {
     if (run.resumedIds) return restoreView(tail, run.resumedIds);
     const input = this.#input;
     const isInput = input && input.run !== run && (input.isRunnerRead || !needsRunnerRead);
-    return isInput ? input.view : restorePendingView(tail);
+    if (isInput) return input.view;
+    // `run` may resume any of the pending calls, and not only the oldest.
+    const view = restorePendingView(tail);
+    return view && exceedsPendingViews(view, tail) ? undefined : view;
   }
 
   /** `tail` has the items if `run` has read. */
@@ -131,7 +153,7 @@ export class ReplacementGuard {
     // The runner's rollback after a failed append stores the deleted items again.
     if (run.clearAction === "delete" && tail.objects.length === 0) return "delete";
     const view = this.getView(run, tail, isRunnerClear);
-    const isCovered = !isOutdated && view && listUnseenItems(tail, view)?.length === 0;
+    const isCovered = !isOutdated && coversItems(view, tail);
     this.#input = undefined;
     run.clearAction = isRunnerClear ? "skip" : isCovered ? "delete" : "refuse";
     run.replacement = { skip: { view }, delete: { view: EMPTY_VIEW }, refuse: undefined }[
@@ -163,6 +185,7 @@ export class ReplacementGuard {
     // A wrapper that stores the deleted summary and its successors again has omitted no later item.
     const prefix = sliceFromLastSummary(items).slice(0, this.#deletedInput.length);
     const isCopy = digestItems(prefix) === digestItems(this.#deletedInput);
-    return { view: EMPTY_VIEW, laterItems: isCopy ? [] : this.#laterItems };
+    const uncertainIds = this.#rewrite && findUncertainIds(this.#rewrite, items);
+    return { view: EMPTY_VIEW, laterItems: isCopy ? [] : this.#laterItems, uncertainIds };
   }
 }

@@ -108,6 +108,10 @@ export function listUnseenItems({ objects }: Tail, view: View): Tail["objects"] 
   return candidates.length - unseen.length < keys.size ? undefined : unseen;
 }
 
+export function coversItems(view: View | undefined, tail: Tail): boolean {
+  return view !== undefined && listUnseenItems(tail, view)?.length === 0;
+}
+
 /**
  * Returns the suffix that replaces the last `count` items, with `items` before those that the run
  * has not seen. There is none if a covered item was removed, or another compaction would hide `items`.

@@ -33,7 +33,7 @@ import {
   restorePendingView,
   restoreView,
 } from "./pending-calls.js";
-import { ReplacementGuard } from "./replacement-guard.js";
+import { isWithinAppend, ReplacementGuard } from "./replacement-guard.js";
 import { captureCallStack, captureRunContexts, getRunContext } from "./run-context.js";
 import { listUnseenItems, planInsertion, RunViews, type View } from "./run-views.js";
 
@@ -128,12 +128,12 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     refuseSdkCompaction(stack);
     const action = await this.runMutation(async () => {
       const tail =
-        run?.hasRead || this.#guard.hasLaterItems()
+        run?.hasRead || this.#guard.hasLaterItems() || isWithinAppend(stack)
           ? await readTail(this.group)
           : { version: (await this.group.stat()).version, objects: [] };
       const action = this.#guard.decideClear(stack, run, tail);
       if (action === "delete")
-        this.#guard.recordClear(tail, await clearGroup(this.group, tail.version));
+        this.#guard.recordClear(stack, run, tail, await clearGroup(this.group, tail.version));
       return action;
     });
     if (action === "refuse") this.#refuseDeletion("clearSession");
@@ -236,7 +236,12 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const replacement = this.#guard.takeReplacement(run, encoded, hasSummary);
     if (replacement) {
       const batch = [...encoded, ...(replacement.laterItems ?? [])];
-      return await this.#insertCompaction(batch, pendingIds, () => replacement.view);
+      return await this.#insertCompaction(
+        batch,
+        pendingIds,
+        () => replacement.view,
+        replacement.uncertainIds,
+      );
     }
     if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
     const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
@@ -273,6 +278,7 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     items: EncodedItem[],
     pendingIds: Set<string>,
     getCoveredView: (tail: Tail) => View | undefined,
+    uncertainIds?: Set<string>,
   ): Promise<ItemVersion[]> {
     const seen = await this.runMutation(async () => {
       const tail = await readTail(this.group);
@@ -280,11 +286,8 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       const plan = covered && planInsertion(tail, covered, items);
       if (!plan) return undefined;
       const start = tail.objects.length - plan.count;
-      const batch = attachView(plan.seen, pendingIds, {
-        version: tail.version,
-        start,
-        unseenItems: [],
-      });
+      const position = { version: tail.version, start, unseenItems: [] };
+      const batch = attachView(plan.seen, pendingIds, position, uncertainIds);
       const commit = planReplacement(tail, plan.count, [...batch, ...plan.unseen]);
       return (await this.commitItems(commit)).items.slice(0, batch.length);
     });
