@@ -156,31 +156,78 @@ fn search_of_similar_embeddings_needs_little_memory() -> Result<()> {
     })
 }
 
+/// Archives 15 MB of documents that all need the second pass, and searches them after `prepare`.
+/// Returns the number of admissions of `resource` during that search.
+async fn count_admissions_of_second_pass<Guard>(
+    scenario: &Scenario,
+    resource: Resource,
+    prepare: impl AsyncFnOnce() -> Result<Guard>,
+) -> Result<u64> {
+    let client = scenario.connect_directly(scenario.find_leader()?)?;
+    // The bounds of all scores overlap, and the names exceed the memory limit of the candidates.
+    for first_index in (0..500).step_by(50) {
+        let create_object = |index: u32| (format!("{index:01000}"), 16_000_000 + index % 100);
+        let mut request =
+            build_commit(&(first_index..first_index + 50).map(create_object).collect());
+        request.puts.iter_mut().for_each(|put| put.data = vec![0; 30_000].into());
+        client.commit(request).await?;
+    }
+    sleep_seconds(5).await;
+    move_group(scenario, Tier::Archive).await?;
+    let _guard = prepare().await?;
+    let count_admissions = || get_status(scenario, resource).map(|status| status.admitted_count);
+    let (initial_count, metric) = (count_admissions()?, api::Metric::Dot.into());
+    let request =
+        api::SearchRequest { limit: 1, metric, no_touch: true, ..build_namespace_search() };
+    let hits = client.search(request).await?.hits;
+    let names = Vec::from_iter(hits.into_iter().map(|hit| hit.object.unwrap().name));
+    ensure!(names == [format!("{:01000}", 99)], "names={names:?}");
+    Ok(count_admissions()? - initial_count)
+}
+
 /// SEARCH-41.
 #[test]
 fn second_pass_fetches_archived_candidates_in_large_batches() -> Result<()> {
     run_script_once(ClusterOptions::new(0), async |scenario| {
-        let client = scenario.connect_directly(scenario.find_leader()?)?;
-        // The bounds of all scores overlap, and the names exceed the memory limit of the candidates.
-        for first_index in (0..500).step_by(50) {
-            let create_object = |index: u32| (format!("{index:01000}"), 16_000_000 + index % 100);
-            let mut request =
-                build_commit(&(first_index..first_index + 50).map(create_object).collect());
-            request.puts.iter_mut().for_each(|put| put.data = vec![0; 30_000].into());
-            client.commit(request).await?;
-        }
-        sleep_seconds(5).await;
-        move_group(scenario, Tier::Archive).await?;
-        let count_reads = || get_status(scenario, Resource::ArchiveReads).map(|s| s.admitted_count);
-        let (initial_count, metric) = (count_reads()?, api::Metric::Dot.into());
-        let request =
-            api::SearchRequest { limit: 1, metric, no_touch: true, ..build_namespace_search() };
-        let hits = client.search(request).await?.hits;
-        let names = Vec::from_iter(hits.into_iter().map(|hit| hit.object.unwrap().name));
-        ensure!(names == [format!("{:01000}", 99)], "names={names:?}");
-        // The candidates have 15 MB, so batches of 1 MiB would take 15 serial reads.
-        let read_count = count_reads()? - initial_count;
+        let read_count =
+            count_admissions_of_second_pass(scenario, Resource::ArchiveReads, async || Ok(()))
+                .await?;
+        // Batches of 1 MiB would take 15 serial reads.
         ensure!(read_count < 12, "read_count={read_count}");
+        Ok(())
+    })
+}
+
+/// SEARCH-44.
+#[test]
+fn second_pass_runs_without_memory_for_large_batches() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let saturate_memory = async || {
+            let capacity = get_status(scenario, Resource::ArchiveSearchMemory)?.capacity;
+            let service = scenario.get_service(scenario.find_leader()?)?;
+            let admission = service.get_admission()?;
+            let bytes = capacity + MAX_READ_PLAN_BYTES - (8 << 20);
+            let costs =
+                [(Resource::ArchiveSearchMemory, bytes), (Resource::StreamBuffers, 1 << 30)];
+            Ok(costs.map(|(resource, cost)| admission.force_admit(resource, FlowId::NODE, cost)))
+        };
+        let buffer_count =
+            count_admissions_of_second_pass(scenario, Resource::StreamBuffers, saturate_memory)
+                .await?;
+        ensure!(buffer_count == 0, "buffer_count={buffer_count}");
+        Ok(())
+    })
+}
+
+/// SEARCH-45. Without its holder, warm data is read from the archive.
+#[test]
+fn second_pass_fetches_warm_candidates_in_large_batches() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        let promote_group = async || move_group(scenario, Tier::Nvme).await;
+        let buffer_count =
+            count_admissions_of_second_pass(scenario, Resource::StreamBuffers, promote_group)
+                .await?;
+        ensure!(buffer_count > 0, "buffer_count={buffer_count}");
         Ok(())
     })
 }

@@ -29,27 +29,22 @@ impl Search<'_> {
         state: State,
         visitor: PageVisitor<State>,
     ) -> Result<Option<State>> {
-        let visit = |state, pages| self.scan_pages(pages, state, &visitor);
-        self.visit_windows(groups, state, 0, visit).await
+        self.visit_windows(groups, state, |state, pages| self.scan_pages(pages, state, &visitor))
+            .await
     }
 
     /// Passes all pages of `groups` to `visit`, one window at a time. Returns `None` if `visit` does,
-    /// or if a page must be built from a document that has been collected. The buffer of each window
-    /// has `extra_bytes` for the fetches of `visit`.
+    /// or if a page must be built from a document that has been collected.
     pub(super) async fn visit_windows<State, Visit: Future<Output = Result<Option<State>>>>(
         &self,
         groups: &[SearchedGroup],
         mut state: State,
-        extra_bytes: u64,
         visit: impl Fn(State, Vec<PageInput>) -> Visit,
     ) -> Result<Option<State>> {
         let mut spans = Vec::<(Arc<GroupScope>, &PageSpan)>::new();
         for (group_index, group) in groups.iter().enumerate() {
             let scope = group.create_scope(group_index);
             spans.extend(group.get_spans().iter().map(|span| (scope.clone(), span)));
-        }
-        if extra_bytes > 0 {
-            self.memory.reserve_buffer(extra_bytes).await?;
         }
         let (mut stored, mut unstored) = (Vec::new(), Vec::new());
         for window in split_by_size(spans, WINDOW_BYTES, |(_, span)| span.load_bytes as u32) {
@@ -65,8 +60,9 @@ impl Search<'_> {
             state = next;
         }
         for window in split_by_size(stored, WINDOW_BYTES, |(_, span)| span.load_bytes as u32) {
-            let window_bytes: u64 = window.iter().map(|(_, span)| span.load_bytes).sum();
-            self.memory.reserve_buffer(window_bytes + extra_bytes).await?;
+            self.memory
+                .reserve_buffer(window.iter().map(|(_, span)| span.load_bytes).sum())
+                .await?;
             let loads = Vec::from_iter(window.iter().map(|(scope, span)| {
                 groups[scope.index].load_stored_page(scope, span, &self.memory)
             }));
@@ -86,8 +82,7 @@ impl Search<'_> {
             groups[scope.index].estimate_build_bytes(span)
         };
         for window in split_by_size(unstored, WINDOW_BYTES, |item| estimate_bytes(item) as u32) {
-            let window_bytes: u64 = window.iter().map(estimate_bytes).sum();
-            self.memory.reserve_buffer(window_bytes + extra_bytes).await?;
+            self.memory.reserve_buffer(window.iter().map(estimate_bytes).sum()).await?;
             let builds = Vec::from_iter(window.iter().map(|(scope, span)| {
                 groups[scope.index].build_cached_page(scope, span, &self.memory)
             }));

@@ -10,15 +10,6 @@ use super::hits::{BATCH_BYTES, select_candidates};
 use super::memory::MIN_BUFFER_BYTES;
 use super::{Search, run_step};
 
-/// The buffer for a batch of candidates beside each window, or 0 if [`MIN_BUFFER_BYTES`] suffice. A batch
-/// from the archive takes a slow round trip, so it must be large.
-fn compute_extra_buffer_bytes(groups: &[SearchedGroup]) -> u64 {
-    match groups.iter().any(|group| group.record.usage.cold_bytes > 0) {
-        true => BATCH_BYTES,
-        false => 0,
-    }
-}
-
 impl Search<'_> {
     /// Runs the second pass of `scan`, if it needs one. Returns `None` if a document has been collected.
     pub(super) async fn run_second_pass(
@@ -29,10 +20,8 @@ impl Search<'_> {
         if !scan.begin_second_pass() {
             return Ok(Some(scan));
         }
-        let extra_bytes = compute_extra_buffer_bytes(groups);
-        let batch_bytes = extra_bytes.max(MIN_BUFFER_BYTES);
-        let visit = |scan, pages| self.rescan_window(groups, scan, pages, batch_bytes);
-        Box::pin(self.visit_windows(groups, scan, extra_bytes, visit)).await
+        let visit = |scan, pages| self.rescan_window(groups, scan, pages);
+        Box::pin(self.visit_windows(groups, scan, visit)).await
     }
 
     async fn rescan_window(
@@ -40,7 +29,6 @@ impl Search<'_> {
         groups: &Arc<[SearchedGroup]>,
         mut scan: Scan,
         window: Vec<PageInput>,
-        batch_bytes: u64,
     ) -> Result<Option<Scan>> {
         for mut pages in self.split_into_steps(window, true).await? {
             loop {
@@ -49,7 +37,7 @@ impl Search<'_> {
                 if pages.is_empty() {
                     break;
                 }
-                let Some(next) = self.drain_candidates(groups, scan, batch_bytes).await? else {
+                let Some(next) = self.drain_candidates(groups, scan).await? else {
                     return Ok(None);
                 };
                 scan = next;
@@ -58,15 +46,21 @@ impl Search<'_> {
         Ok(Some(scan))
     }
 
-    /// Rescores all candidates. The window keeps its buffer meanwhile, so the search must already hold
-    /// `batch_bytes` for each batch.
+    /// Rescores all candidates. The window keeps its buffer meanwhile, so a batch larger than the
+    /// minimum buffer of every search needs an optional buffer, for which nothing waits.
     async fn drain_candidates(
         &self,
         groups: &Arc<[SearchedGroup]>,
         mut scan: Scan,
-        batch_bytes: u64,
     ) -> Result<Option<Scan>> {
+        // Each batch from the archive takes a slow round trip. Warm data is read there without its holder.
+        let may_read_archive = (groups.iter().map(|group| &group.record.usage))
+            .any(|usage| usage.cold_bytes > 0 || usage.warm_bytes > 0);
         while scan.get_candidate_count() > 0 {
+            let admit_buffer =
+                || self.node.store.admission.try_admit_buffer(self.flow, BATCH_BYTES);
+            let buffer = may_read_archive.then(admit_buffer).flatten();
+            let batch_bytes = if buffer.is_some() { BATCH_BYTES } else { MIN_BUFFER_BYTES };
             let step_groups = groups.clone();
             let step = move || {
                 let keys = scan.take_candidates();
