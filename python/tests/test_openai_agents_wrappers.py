@@ -12,6 +12,7 @@ import pytest
 from agents import (
     Agent,
     GuardrailFunctionOutput,
+    RunConfig,
     RunContextWrapper,
     Runner,
     RunState,
@@ -472,3 +473,34 @@ def test_compaction_item_of_the_input_of_a_deserialized_run_is_stored(
         return await session.get_items()
 
     assert asyncio.run(run_agent(session)) == asyncio.run(run_agent(SQLiteSession("chat")))
+
+
+@pytest.mark.parametrize("change", ["none", "append", "clear"])
+def test_compaction_item_that_a_handoff_nests_is_checked(
+    session: Any, client: Client, group: Group, change: str
+) -> None:
+    other = TiermemSession(group.name, client, namespace=group.namespace)
+
+    @function_tool(needs_approval=True)
+    async def look_up() -> None:
+        if change != "none":
+            await (other.clear_session() if change == "clear" else other.add_items([ITEM]))
+
+    summary = ResponseCompactionItem(id="summary", type="compaction", encrypted_content="summary")
+    steps: Any = [
+        [function_call("look_up", {}, call_id="call")],
+        [summary, function_call("transfer_to_expert", {}, call_id="handoff")],
+        [assistant_message("answer")],
+    ]
+    model, config = ScriptedModel(steps), RunConfig(nest_handoff_history=True)
+    expert = Agent(name="expert", model=model)
+    agent = Agent(name="agent", model=model, tools=[look_up], handoffs=[expert])
+
+    async def run_agent() -> Any:
+        state = (await Runner.run(agent, "question", session=session, run_config=config)).to_state()
+        state.approve(state.get_interruptions()[0])
+        await Runner.run(agent, state, session=session, run_config=config)
+        return await other.get_items()
+
+    items = asyncio.run(run_agent())
+    assert any(item.get("type") == "compaction" for item in items) == (change == "none")

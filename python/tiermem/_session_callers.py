@@ -248,7 +248,13 @@ def _list_input_items(calls: _Calls) -> list[Any]:
     inputs = [] if save_call.get("settling_held_batch") else [save_call.get("original_input")]
     run_items = list(save_call.get("new_items", ()))
     if state := calls.get("resume_pending_session_write", {}).get("run_state"):
-        inputs.append(state._original_input)
+        # A handoff can move the output of a model into the input of the state.
+        outputs = [item for response in state._model_responses for item in response.output]
+        contents = [getattr(item, "encrypted_content", None) for item in outputs]
+        items = state._original_input if isinstance(state._original_input, list) else []
+        inputs.append(
+            [i for i in items if isinstance(i, dict) and i.get("encrypted_content") not in contents]
+        )
         run_items += state._generated_items
     inputs.append([item.raw_item for item in run_items if isinstance(item, InputItem)])
     return [item for items in inputs if isinstance(items, list) for item in items]
