@@ -59,6 +59,16 @@ function createDeferringWrapper(session) {
 }
 
 /** No wrapper removes a user message on its own. */
+/** Repeats an append after a conflict, which has had no effect. */
+function createRetryingWrapper(session) {
+  return {
+    ...createDelegatingWrapper(session),
+    async addItems(items) {
+      if (!(await isAcknowledged(session.addItems(items)))) await session.addItems(items);
+    },
+  };
+}
+
 const WRAPPERS = {
   plain: (session) => session,
   delegating: createDelegatingWrapper,
@@ -68,6 +78,7 @@ const WRAPPERS = {
     createTrimmingWrapper(session, (items) => items.filter(({ role }) => role !== "system")),
   rewriting: createRewritingWrapper,
   deferring: createDeferringWrapper,
+  retrying: createRetryingWrapper,
   queued: (session) => createWrapper(session),
   "queued rewriting": (session) => createWrapper(createRewritingWrapper(session)),
 };

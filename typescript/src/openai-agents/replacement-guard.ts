@@ -31,6 +31,8 @@ type Run = {
   resumedIds?: Set<string>;
   /** Set from the runner's clear until its append. */
   replacement?: { view?: View; laterItems?: EncodedItem[]; uncertainIds?: Set<string> };
+  /** The append after a skipped clear, until it succeeds. A wrapper may repeat it. */
+  compaction?: { digest: string; view?: View };
 };
 
 /** Returns whether the call stack of a clear has the `addItems` method of a wrapper. */
@@ -173,6 +175,11 @@ export class ReplacementGuard {
     this.#knownVersion = this.#read?.version;
   }
 
+  /** Reports that the replacement of `run` is stored, so that an equal append is no repetition. */
+  recordReplacement(run: Run | undefined): void {
+    if (run) run.compaction = undefined;
+  }
+
   /** Returns the view that the next append covers, if it may complete a replacement. */
   takeReplacement(
     run: Run | undefined,
@@ -181,6 +188,10 @@ export class ReplacementGuard {
   ): Run["replacement"] {
     const replacement = run?.replacement;
     if (run) run.replacement = undefined;
+    if (replacement && run?.clearAction === "skip")
+      run.compaction = { digest: digestItems(items), view: replacement.view };
+    else if (!replacement && run?.compaction && run.compaction.digest === digestItems(items))
+      return { view: run.compaction.view };
     if (replacement || !hasSummary || this.#lastCall !== "clear") return replacement;
     // A wrapper that stores the deleted summary and its successors again has omitted no later item.
     const prefix = sliceFromLastSummary(items).slice(0, this.#deletedInput.length);

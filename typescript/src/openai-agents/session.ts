@@ -236,12 +236,14 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
     const replacement = this.#guard.takeReplacement(run, encoded, hasSummary);
     if (replacement) {
       const batch = [...encoded, ...(replacement.laterItems ?? [])];
-      return await this.#insertCompaction(
+      const seen = await this.#insertCompaction(
         batch,
         pendingIds,
         () => replacement.view,
         replacement.uncertainIds,
       );
+      this.#guard.recordReplacement(run);
+      return seen;
     }
     if (run && resumedIds.size > 0) run.resumedIds = resumedIds;
     const needsHistory = (runContext ?? run) && pendingIds.size + resumedIds.size > 0;
