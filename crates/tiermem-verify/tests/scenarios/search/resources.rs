@@ -222,7 +222,9 @@ fn second_pass_runs_without_memory_for_large_batches() -> Result<()> {
 /// SEARCH-45. Without its holder, warm data is read from the archive.
 #[test]
 fn second_pass_fetches_warm_candidates_in_large_batches() -> Result<()> {
-    run_script_once(ClusterOptions::new(0), async |scenario| {
+    let mut options = ClusterOptions::new(0);
+    options.config.nvme.capacity = bytesize::ByteSize::mib(128);
+    run_script_once(options, async |scenario| {
         let promote_group = async || move_group(scenario, Tier::Nvme).await;
         let buffer_count =
             count_admissions_of_second_pass(scenario, Resource::StreamBuffers, promote_group)
