@@ -9,3 +9,5 @@
 **Test.** `test_compaction_item_that_a_handoff_nests_is_checked`.
 
 **Cost.** The adapter reads one more private field of `RunState`.
+
+That missed [new streamed runs](adapter-169-streamed-handoff.md).

@@ -14,6 +14,7 @@ from agents import (
     GuardrailFunctionOutput,
     RunConfig,
     RunContextWrapper,
+    RunHooks,
     Runner,
     RunState,
     SessionSettings,
@@ -500,6 +501,35 @@ def test_compaction_item_that_a_handoff_nests_is_checked(
         state = (await Runner.run(agent, "question", session=session, run_config=config)).to_state()
         state.approve(state.get_interruptions()[0])
         await Runner.run(agent, state, session=session, run_config=config)
+        return await other.get_items()
+
+    items = asyncio.run(run_agent())
+    assert any(item.get("type") == "compaction" for item in items) == (change == "none")
+
+
+@pytest.mark.parametrize("change", ["none", "append", "clear"])
+def test_compaction_item_that_a_streamed_handoff_nests_is_checked(
+    session: Any, client: Client, group: Group, change: str
+) -> None:
+    other = TiermemSession(group.name, client, namespace=group.namespace)
+
+    class ConcurrentWriter(RunHooks):
+        async def on_llm_end(self, context: Any, agent: Any, response: Any) -> None:
+            if change != "none" and agent.name == "agent":
+                await (other.clear_session() if change == "clear" else other.add_items([ITEM]))
+
+    summary = ResponseCompactionItem(id="summary", type="compaction", encrypted_content="summary")
+    output = [summary, function_call("transfer_to_expert", {}, call_id="handoff")]
+    response = Response.model_construct(id="response", output=output, status="completed")
+    event = ResponseCompletedEvent(type="response.completed", response=response, sequence_number=0)
+    model = ScriptedModel([ModelStep.stream([event]), [assistant_message("answer")]])
+    agent = Agent(name="agent", model=model, handoffs=[Agent(name="expert", model=model)])
+
+    async def run_agent() -> Any:
+        config, hooks = RunConfig(nest_handoff_history=True), ConcurrentWriter()
+        run = Runner.run_streamed(agent, "text", session=session, run_config=config, hooks=hooks)
+        async for _ in run.stream_events():
+            pass
         return await other.get_items()
 
     items = asyncio.run(run_agent())

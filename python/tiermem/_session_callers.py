@@ -250,7 +250,14 @@ def _list_input_items(calls: _Calls) -> list[Any]:
     if state := calls.get("resume_pending_session_write", {}).get("run_state"):
         # A handoff can move the output of a model into the input of the state.
         outputs = [item for response in state._model_responses for item in response.output]
-        contents = [getattr(item, "encrypted_content", None) for item in outputs]
+        # A new streamed run appends a handoff before its state has the response.
+        outputs += [item.raw_item for item in run_items if not isinstance(item, InputItem)]
+        contents = [
+            i.get("encrypted_content")
+            if isinstance(i, dict)
+            else getattr(i, "encrypted_content", None)
+            for i in outputs
+        ]
         items = state._original_input if isinstance(state._original_input, list) else []
         inputs.append(
             [i for i in items if isinstance(i, dict) and i.get("encrypted_content") not in contents]

@@ -459,3 +459,31 @@ describe("with a bundled SDK", () => {
     await expectEqualInputs(WRAPPERS.plain, [createResetTurn]);
   });
 });
+
+test("a rollback whose clear is repeated from a timer deletes no message", async () => {
+  const namespace = createNamespace();
+  const createSession = () => new TiermemSession("chat", client, { namespace });
+  const session = createSession();
+  const wrapper = {
+    ...createDelegatingWrapper(session),
+    // The SDK rolls back only if the history has changed since its last read.
+    async addItems(items) {
+      await appendMessage(createSession(), "early");
+      await session.addItems(items);
+    },
+    async clearSession() {
+      if (await isAcknowledged(session.clearSession())) return;
+      await appendMessage(createSession(), "concurrent");
+      await new Promise((resolve, reject) =>
+        setTimeout(() => session.clearSession().then(resolve, reject)),
+      );
+    },
+  };
+  await appendMessage(createSession(), "first");
+  const duringModelCall = () =>
+    withTraceContext(null, () => runCompactingTurn(createSession(), "fast"));
+  const turn = runTurn(() => wrapper, { question: "slow", duringModelCall });
+  expect(await isAcknowledged(turn)).toBe(false);
+  const messages = listMessages(await createSession().getItems());
+  expect(messages).toEqual(["first", "fast", "early", "concurrent"]);
+});

@@ -143,6 +143,8 @@ export class ReplacementGuard {
     // A rollback would append the items again that the skipped clear has kept.
     if (isRunnerClear && stack.includes("restoreSessionItemsAfterFailedReplacement"))
       return "refuse";
+    // A wrapper that repeats the refused clear of a rollback may have lost its call stack.
+    if (run?.compaction && this.#lastCall === "refusal") return "refuse";
     // The SDK reads after a refused clear, so only the application repeats it at once.
     if (!isRunnerClear && this.#lastCall === "refusal") return "delete";
     const isOutdated = !this.hasRunContext && this.#knownVersion !== tail.version;
