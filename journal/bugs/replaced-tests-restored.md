@@ -37,11 +37,13 @@ But this one trusts the replicas' own reports for up to 120 s, and so hides two 
 Both scenarios use simulated time, wait for no report between the two pauses, and check the history of their load. The first fails with a core delay of 0.5 s, and the second with a core that may end only every 10 s.
 The test on real processes is unchanged.
 
-## Judged weaker by model testers, and not repaired
+## Judged weaker by model testers
 
 | Test | Why |
 |---|---|
-| `Cluster::is_healthy` of the simulation | Once a member is at 90%, a stuck move passes the final checks, so the scenario of SPACE-24 no longer requires its move to end. |
+| `Cluster::is_healthy` of the simulation | Closed: it requires the end of all moves again, except in scenarios that expect deferred ones. |
+| The scenario of SPACE-24 | It accepted a momentary report of the damage. It now also requires that the report lasts for 150 s, unless the copy is replaced. No model tester has read that addition. |
+| `erasure_ends_with_a_torn_segment_on_a_former_member` | It is new, and does not check the health afterwards. |
 | `only_times_of_a_dispute_without_a_later_jump_are_found`, deleted | Closed: `conversion_rejects_a_time_of_another_epoch` asserts that a conversion returns nothing after a jump and after a restart. |
 
 `scattered_group_is_repacked_and_returns_in_one_fetch` counted over two GETs once, at a load average of about 175, and then passed 16 of 16 runs. A second hedge is the likely cause, which is unproven. The test is unchanged.
