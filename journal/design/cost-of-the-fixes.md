@@ -63,3 +63,50 @@ No run was discarded, none had an error or a wrong answer, and all six waves pas
 
 The throughput at saturation shows no order. **At the fixed rate, the fixes cost about 4% more CPU time, and about 30% more latency while quiet,** in every pair; the CPUs are 79% busy there.
 The commit p99 in the wave is worse in every pair too. The runs do not show which fix causes that.
+
+## 7e60a55b against 95fe88a6
+
+Both were built without LTO, and ran alternately on a 32-vCPU AMD EPYC VM, 95fe88a6 first, with random seeds and without sampling or peers. Each run was one `wave` and then one `turn`.
+No run was discarded or repeated, none had an error or a wrong answer, and all six waves passed their gates.
+**The host disturbed the third pair heavily, and two other runs slightly.** Its figure covers a whole run, so it does not show which period was affected.
+
+| Command | Figure | 95fe88a6 | 7e60a55b |
+|---|---|---|---|
+| Both | Time that the vCPUs waited for the host, s | 0.5; 8.2; 286 | 15.3; 0.6; 130 |
+| | CPU time of the VM, s | 1,494; 1,543; 1,465 | 1,614; 1,561; 1,698 |
+| `wave --wave-percent 50 --rate 2500` | Demotion rate, MB/s | 186; 185; 146 | 175; 175; 178 |
+| | Demotion rate, objects/s | 1,119; 1,123; 881 | 1,058; 1,060; 1,048 |
+| | Archive requests for each pack, without latency probes | 1.36; 1.32; 1.67 | 2.49; 2.57; 2.55 |
+| | Recall p50 before the wave, ms | 1.1; 1.5; 9.8 | 1.5; 1.3; 1.8 |
+| | Recall p50 after the wave, ms | 1.2; 1.5; 1.7 | 1.9; 1.4; 2.4 |
+| | Recall p99 before the wave, ms | 4.7; 7.1; 51.2 | 7.6; 5.1; 10.9 |
+| | Recall p99 after the wave, ms | 5.1; 7.3; 9.4 | 11.8; 5.9; 13.8 |
+| | Commit p50 before the wave, ms | 2.2; 3.3; 27.0 | 3.3; 2.9; 4.4 |
+| | Commit p50 after the wave, ms | 2.4; 3.1; 3.7 | 4.4; 3.1; 6.1 |
+| | Commit p99 in the faster quiet period, ms | 7.2; 11.2; 16.3 | 11.8; 8.5; 16.7 |
+| | Busy CPUs of the nodes before the wave | 5.1; 5.7; 5.3 | 5.9; 5.7; 5.9 |
+| | Recall p99 in the wave, ms | 5.0; 8.5; 99.3 | 10.7; 8.9; 16.3 |
+| | Ratio of recall p99 in the wave | 1.06; 1.20; 10.62 | 1.41; 1.75; 1.49 |
+| | Recall p99 in the worst 10 s, ms, derived from its ratio | 7; 11; 125 | 23; 11; 33 |
+| | Ratio of recall p99 in the worst 10 s | 1.5; 1.6; 13.4 | 3.1; 2.1; 3.0 |
+| | Commit p99 in the wave, ms | 7.8; 15.2; 176.1 | 19.4; 14.6; 26.7 |
+| | Ratio of commit p99 in the wave | 1.08; 1.37; 10.82 | 1.65; 1.72; 1.60 |
+| | Month-old p99 in the wave, ms | 5.8; 7.9; 102.6 | 14.1; 7.8; 18.9 |
+| | Slowest direct read of the disk in the wave, ms | 4; 16; 36 | 8; 31; 5 |
+| | Seconds from the last upload to a cost ratio of 1.15 | 26; 24; 23 | 26; 25; 26 |
+| | Cost of three NVMe copies over that of the year of history | 6.1; 6.2; 6.1 | 6.5; 6.1; 6.3 |
+| `turn --groups 3000 --warmup 2 --duration 8` | Turns/s | 14,037; 12,722; 9,066 | 10,238; 11,984; 12,735 |
+| | Server CPU a turn, us | 515; 544; 634 | 629; 586; 533 |
+| | Recall p50, ms | 11.0; 13.0; 20.1 | 18.7; 12.6; 14.1 |
+| | Recall p99, ms | 117.2; 116.6; 84.5 | 167.3; 139.1; 127.6 |
+| | Commit p50, ms | 35.1; 48.2; 85.5 | 52.4; 41.1; 45.3 |
+| | Commit p99, ms | 72.0; 94.4; 158.0 | 104.4; 84.2; 93.4 |
+| | Device writes a turn, KiB | 70.7; 68.0; 67.0 | 74.6; 73.3; 71.3 |
+
+**In every pair, 7e60a55b makes more archive requests for each pack, 2.55 against 1.36 by the medians.** At saturation, it also writes 6% to 8% more bytes for each turn, and has a higher recall p99.
+
+In the first two pairs, its wave is 5% to 6% slower, and its three latency ratios are higher: 95fe88a6 met the targets of the recall and commit ratios in both, and 7e60a55b in neither.
+It also serves 27% and 6% fewer turns there. The third pair reverses all of these, and the medians of `turn`, 11,984 against 12,722, differ by less than the range of either commit.
+The quiet latencies show no order: in each of the first two pairs, the run that waited longer for the host has the higher recall latency. The runs do not show which fix causes a difference.
+
+The tails of the wave are far lower than [those of 901a6887](final-measurements.md), which the manual had. That is no evidence of a gain: the slowest direct read of that VM's disk took 120 to 147 ms.

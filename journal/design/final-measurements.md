@@ -1,6 +1,6 @@
 # Final measurements of `wave` and `turn`
 
-[The manual](../../docs/reference/benchmarks.md) has the commands and the medians. The sections on 901a6887 and 89b6aecd are current, and the others are history. Each benchmark had its own 32-vCPU AMD EPYC VM, on which
+[The manual](../../docs/reference/benchmarks.md) has the commands and the medians. [Runs of 7e60a55b](cost-of-the-fixes.md#7e60a55b-against-95fe88a6) have replaced `wave` and tiermem's own figures at saturation. The rest of the sections on 901a6887 and 89b6aecd is current, and the others are history. Each benchmark had its own 32-vCPU AMD EPYC VM, on which
 the previous release, f5579644, alternated with the new commit and ran first. Both were built without LTO. No run was discarded, and none had an error or a wrong answer.
 
 ## `wave`: 901a6887
