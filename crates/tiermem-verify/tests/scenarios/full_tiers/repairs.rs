@@ -253,6 +253,10 @@ fn return_of_a_node_above_ninety_percent_restores_health_without_copies() -> Res
         };
         ensure!(!is_reported().await, "the report precedes the scrub");
         wait_until("the repair of the corrupt copy waits", 210, is_reported).await?;
+        sleep_seconds(150).await;
+        let is_replaced = (cluster.list_live_payloads().into_iter())
+            .all(|(_, payload)| !payload.locations.contains(&copy));
+        ensure!(is_replaced || is_reported().await, "the report has ended without a repair");
         delete_half_of_values(scenario, &namespaces).await
     })
 }
