@@ -9,6 +9,7 @@ It ran on a release build of 527edafd, beside other work, at load averages of 60
 | The history check with wrong clocks, seed 104003 | 13 hits had a write time 3 s too early ([SEARCH-47](../attempts/search-47-provisional-time-in-hits.md)). No other violation. |
 | `python/checks/interfaces/run.py`, scenarios `applications` and `outages` | No violation. The other scenarios did not run. |
 | The rolling upgrade from a development build of 95fe88a6, seed 104004 | Passed. |
+| The commands of the README in a fresh clone | The demo passed. `cargo xtask check` failed in `bundled_service_behind_a_url_is_not_durable_by_default` with "Address already in use", while a second test run shared the loopback interface. That cause is not proven. |
 | `cargo xtask regressions`, on 1ef33200 | 757 passed, 2 failed, and that of JS-33 was skipped. |
 
 The two failures were at a load of about 100, and both scripts passed once on 527edafd with less load. Neither cause is proven.

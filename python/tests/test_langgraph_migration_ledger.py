@@ -478,11 +478,14 @@ def test_item_that_has_changed_on_both_sides_fails(backend, store, capsys, is_so
 def test_resolved_conflict_follows_the_source(backend, store, is_source_later, rerun_count):
     backend.store.put(("user",), "key", {"n": 1})
     assert main(backend.arguments) == 0
+    start_second = int(time.time())
     for side in (store, backend.store) if is_source_later else (backend.store, store):
         side.put(("user",), "key", {"n": 2})
     expected = store.get(("user",), "key")
     for _ in range(rerun_count):
         assert (main(backend.arguments), store.get(("user",), "key")) == (0, expected)
+    if int(expected.updated_at.timestamp()) != start_second:
+        time.sleep(1)  # A put in the same second is ADAPTER-170, which has its own test.
     backend.store.put(("user",), "key", {"n": 3})
     assert (main(backend.arguments), list_values(store)) == (0, {"key": 3})
 
@@ -579,3 +582,18 @@ def test_rerun_reports_absent_copies_without_a_namespace_ttl(backend, saver, sto
     store.delete(("user",), "key")
     assert main(backend.arguments) == 0
     assert capsys.readouterr().err.count("warning: 1 copies in namespace") == 2
+
+
+@only_sqlite
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ADAPTER-170: whole seconds")
+def test_change_in_the_second_of_a_resolution_is_copied(backend, store):
+    backend.store.put(("user",), "key", {"n": 1})
+    main(backend.arguments)
+    backend.store.put(("user",), "key", {"n": 2})
+    time.sleep(1)
+    store.put(("user",), "key", {"n": 2})
+    main(backend.arguments)
+    backend.store.put(("user",), "key", {"n": 3})
+    timestamp = store.get(("user",), "key").updated_at.strftime("%Y-%m-%d %H:%M:%S")
+    backend.store.conn.execute("UPDATE store SET created_at = ?, updated_at = ?", [timestamp] * 2)
+    assert (main(backend.arguments), list_values(store)) == (0, {"key": 3})
