@@ -2,6 +2,9 @@
 
 These are the rows, commands and messages that each [cluster version](../../docs/internals/formats.md#cluster-version) adds.
 
+| New in version 8 | Content |
+|---|---|
+
 | New in version 7 | Content |
 |---|---|
 | Dimension counts | A commit compares its embeddings only with the visible ones. |

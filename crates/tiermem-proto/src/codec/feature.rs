@@ -211,3 +211,6 @@ impl Feature {
     /// Shard: the embeddings that a range deletion hides do not restrict the dimension count of a commit.
     pub const VISIBLE_DIMENSION_COUNTS: Self = Self(ClusterVersion::V7);
 }
+
+/// The features of cluster version 8.
+impl Feature {}

@@ -14,7 +14,7 @@ pub use super::feature::Feature;
 pub const NEXT_VERSION_VARIABLE: &str = "TIERMEM_DEBUG_NEXT_VERSION";
 
 /// The versions that this build implements.
-const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 7);
+const BUILD_VERSIONS: VersionRange = VersionRange::new(4, 8);
 
 /// A cluster version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ impl ClusterVersion {
     pub const V6: Self = Self(6);
     /// Version 7.
     pub const V7: Self = Self(7);
+    /// Version 8.
+    pub const V8: Self = Self(8);
 
     /// Whether the rows, commands and messages of `feature` may be written at this version.
     pub fn supports(self, feature: Feature) -> bool {

@@ -242,7 +242,7 @@ proptest! {
 
     #[test]
     fn both_encodings_have_the_same_outcomes_and_rows(
-        shard_version in 4..=7u32,
+        shard_version in 4..=8u32,
         commits in vec(generate_commit(), 1..60),
     ) {
         let mut replicas = [ClusterVersion::V5, ClusterVersion::V6].map(|entry_version| {

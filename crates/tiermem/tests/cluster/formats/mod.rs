@@ -205,11 +205,11 @@ async fn upgrade_commands_report_versions_and_need_every_node() {
     let command_line = cluster.create_command_line();
     assert_eq!(
         command_line.get_text(&["upgrade", "finalize"]).await,
-        "cluster version 7 is active\n"
+        "cluster version 8 is active\n"
     );
     cluster.node_mut(4).kill();
     let versions = command_line.get_json(&["upgrade", "status"]).await;
-    assert_eq!(versions["nodes"][0]["applied_version"], 7);
+    assert_eq!(versions["nodes"][0]["applied_version"], 8);
     assert_eq!(versions["nodes"][4]["reachable"], false);
     assert!(command_line.get_text(&["upgrade", "status"]).await.contains("unreachable"));
     let output = command_line.run(&["upgrade", "finalize"], b"").await;
