@@ -10,7 +10,7 @@
 //! | [`FingerprintComparison`] | The control leader | Whether all nodes have restarted, and whether they run on copies |
 //! | [`ClaimPlanner`], [`ClaimChallenge`] | The control leader | Which claims to write, adopt and delete |
 //!
-//! The drivers are `tiermem_member::DirectoryHistory` and the module `ownership` of `tiermem_migration`.
+//! The drivers are `tiermem_member::DirectoryHistory` and `tiermem_ownership`.
 
 mod boot;
 mod claims;

@@ -76,7 +76,7 @@ pub(crate) struct Engine {
     pub touches: Touches,
     pub upload_backoff: UploadBackoff,
     /// The latest PUT of a pack of this shard.
-    pub last_upload: crate::ownership::LastChange,
+    pub last_upload: tiermem_ownership::LastChange,
     /// Touched groups that have payloads without a local copy, with the time of the touch.
     pub nvme_promotions: GroupQueue<AgingTime>,
     /// As `nvme_promotions`, for groups that no client waits for.

@@ -7,6 +7,7 @@ use parking_lot::RwLock;
 use tiermem_backup::ArchiveAuthority;
 use tiermem_holder::{Compact, CompactForErasure, ListSegmentReferences, PayloadStore};
 use tiermem_member::Member;
+use tiermem_ownership::{ClaimManager, MarkMissingPacks, SweepForeignPacks};
 use tiermem_placement::Policy;
 use tiermem_proto::{AgingTime, Error, Result, ShardId};
 use tiermem_replica::{ReplicaHost, Shard};
@@ -14,7 +15,6 @@ use tiermem_replica::{ReplicaHost, Shard};
 use crate::eviction::NodeSpace;
 use crate::latency_probes::run_latency_probes;
 use crate::leadership::Leadership;
-use crate::ownership::{ClaimManager, MarkMissingPacks, SweepForeignPacks};
 use crate::reconciler::{Reconciler, run_observer};
 use crate::resources::Counters;
 use crate::salvage::UnreadablePayloads;
@@ -135,11 +135,11 @@ impl Migrator {
 #[async_trait::async_trait]
 impl ArchiveAuthority for Migrator {
     fn is_original(&self) -> bool {
-        self.ownership.is_original.load(std::sync::atomic::Ordering::Relaxed)
+        self.ownership.is_original()
     }
 
     async fn authorize_upload(&self) -> Result<()> {
-        crate::ownership::authorize_upload(&self.ownership).await?;
+        tiermem_ownership::authorize_upload(&self.ownership).await?;
         self.ownership.record_archive_change();
         Ok(())
     }

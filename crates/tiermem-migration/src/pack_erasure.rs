@@ -18,6 +18,7 @@ use tiermem_backup::{
     erase_backups, supersede_dropped_backups, wait_for_later_backup, wait_for_row_collection,
 };
 use tiermem_holder::{load_hashes, measure_age, rewrite_trimmed_payloads};
+use tiermem_ownership::describe_erasure_hold;
 use tiermem_placement::reconciler::TaskReport;
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result};
@@ -33,7 +34,6 @@ use tokio::time::sleep;
 use self::selection::DirectoryContents;
 use crate::attempt::AttemptRunner;
 use crate::engine::{Engine, RETRY_DELAY};
-use crate::ownership::describe_erasure_hold;
 use crate::packs::orphans::PackRegistry;
 use crate::upload::Uploader;
 

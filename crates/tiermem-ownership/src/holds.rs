@@ -13,11 +13,11 @@ use tiermem_storage::StorageError;
 use tiermem_storage::pack::ArchiveOperation;
 use tokio::time::sleep;
 
-use super::claims::CHECK_INTERVAL;
-use super::{ClaimManager, loss_hold, restart_hold};
+use crate::claims::CHECK_INTERVAL;
+use crate::{ClaimManager, loss_hold, restart_hold};
 
 /// Ends the holds in time or for `Admin.Erase`, and reports what they delay.
-pub(super) async fn run_holds(manager: Arc<ClaimManager>) {
+pub(crate) async fn run_holds(manager: Arc<ClaimManager>) {
     let run_warning_updates = async {
         loop {
             sleep(CHECK_INTERVAL).await;
@@ -31,7 +31,7 @@ pub(super) async fn run_holds(manager: Arc<ClaimManager>) {
 
 /// Measures the duration of a hold in the cluster time.
 #[derive(Default)]
-pub(super) struct HoldTimer {
+pub(crate) struct HoldTimer {
     /// The start of the measured hold according to the map.
     stored_start_us: u64,
     /// That start, or the lowest upper bound of a time at which this boot has seen the hold. A start that

@@ -10,15 +10,16 @@ use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Result, ShardId};
 use tiermem_transport::PeerCall;
 
-use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, find_last_shard_id};
-use super::{ClaimManager, TICK_INTERVAL, propose_archive_command, supports_feature};
-use crate::packs::REQUEST_CONCURRENCY;
+use crate::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, find_last_shard_id};
+use crate::{ClaimManager, TICK_INTERVAL, propose_archive_command, supports_feature};
 
 const PROBLEM_CODE: &str = "archive_unverified";
+/// The number of shards that list their packs at the same time.
+const REQUEST_CONCURRENCY: usize = 8;
 
 /// Makes the leader of a shard mark the packs that the archive lacks as damaged.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct MarkMissingPacks(pub ShardId);
+pub struct MarkMissingPacks(pub ShardId);
 
 impl PeerCall for MarkMissingPacks {
     const NAME: &str = "MarkMissingPacks";
@@ -35,7 +36,7 @@ fn report_problem(manager: &ClaimManager) {
 
 /// As the control leader, starts the check. It must precede the requests that adopt the archive.
 /// Below cluster version 5, only the later sweep of foreign packs finds the missing ones.
-pub(super) async fn begin_adoption(manager: &ClaimManager) -> Result<()> {
+pub(crate) async fn begin_adoption(manager: &ClaimManager) -> Result<()> {
     if supports_feature(manager, Feature::ARCHIVE_ADOPTION) {
         let id = manager.member.draw_random();
         propose_archive_command(manager, ArchiveCommand::BeginAdoption(id)).await?;
@@ -44,7 +45,7 @@ pub(super) async fn begin_adoption(manager: &ClaimManager) -> Result<()> {
     Ok(())
 }
 
-pub(super) async fn run_adoption_checks(manager: Arc<ClaimManager>) {
+pub(crate) async fn run_adoption_checks(manager: Arc<ClaimManager>) {
     loop {
         manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
         let Some(id) = manager.member.get_map().extension.archive.adoption_id else {

@@ -26,8 +26,8 @@ use tiermem_storage::pack::{ArchiveOperation, SequenceAdvance, SequenceMarkers, 
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::claims::{CHECK_INTERVAL, ClaimError};
-use super::{
+use crate::claims::{CHECK_INTERVAL, ClaimError};
+use crate::{
     ClaimManager, ELECTION_TIMEOUT, TICK_INTERVAL, authorize_upload, call_responsive_leader,
     get_ownership, propose_archive_command, supports_feature,
 };
@@ -76,7 +76,7 @@ impl PeerCall for RecordMarkers {
 }
 
 /// The time of the latest change of the archive by a node or a shard.
-pub(crate) struct LastChange(Mutex<Instant>);
+pub struct LastChange(Mutex<Instant>);
 
 impl Default for LastChange {
     /// The previous boot or leader may have ended before an advance.
@@ -86,11 +86,13 @@ impl Default for LastChange {
 }
 
 impl LastChange {
+    /// Sets the time to now.
     pub fn record_change(&self) {
         let mut time = self.0.lock();
         *time = Instant::now();
     }
 
+    /// The time of the latest call of `record_change`, or of the creation.
     pub fn get_time(&self) -> Instant {
         *self.0.lock()
     }
@@ -116,7 +118,7 @@ impl AdvanceState {
 }
 
 #[derive(Default)]
-pub(super) struct SequenceState {
+pub(crate) struct SequenceState {
     /// The changes by this node, which an advance follows in the background.
     pub last_change: LastChange,
     advances: tokio::sync::Mutex<AdvanceState>,
@@ -154,7 +156,7 @@ impl ClaimManager {
     ///
     /// The caller must just have checked the archive. An urgent advance checks it only after its PUT, so it
     /// would record a marker from a wrong archive that is replaced by the right one in between.
-    pub(crate) async fn require_marker(&self, change_time: Instant) -> Result<(), StorageError> {
+    pub async fn require_marker(&self, change_time: Instant) -> Result<(), StorageError> {
         loop {
             let Err(error) = request_advance(self, change_time, true).await else { return Ok(()) };
             let outage_duration = self.sequence.record_failure();
@@ -174,10 +176,7 @@ impl ClaimManager {
     }
 
     /// As [`Self::require_marker`], for a caller that has not checked the archive.
-    pub(crate) async fn check_and_require_marker(
-        &self,
-        change_time: Instant,
-    ) -> Result<(), StorageError> {
+    pub async fn check_and_require_marker(&self, change_time: Instant) -> Result<(), StorageError> {
         let packs = &self.store.packs;
         if !self.sequence.is_marked(change_time)
             && let Err(error) = packs.require_recent_sequence_check().await
@@ -189,7 +188,7 @@ impl ClaimManager {
 
     /// As [`authorize_upload`], for a pack that needs a marker. It fails while advances fail, because each
     /// retry of the upload would leave an orphan that cannot be deleted without a control leader.
-    pub(crate) async fn authorize_marked_upload(self: &Arc<Self>) -> Result<(), StorageError> {
+    pub async fn authorize_marked_upload(self: &Arc<Self>) -> Result<(), StorageError> {
         let outage_start_time = *self.sequence.outage_start_time.lock();
         if let Some(time) = outage_start_time
             && !self.sequence.is_presumably_marked(time)
@@ -255,7 +254,7 @@ async fn request_advance(
     Ok(())
 }
 
-pub(super) fn start(manager: &Arc<ClaimManager>) {
+pub(crate) fn start(manager: &Arc<ClaimManager>) {
     manager.member.calls.register(manager, |manager, request: AdvanceMarkers| async move {
         let call_time = Instant::now();
         manager.replicas.get_led_shard(ShardId::CONTROL)?.take_linearizable_snapshot().await?;
@@ -359,7 +358,7 @@ async fn record_new_markers(
 }
 
 /// As the control leader, makes the archive current, whatever it lacks.
-pub(super) async fn adopt_sequence(manager: &ClaimManager) -> Result<(), ClaimError> {
+pub(crate) async fn adopt_sequence(manager: &ClaimManager) -> Result<(), ClaimError> {
     if !supports_feature(manager, Feature::SEQUENCE_MARKERS) {
         return Ok(());
     }

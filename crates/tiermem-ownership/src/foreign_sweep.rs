@@ -7,10 +7,10 @@ use tiermem_control::{ArchiveOwnership, OwnershipCommand};
 use tiermem_proto::{Error, Result, ShardId};
 use tokio::time::sleep;
 
-use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, SweepForeignPacks, find_last_shard_id};
-use super::{ClaimManager, get_ownership, propose_command};
+use crate::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, SweepForeignPacks, find_last_shard_id};
+use crate::{ClaimManager, get_ownership, propose_command};
 
-pub(super) async fn run_foreign_sweeps(manager: &Arc<ClaimManager>) {
+pub(crate) async fn run_foreign_sweeps(manager: &Arc<ClaimManager>) {
     // The shards that this leader has swept since the ownership last changed.
     let mut progress: Option<(ArchiveOwnership, BTreeSet<ShardId>)> = None;
     loop {

@@ -6,32 +6,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tiermem_member::{Warning, get_ownership};
+use tiermem_ownership::{
+    CHECK_INTERVAL, MarkMissingPacks, SWEEP_TIMEOUT, TAKEOVER_DELAY, TICK_INTERVAL, confirm_claim,
+};
 use tiermem_proto::{NodeId, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, TAKEOVER_DELAY};
-use super::{ClaimManager, MarkMissingPacks, TICK_INTERVAL, confirm_claim};
 use crate::Migrator;
 
-const PROBLEM_CODE: &str = "copy_unverified";
 const LOSS_PROBLEM_CODE: &str = "copy_incomplete";
 /// An original of format 3 ignores claims, and can delete a pack at any time.
 const MAX_UNCLAIMED_INTERVAL: Duration = Duration::from_secs(300);
-
-/// Makes this node unhealthy until its shards have looked for missing packs.
-pub(super) fn request_check(manager: &ClaimManager) {
-    manager.needs_pack_check.store(true, Ordering::Relaxed);
-    let cause = "all nodes have restarted or run on copied directories, and have not checked yet \
-                 that the archive still has their packs";
-    let problem =
-        Warning::new(PROBLEM_CODE, cause, "wait; if it lasts, restore access to the archive");
-    manager.member.warnings.set(problem.mark_unhealthy());
-}
 
 impl Migrator {
     /// Starts the checks of the packs of a copy.
@@ -74,8 +63,8 @@ async fn run_first_check(migrator: &Migrator) {
         let has_failure = migrator.store.packs.get_health().has_failure();
         // Only a known copy stays unhealthy while its archive fails.
         match has_failure && !is_copy {
-            true => member.warnings.clear(PROBLEM_CODE),
-            false => request_check(&migrator.ownership),
+            true => migrator.ownership.clear_pack_check_problem(),
+            false => migrator.ownership.request_pack_check(),
         }
         sleep(if has_failure { CHECK_INTERVAL } else { TICK_INTERVAL }).await;
     }
@@ -103,10 +92,9 @@ async fn run_copy_checks(migrator: Arc<Migrator>) {
     let mut next_check_times = BTreeMap::<ShardId, Instant>::new();
     loop {
         member.activity.sleep_until_tick(TICK_INTERVAL).await;
-        if migrator.ownership.needs_pack_check.load(Ordering::Relaxed) {
+        if migrator.ownership.needs_pack_check() {
             run_first_check(&migrator).await;
-            migrator.ownership.needs_pack_check.store(false, Ordering::Relaxed);
-            member.warnings.clear(PROBLEM_CODE);
+            migrator.ownership.finish_pack_check();
         }
         let map = member.get_map();
         let ownership = get_ownership(&map);

@@ -6,16 +6,16 @@
 use tiermem_member::get_ownership;
 use tokio::time::sleep;
 
-use super::claims::CHECK_INTERVAL;
-use super::holds::HoldTimer;
-use super::{ClaimManager, OwnershipCall, call_control_leader};
+use crate::claims::CHECK_INTERVAL;
+use crate::holds::HoldTimer;
+use crate::{ClaimManager, OwnershipCall, call_control_leader};
 
-pub(super) const HOLD_CAUSE: &str =
+pub(crate) const HOLD_CAUSE: &str =
     "no pack is deleted for erasure.restart_hold after a start of all nodes";
-pub(super) const HOLD_REMEDY: &str =
+pub(crate) const HOLD_REMEDY: &str =
     "wait; or, unless this cluster is a snapshot or has been copied, run `tiermem erase`";
 
-pub(super) async fn run_restart_hold(manager: &ClaimManager) {
+pub(crate) async fn run_restart_hold(manager: &ClaimManager) {
     let (member, mut timer) = (&manager.member, HoldTimer::default());
     loop {
         sleep(CHECK_INTERVAL).await;

@@ -10,7 +10,7 @@ use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::{ClaimManager, propose_command};
+use crate::{ClaimManager, propose_command};
 
 /// Asks a node how many starts its index files hold.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ impl PeerCall for CountFlushedStarts {
     type Reply = usize;
 }
 
-pub(super) fn register_calls(member: &Arc<Member>) {
+pub(crate) fn register_calls(member: &Arc<Member>) {
     member.calls.register(member, |member, CountFlushedStarts| async move {
         Ok(member.cluster.history.query_identity(BootIdentity::count_flushed_starts))
     });
@@ -29,7 +29,7 @@ pub(super) fn register_calls(member: &Arc<Member>) {
 
 /// As the control leader, confirms the latest start once every control replica has it on its disk.
 /// A control replica that lacks it from then on has an old disk, or belongs to another copy.
-pub(super) async fn confirm_start(manager: &ClaimManager) -> Result<()> {
+pub(crate) async fn confirm_start(manager: &ClaimManager) -> Result<()> {
     let (member, map) = (&manager.member, manager.member.get_map());
     let starts = &get_ownership(&map).starts;
     let count = starts.get_position().count;

@@ -10,13 +10,13 @@
 
 mod adoption;
 mod claims;
-mod copy_check;
 mod dropped_claims;
 mod fingerprints;
 mod foreign_sweep;
 mod holds;
 mod loss_hold;
 mod operator;
+mod pack_check;
 mod restart_hold;
 mod sequence;
 mod starts;
@@ -39,11 +39,12 @@ use tokio::time::{Instant, sleep};
 
 use self::operator::describe_sharing;
 
-pub(crate) use self::adoption::MarkMissingPacks;
-pub(crate) use self::claims::SweepForeignPacks;
-pub(crate) use self::sequence::LastChange;
+pub use self::adoption::MarkMissingPacks;
+pub use self::claims::{CHECK_INTERVAL, SWEEP_TIMEOUT, SweepForeignPacks, TAKEOVER_DELAY};
+pub use self::sequence::LastChange;
 
-const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the background tasks look at the cluster map.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Exceeds the time after which a request to an unreachable archive fails.
 const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -87,7 +88,7 @@ pub struct ClaimManager {
     /// The control leader has confirmed the claim to this boot.
     is_claim_confirmed: AtomicBool,
     /// A confirmation of the control leader has shown that the cluster is no copy.
-    pub(crate) is_original: AtomicBool,
+    is_original: AtomicBool,
     /// This boot, as the control leader, has decided whether the cluster is a copy.
     has_compared_fingerprints: AtomicBool,
     /// From this time on, another cluster that had the same claim has written a new one.
@@ -99,7 +100,8 @@ pub struct ClaimManager {
 }
 
 impl ClaimManager {
-    pub(crate) fn new(store: Arc<PayloadStore>) -> Arc<Self> {
+    /// Creates a manager that sends no request before [`Self::start`].
+    pub fn new(store: Arc<PayloadStore>) -> Arc<Self> {
         Arc::new(Self {
             member: store.member.clone(),
             replicas: store.replicas.clone(),
@@ -131,8 +133,13 @@ impl ClaimManager {
     }
 
     /// Makes the present copies of the archive outdated within seconds.
-    pub(crate) fn record_archive_change(&self) {
+    pub fn record_archive_change(&self) {
         self.sequence.last_change.record_change();
+    }
+
+    /// Whether a confirmation of the control leader has shown that the cluster is no copy.
+    pub fn is_original(&self) -> bool {
+        self.is_original.load(Ordering::Relaxed)
     }
 
     /// Whether this node is the control leader, and its map shows whether the cluster is a new copy.
@@ -151,7 +158,7 @@ fn supports_feature(manager: &ClaimManager, feature: Feature) -> bool {
 }
 
 /// Why the archive may keep packs with deleted data, whatever an erasure pass does.
-pub(crate) fn describe_erasure_hold(manager: &ClaimManager) -> Option<String> {
+pub fn describe_erasure_hold(manager: &ClaimManager) -> Option<String> {
     let ownership = get_ownership(manager);
     match describe_sharing(&ownership) {
         Some((cause, remedy)) => Some(format!("{cause}; {remedy}")),
@@ -234,13 +241,14 @@ async fn request_confirmation(manager: &ClaimManager) -> Result<OwnershipReply> 
 
 /// Must succeed before an upload. Without a claim, another history would delete the new pack as an
 /// orphan.
-pub(crate) async fn authorize_upload(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
+pub async fn authorize_upload(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
     let result = confirm_claim(manager).await;
     result
         .or_else(|error| manager.store.packs.record_blocked_request(ArchiveOperation::Write, error))
 }
 
-async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
+/// Succeeds once the control leader has confirmed the claim to this boot.
+pub async fn confirm_claim(manager: &Arc<ClaimManager>) -> Result<(), StorageError> {
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     while !manager.is_claim_confirmed.load(Ordering::Relaxed) {
         match request_confirmation(manager).await {

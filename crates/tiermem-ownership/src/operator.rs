@@ -9,13 +9,13 @@ use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{Error, Result, api};
 use tiermem_storage::pack::{format_claim_id, parse_claim_id};
 
-use super::{OwnershipCall, TICK_INTERVAL, call_control_leader};
-use crate::ownership::ClaimManager;
+use crate::ClaimManager;
+use crate::{OwnershipCall, TICK_INTERVAL, call_control_leader};
 
 const WARNING_CODE: &str = "archive_shared";
 
 /// Returns the cause and the remedy if `ownership` forbids the deletion of packs.
-pub(super) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, String)> {
+pub(crate) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, String)> {
     const EFFECT: &str = "no pack is deleted, so the packs of deleted and rewritten data leak, \
                           and erasure in the archive is held";
     if ownership.is_copy {
@@ -42,7 +42,7 @@ pub(super) fn describe_sharing(ownership: &ArchiveOwnership) -> Option<(String, 
     Some((cause, remedy))
 }
 
-pub(super) async fn run_warning_updates(manager: Arc<ClaimManager>) {
+pub(crate) async fn run_warning_updates(manager: Arc<ClaimManager>) {
     loop {
         match manager.member.get_map().extension.ownership.as_deref().and_then(describe_sharing) {
             Some(_) if manager.member.get_map().is_clone() => {

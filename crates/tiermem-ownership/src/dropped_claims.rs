@@ -13,12 +13,12 @@ use tiermem_storage::StorageError;
 use tiermem_storage::pack::{Claim, ClaimExtension};
 use tokio::time::Instant;
 
-use super::claims::{ClaimError, TAKEOVER_DELAY, propose_claim};
-use super::{ClaimManager, LEADER_CALL_TIMEOUT, OwnershipCall, get_ownership, propose_command};
+use crate::claims::{ClaimError, TAKEOVER_DELAY, propose_claim};
+use crate::{ClaimManager, LEADER_CALL_TIMEOUT, OwnershipCall, get_ownership, propose_command};
 
 const PROBLEM_CODE: &str = "claim_unverified";
 
-pub(super) fn describe_history(map: &ClusterMap) -> ClaimExtension {
+pub(crate) fn describe_history(map: &ClusterMap) -> ClaimExtension {
     if !map.extension.cluster_version.supports(Feature::CLAIM_EXTENSIONS) {
         return ClaimExtension::default();
     }
@@ -33,14 +33,14 @@ pub(super) fn describe_history(map: &ClusterMap) -> ClaimExtension {
 
 /// The term of the latest accepted loss, until the claims have been classified once after it. A claim
 /// that appears later is from another history, which may have taken the ownership.
-pub(super) fn find_unreconciled_term(map: &ClusterMap) -> Option<u64> {
+pub(crate) fn find_unreconciled_term(map: &ClusterMap) -> Option<u64> {
     Some(map.extension.resume_term)
         .filter(|term| *term > map.extension.archive.reconciled_resume_term)
 }
 
 /// Reads the foreign claims that an accepted loss has dropped. The result is empty if another history
 /// may be the owner.
-pub(super) async fn find_dropped_claims(
+pub(crate) async fn find_dropped_claims(
     manager: &ClaimManager,
 ) -> Result<BTreeMap<u64, Claim>, ClaimError> {
     let (map, ownership) = (manager.member.get_map(), get_ownership(manager));
@@ -62,7 +62,7 @@ pub(super) async fn find_dropped_claims(
 }
 
 /// Adds the foreign `claim` to this history.
-pub(super) async fn adopt_dropped_claim(manager: &ClaimManager, claim: u64) -> Result<(), Error> {
+pub(crate) async fn adopt_dropped_claim(manager: &ClaimManager, claim: u64) -> Result<(), Error> {
     propose_claim(manager, claim).await?;
     // Any value above 0 starts the sweep of the packs and backups of the dropped history.
     let command = OwnershipCommand::RecordListing {
@@ -79,7 +79,7 @@ pub(super) async fn adopt_dropped_claim(manager: &ClaimManager, claim: u64) -> R
 
 /// Returns the IDs of the dropped claims, unless their writer has answered the challenge. It fails with
 /// `Unavailable` until that writer has had the time to replace them.
-pub(super) async fn challenge_dropped_claims(
+pub(crate) async fn challenge_dropped_claims(
     manager: &ClaimManager,
     challenge: &mut ClaimChallenge,
 ) -> Result<Vec<u64>, ClaimError> {

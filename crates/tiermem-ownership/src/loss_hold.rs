@@ -9,13 +9,13 @@ use tiermem_proto::Result;
 use tiermem_proto::codec::version::Feature;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::claims::CHECK_INTERVAL;
-use super::holds::HoldTimer;
-use super::{ClaimManager, supports_feature};
+use crate::claims::CHECK_INTERVAL;
+use crate::holds::HoldTimer;
+use crate::{ClaimManager, supports_feature};
 
-pub(super) const HOLD_CAUSE: &str =
+pub(crate) const HOLD_CAUSE: &str =
     "no pack is deleted for backup.retention after an accepted loss or a restore";
-pub(super) const HOLD_REMEDY: &str =
+pub(crate) const HOLD_REMEDY: &str =
     "wait; or, unless you need the dropped writes, run `tiermem erase`";
 
 /// What this boot has seen of the hold with `term_sum`.
@@ -27,7 +27,7 @@ struct Observation {
     timer: HoldTimer,
 }
 
-pub(super) async fn run_loss_hold(manager: &ClaimManager) {
+pub(crate) async fn run_loss_hold(manager: &ClaimManager) {
     let end_after_retention = async {
         let mut observation: Option<Observation> = None;
         loop {

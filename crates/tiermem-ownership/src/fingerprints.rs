@@ -12,8 +12,8 @@ use tiermem_member::{Member, get_ownership};
 use tiermem_proto::{NodeId, Result, ShardId};
 use tiermem_transport::{CALL_TIMEOUT, PeerCall};
 
-use super::{TICK_INTERVAL, propose_command};
-use crate::ownership::ClaimManager;
+use crate::ClaimManager;
+use crate::{TICK_INTERVAL, propose_command};
 
 /// Asks a control replica for the identity of its directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ impl PeerCall for GetFingerprint {
     type Reply = Fingerprint;
 }
 
-pub(super) fn register_calls(member: &Arc<Member>, is_founding_boot: bool) {
+pub(crate) fn register_calls(member: &Arc<Member>, is_founding_boot: bool) {
     member.calls.register(member, move |member, GetFingerprint| async move {
         let history = &member.cluster.history;
         Ok(history.query_identity(|own| own.describe_fingerprint(member.boot, is_founding_boot)))
@@ -32,11 +32,11 @@ pub(super) fn register_calls(member: &Arc<Member>, is_founding_boot: bool) {
 }
 
 /// Fails unless the node `id` answers within `timeout`. All cluster versions have this call.
-pub(super) async fn probe_node(member: &Member, id: NodeId, timeout: Duration) -> Result<()> {
+pub(crate) async fn probe_node(member: &Member, id: NodeId, timeout: Duration) -> Result<()> {
     member.call(id, GetFingerprint, timeout).await.map(drop)
 }
 
-pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {
+pub(crate) async fn run_comparisons(manager: Arc<ClaimManager>) {
     let Member { cluster, environment, .. } = &*manager.member;
     let mut comparison = FingerprintComparison::default();
     let mut has_requested_check = false;
@@ -54,7 +54,7 @@ pub(super) async fn run_comparisons(manager: Arc<ClaimManager>) {
             cluster.history.query_identity(|own| own.has_cluster_restarted(get_ownership(&map)));
         if has_restarted && !has_requested_check {
             has_requested_check = true;
-            super::copy_check::request_check(&manager);
+            manager.request_pack_check();
         }
         if manager.replicas.is_control_leader()
             && let Err(error) = compare_fingerprints(&manager, &mut comparison).await
@@ -100,5 +100,5 @@ async fn compare_fingerprints(
         propose_command(manager, OwnershipCommand::RecordStart { id: id as u32, time_us }).await?;
     }
     manager.has_compared_fingerprints.store(true, Ordering::Relaxed);
-    super::starts::confirm_start(manager).await
+    crate::starts::confirm_start(manager).await
 }

@@ -15,27 +15,27 @@ use tiermem_storage::pack::{ArchiveOperation, Claim, format_claim_id};
 use tiermem_transport::PeerCall;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::dropped_claims::{
+use crate::ClaimManager;
+use crate::dropped_claims::{
     adopt_dropped_claim, challenge_dropped_claims, describe_history, find_dropped_claims,
     find_unreconciled_term,
 };
-use super::{TICK_INTERVAL, get_ownership, propose_archive_command, propose_command};
-use crate::ownership::ClaimManager;
+use crate::{TICK_INTERVAL, get_ownership, propose_archive_command, propose_command};
 
 /// How often the leader checks with a GET that its claim exists.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+pub const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A copy that looks identical deletes the claim of its original as its own previous claim. It then
 /// deletes no pack for this time, within which a running original writes a new claim.
-pub(super) const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
+pub const TAKEOVER_DELAY: Duration = Duration::from_secs(10);
 /// The bounds of the time between two listings. Only deletions cause the shorter one.
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(30);
 /// Covers the listing of all packs of a shard.
-pub(super) const SWEEP_TIMEOUT: Duration = Duration::from_secs(120);
+pub const SWEEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Makes the leader of a shard register the packs that a forgotten cluster has left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SweepForeignPacks(pub ShardId);
+pub struct SweepForeignPacks(pub ShardId);
 
 impl PeerCall for SweepForeignPacks {
     const NAME: &str = "SweepForeignPacks";
@@ -43,7 +43,7 @@ impl PeerCall for SweepForeignPacks {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-pub(super) enum ClaimError {
+pub(crate) enum ClaimError {
     /// A request to the archive failed.
     #[error(transparent)]
     Archive(#[from] StorageError),
@@ -65,7 +65,7 @@ impl ClaimError {
 
 /// The state of the claim requests of one boot.
 #[derive(Default)]
-pub(super) struct ClaimKeeper {
+pub(crate) struct ClaimKeeper {
     planner: ClaimPlanner<Claim>,
     /// The start time and the result of the latest listing.
     listing: Option<(Instant, Result<(), ClaimError>)>,
@@ -75,7 +75,7 @@ pub(super) struct ClaimKeeper {
 }
 
 /// The highest ID of an existing or reserved shard.
-pub(super) fn find_last_shard_id(map: &ClusterMap) -> u32 {
+pub(crate) fn find_last_shard_id(map: &ClusterMap) -> u32 {
     let reserved = map.split_requests.values().map(|request| &request.child);
     map.shards.keys().chain(reserved).max().map_or(0, |id| id.0)
 }
@@ -114,7 +114,7 @@ fn may_include_owner(claims: &[Option<Claim>]) -> bool {
 }
 
 /// Makes `id` the current claim in the map.
-pub(super) async fn propose_claim(manager: &ClaimManager, id: u64) -> Result<(), Error> {
+pub(crate) async fn propose_claim(manager: &ClaimManager, id: u64) -> Result<(), Error> {
     let version = manager.member.get_map().extension.cluster_version;
     let command = match version.supports(Feature::RETIRED_CLAIMS) {
         true => OwnershipCommand::RotateClaim(id),
@@ -153,7 +153,7 @@ async fn adopt_archive(manager: &ClaimManager) -> Result<(), ClaimError> {
     if packs.check_identity(ArchiveOperation::Read).await.is_ok() {
         return Ok(());
     }
-    super::adoption::begin_adoption(manager).await?;
+    crate::adoption::begin_adoption(manager).await?;
     packs.register_services(manager.member.environment.archive_service_count).await?;
     let ownership = get_ownership(manager);
     if let Some(id) = ownership.published_claim
@@ -161,7 +161,7 @@ async fn adopt_archive(manager: &ClaimManager) -> Result<(), ClaimError> {
     {
         packs.write_claim(id, describe_cluster(&manager.member.get_map())).await?;
     }
-    super::sequence::adopt_sequence(manager).await
+    crate::sequence::adopt_sequence(manager).await
 }
 
 impl ClaimKeeper {
@@ -397,7 +397,7 @@ impl ClaimKeeper {
     }
 }
 
-pub(super) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
+pub(crate) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
     let check_claims = async {
         loop {
             manager.member.activity.sleep_until_tick(TICK_INTERVAL).await;
@@ -408,7 +408,7 @@ pub(super) async fn run_claim_maintenance(manager: Arc<ClaimManager>) {
             }
         }
     };
-    futures::future::join(check_claims, super::foreign_sweep::run_foreign_sweeps(&manager)).await;
+    futures::future::join(check_claims, crate::foreign_sweep::run_foreign_sweeps(&manager)).await;
 }
 
 #[cfg(test)]
