@@ -117,6 +117,8 @@ async fn refused_upload_needs_no_tombstone_and_names_its_cause() {
     let cases = [
         (400, "ExpiredToken", true, "AWS_SESSION_TOKEN"),
         (400, "InvalidArgument", true, "AWS_CHECKSUM_ALGORITHM"),
+        (501, "NotImplemented", true, "If-None-Match"),
+        (200, "InternalError", false, "status 200 and an error"),
         (400, "BadDigest", true, "BadDigest"),
         (403, "AccessDenied", true, "AWS_SERVER_SIDE_ENCRYPTION"),
         (429, "TooManyRequests", true, "429"),
@@ -245,6 +247,46 @@ async fn deletion_fails_while_a_version_cannot_be_deleted() {
         packs.delete(PACK).await.unwrap();
         assert_eq!(bucket.lock().list_sizes(), []);
     }
+}
+
+/// ERASE-60
+#[tokio::test]
+async fn error_with_status_200_is_neither_a_listing_nor_a_deletion() {
+    let check_case = async |failing_query: &'static str| {
+        let (endpoint, bucket) = start_bucket().await;
+        bucket.lock().is_versioned = true;
+        let packs = connect_packs(&endpoint, "").unwrap();
+        let size = packs.upload(PACK, PackBuilder::default()).await.unwrap();
+        bucket.lock().select_refusal = Some(Box::new(move |request| {
+            request.uri.query()?.contains(failing_query).then_some((200, "InternalError"))
+        }));
+        let mut results = Vec::new();
+        if failing_query != "versionId=" {
+            results.push(packs.list_packs_with_hidden(PACK.shard).await.map(drop));
+        }
+        if failing_query != "list-type=" {
+            results.push(packs.delete(PACK).await);
+        }
+        for result in results {
+            let message = result.expect_err(failing_query).to_string();
+            assert!(message.contains("InternalError"), "{failing_query}: {message}");
+        }
+        assert_eq!(bucket.lock().list_sizes(), [Some(size as usize)], "{failing_query}");
+        bucket.lock().select_refusal = None;
+        packs.delete(PACK).await.unwrap();
+        assert_eq!(bucket.lock().list_sizes(), [], "{failing_query}");
+    };
+    let queries = ["list-type=", "versioning=", "versions=", "versionId="];
+    futures::future::join_all(queries.map(check_case)).await;
+}
+
+#[tokio::test]
+async fn refused_listing_names_the_missing_feature() {
+    let (endpoint, bucket) = start_bucket().await;
+    bucket.lock().select_refusal = Some(Box::new(|_| Some((501, "NotImplemented"))));
+    let result = connect_packs(&endpoint, "").unwrap().list_packs(PACK.shard).await;
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("ListObjectsV2 with the parameter `start-after`"), "{message}");
 }
 
 #[tokio::test]

@@ -26,6 +26,7 @@ mod overload;
 mod pacing;
 mod precondition_probe;
 mod prefix_listing;
+mod reply_check;
 mod retry;
 mod sequence;
 mod settings;

@@ -20,6 +20,9 @@ pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ATTEMPT_COUNT: u32 = 8;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
+/// The replies of a service that lacks a header or a parameter of a request.
+const UNSUPPORTED_CODES: [&str; 4] =
+    ["InvalidArgument", "InvalidRequest", "NotImplemented", "501 Not Implemented"];
 
 /// Why an attempt failed.
 pub(super) enum AttemptError {
@@ -83,12 +86,17 @@ impl From<object_store::Error> for AttemptError {
                 "the archive denied access; check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and \
                  whether the bucket policy requires AWS_SERVER_SIDE_ENCRYPTION: {text}"
             )),
-            _ if contains_any(&["performing PUT "])
-                && contains_any(&["InvalidArgument", "InvalidRequest", "NotImplemented"]) =>
-            {
+            _ if contains_any(&["performing PUT "]) && contains_any(&UNSUPPORTED_CODES) => {
                 StorageError::Unavailable(format!(
-                    "the archive does not accept a header of the upload; check \
-                     AWS_CHECKSUM_ALGORITHM and AWS_SERVER_SIDE_ENCRYPTION: {text}"
+                    "the archive does not accept a header of the upload; it must implement \
+                     `If-None-Match: *`, and the settings of AWS_CHECKSUM_ALGORITHM and \
+                     AWS_SERVER_SIDE_ENCRYPTION: {text}"
+                ))
+            }
+            _ if contains_any(&["list-type=2"]) && contains_any(&UNSUPPORTED_CODES) => {
+                StorageError::Unavailable(format!(
+                    "the archive does not accept a listing; it must implement ListObjectsV2 with \
+                     the parameter `start-after`: {text}"
                 ))
             }
             _ if contains_any(&["416 Range Not Satisfiable", "Invalid range"]) => {

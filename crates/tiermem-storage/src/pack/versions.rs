@@ -29,6 +29,7 @@ use super::PackStore;
 use super::checksum_proof::ChecksumService;
 use super::client::ArchiveClient;
 use super::prefix_listing::{filter_prefix_listing, is_prefix_listing};
+use super::reply_check::ReplyCheckService;
 use super::signing_time::SigningTimeService;
 
 const VERSIONING_CHECK_INTERVAL: Duration = Duration::from_secs(600);
@@ -115,8 +116,8 @@ pub(super) struct BucketAccess {
     pub versioning_check_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
-/// Adds the deletion of versions, the correction of the signing time and the comparison of checksums
-/// to the clients of `connector`.
+/// Adds the deletion of versions, the correction of the signing time, the comparison of checksums
+/// and the check of replies to the clients of `connector`.
 #[derive(Debug)]
 pub(super) struct VersionConnector<C> {
     pub connector: C,
@@ -125,7 +126,8 @@ pub(super) struct VersionConnector<C> {
 
 impl<C: HttpConnector> HttpConnector for VersionConnector<C> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = HttpClient::new(ChecksumService(self.connector.connect(options)?));
+        let client = HttpClient::new(ReplyCheckService(self.connector.connect(options)?));
+        let client = HttpClient::new(ChecksumService(client));
         let client = SigningTimeService::wrap_client(client, self.bucket.clone());
         Ok(HttpClient::new(VersionService { client, bucket: self.bucket.clone() }))
     }
@@ -424,7 +426,7 @@ impl VersionService {
                     Err(error) => return Err(error),
                 }
             }
-            if !is_truncated || version_ids.is_empty() {
+            if !is_truncated {
                 return Ok(());
             }
         }
@@ -442,10 +444,17 @@ impl VersionService {
         let (_, key) = list_url.query_pairs().next().expect("the query starts with the prefix");
         let body = self.send_request(RequestKind::List, &list_url).await?;
         let page: VersionPage = quick_xml::de::from_reader(&body[..]).map_err(describe_failure)?;
+        // The versions of other keys with this prefix follow all of its own.
+        let is_truncated = page.is_truncated
+            && page.version.iter().chain(&page.delete_marker).all(|version| version.key == key);
         let versions = page.version.into_iter().chain(page.delete_marker).filter(|version| {
             version.key == key && (selection == Selection::AllVersions || !version.is_latest)
         });
-        Ok((versions.map(|version| version.version_id).collect(), page.is_truncated))
+        let version_ids = Vec::from_iter(versions.map(|version| version.version_id));
+        if is_truncated && version_ids.is_empty() {
+            return Err(describe_failure("a truncated listing has no version to delete"));
+        }
+        Ok((version_ids, is_truncated))
     }
 
     async fn execute_request(
@@ -484,7 +493,10 @@ impl VersionService {
             400..=405 | 501 => {
                 Err(VersionError::Refused { status, body: String::from_utf8_lossy(&body).into() })
             }
-            code => Err(describe_failure(format_args!("status {code}"))),
+            code => {
+                let body = String::from_utf8_lossy(&body);
+                Err(describe_failure(format_args!("status {code}: {body}")))
+            }
         }
     }
 }
