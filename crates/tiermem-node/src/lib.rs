@@ -16,6 +16,7 @@
 //! | `service`, `peer_service` | Dispatch the calls of clients and of other nodes |
 
 mod cluster;
+pub mod cluster_status;
 mod data;
 mod node;
 mod peer_service;

@@ -1,5 +1,6 @@
 //! Serves the messages and calls of other nodes.
 
+use futures::future::BoxFuture;
 use tiermem_proto::{Error, Result};
 use tiermem_transport::{Handler, PeerProtocol, PeerRequest, PeerResponse, RaftBatch, Route};
 
@@ -19,30 +20,32 @@ impl NodeService {
     }
 
     /// Serves a call of another node.
-    pub async fn handle_peer_request(&self, request: PeerRequest) -> Result<PeerResponse> {
-        let Some(Route { cluster_id, from, to }) = request.route else {
-            return self.join_calls.serve_request(request).await;
-        };
-        if self.node.get().is_none()
-            && let Some(Heartbeat { info, .. }) = request.decode_call()
-        {
-            *self.heartbeat_sender.lock() = Some(info.peer_address);
-        }
-        let node = self.get_node()?;
-        if (cluster_id, to) != (node.member.cluster.cluster_id, node.member.id) {
-            return Err(Error::unavailable(format!(
-                "{} is not node {to} of cluster {cluster_id}",
-                node.member.info.peer_address
-            )));
-        }
-        if !node.member.accept_sender(from, request.extension) {
-            if let Some(Heartbeat { info, .. }) = request.decode_call() {
-                node.refused_sender.send_replace(info);
+    pub fn handle_peer_request(&self, request: PeerRequest) -> BoxFuture<'_, Result<PeerResponse>> {
+        Box::pin(async move {
+            let Some(Route { cluster_id, from, to }) = request.route else {
+                return self.join_calls.serve_request(request).await;
+            };
+            if self.node.get().is_none()
+                && let Some(Heartbeat { info, .. }) = request.decode_call()
+            {
+                *self.heartbeat_sender.lock() = Some(info.peer_address);
             }
-            return Err(create_sender_error(node, from));
-        }
-        node.peer_contact.record_call();
-        node.member.calls.serve_request(request).await
+            let node = self.get_node()?;
+            if (cluster_id, to) != (node.member.cluster.cluster_id, node.member.id) {
+                return Err(Error::unavailable(format!(
+                    "{} is not node {to} of cluster {cluster_id}",
+                    node.member.info.peer_address
+                )));
+            }
+            if !node.member.accept_sender(from, request.extension) {
+                if let Some(Heartbeat { info, .. }) = request.decode_call() {
+                    node.refused_sender.send_replace(info);
+                }
+                return Err(create_sender_error(node, from));
+            }
+            node.peer_contact.record_call();
+            node.member.calls.serve_request(request).await
+        })
     }
 }
 

@@ -1,7 +1,12 @@
 //! The entry point for client requests.
+//!
+//! The calls return boxed futures. An `async fn` is compiled, and checked for `Send`, again in each
+//! crate that awaits it, which takes minutes for futures of this depth. The same holds for a generic
+//! function, so those only convert their arguments.
 
 use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use tiermem_config::Config;
 use tiermem_control::ClusterMap;
 use tiermem_holder::poll_erasure;
@@ -36,25 +41,27 @@ pub struct NodeService {
 
 impl NodeService {
     /// Resumes the stored membership, or waits for `init` and asks the seeds for their cluster.
-    pub async fn start(
+    pub fn start(
         options: NodeOptions,
         environment: Environment,
-    ) -> Result<Arc<Self>, StorageError> {
-        let service = Arc::new(Self {
-            options,
-            environment,
-            node: OnceLock::new(),
-            genesis: OnceLock::new(),
-            restore_state: Default::default(),
-            join_lock: tokio::sync::Mutex::default(),
-            join_calls: CallRouter::default(),
-            heartbeat_sender: parking_lot::Mutex::default(),
-        });
-        service.register_join_calls();
-        service.register_restore_calls();
-        service.register_stored_file_calls();
-        service.resume_or_join().await?;
-        Ok(service)
+    ) -> BoxFuture<'static, Result<Arc<Self>, StorageError>> {
+        Box::pin(async move {
+            let service = Arc::new(Self {
+                options,
+                environment,
+                node: OnceLock::new(),
+                genesis: OnceLock::new(),
+                restore_state: Default::default(),
+                join_lock: tokio::sync::Mutex::default(),
+                join_calls: CallRouter::default(),
+                heartbeat_sender: parking_lot::Mutex::default(),
+            });
+            service.register_join_calls();
+            service.register_restore_calls();
+            service.register_stored_file_calls();
+            service.resume_or_join().await?;
+            Ok(service)
+        })
     }
 
     /// The subsystems, or `Unavailable` while the node belongs to no cluster.
@@ -90,161 +97,197 @@ impl NodeService {
     }
 
     /// Serves `Memory.Commit`.
-    pub async fn commit<'a>(
-        &self,
+    pub fn commit<'a>(
+        &'a self,
         caller: impl Into<Caller<'a>>,
-        request: &api::CommitRequest,
-    ) -> Result<api::CommitResponse> {
-        if request.confirmation_id != 0 {
-            return crate::data::confirm_commit(self.get_node()?, caller.into(), request);
-        }
-        let mut commit =
-            PendingCommit::begin(self.get_node()?.clone(), caller.into(), request, false).await?;
-        commit.admit_call(tiermem_proto::limits::count_operations(request)).await?;
-        if is_planted(Bug::LeakedCancelledCommit) {
-            return Box::pin(crate::planted::leak_if_cancelled(commit.finish(None))).await;
-        }
-        commit.finish(None).await
+        request: &'a api::CommitRequest,
+    ) -> BoxFuture<'a, Result<api::CommitResponse>> {
+        self.commit_as(caller.into(), request)
+    }
+
+    fn commit_as<'a>(
+        &'a self,
+        caller: Caller<'a>,
+        request: &'a api::CommitRequest,
+    ) -> BoxFuture<'a, Result<api::CommitResponse>> {
+        Box::pin(async move {
+            if request.confirmation_id != 0 {
+                return crate::data::confirm_commit(self.get_node()?, caller, request);
+            }
+            let mut commit =
+                PendingCommit::begin(self.get_node()?.clone(), caller, request, false).await?;
+            commit.admit_call(tiermem_proto::limits::count_operations(request)).await?;
+            if is_planted(Bug::LeakedCancelledCommit) {
+                return Box::pin(crate::planted::leak_if_cancelled(commit.finish(None))).await;
+            }
+            commit.finish(None).await
+        })
     }
 
     /// Starts to serve `Memory.CommitStream`. It fails at once if this node does not lead.
-    pub async fn begin_commit<'a>(
-        &self,
+    pub fn begin_commit<'a>(
+        &'a self,
         caller: impl Into<Caller<'a>>,
-        header: &api::CommitRequest,
-    ) -> Result<CommitUpload> {
-        CommitUpload::begin(self.get_node()?.clone(), caller.into(), header).await
+        header: &'a api::CommitRequest,
+    ) -> BoxFuture<'a, Result<CommitUpload>> {
+        self.begin_commit_as(caller.into(), header)
+    }
+
+    fn begin_commit_as<'a>(
+        &'a self,
+        caller: Caller<'a>,
+        header: &'a api::CommitRequest,
+    ) -> BoxFuture<'a, Result<CommitUpload>> {
+        Box::pin(async move { CommitUpload::begin(self.get_node()?.clone(), caller, header).await })
     }
 
     /// Serves `Memory.Read`.
-    pub async fn read(
-        &self,
-        tenant: &str,
-        request: &api::ReadRequest,
-    ) -> Result<api::ReadResponse> {
-        data::read_inline(self.get_node()?, tenant, request).await
+    pub fn read<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::ReadRequest,
+    ) -> BoxFuture<'a, Result<api::ReadResponse>> {
+        Box::pin(async move { data::read_inline(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.Search` for one shard. If the response has `shard` and the request has not, the
     /// namespace spans shards, and needs `tiermem_search::search_shards`.
-    pub async fn search(
-        &self,
-        tenant: &str,
-        request: &api::SearchRequest,
-    ) -> Result<api::SearchResponse> {
-        // Without the type erasure, the `Send` check of a caller exceeds the recursion limit.
-        futures::FutureExt::boxed(data::search(self.get_node()?, tenant, request, None)).await
+    pub fn search<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::SearchRequest,
+    ) -> BoxFuture<'a, Result<api::SearchResponse>> {
+        Box::pin(async move { data::search(self.get_node()?, tenant, request, None).await })
     }
 
     /// As [`Self::search`], also for a request with `shard` and `text`, which calls the next shard.
-    pub async fn search_with_sender(
-        &self,
-        tenant: &str,
-        request: &api::SearchRequest,
-        send_to_shard: &data::SendToShard,
-    ) -> Result<api::SearchResponse> {
-        let search = data::search(self.get_node()?, tenant, request, Some(send_to_shard));
-        futures::FutureExt::boxed(search).await
+    pub fn search_with_sender<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::SearchRequest,
+        send_to_shard: &'a data::SendToShard,
+    ) -> BoxFuture<'a, Result<api::SearchResponse>> {
+        Box::pin(async move {
+            data::search(self.get_node()?, tenant, request, Some(send_to_shard)).await
+        })
     }
 
     /// Serves `Memory.ReadStream`. The stream is present if the response is `streamed`.
-    pub async fn read_stream(
-        &self,
-        tenant: &str,
-        request: &api::ReadRequest,
-    ) -> Result<(api::ReadResponse, Option<DataStream>)> {
-        data::read_stream(self.get_node()?, tenant, request).await
+    pub fn read_stream<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::ReadRequest,
+    ) -> BoxFuture<'a, Result<(api::ReadResponse, Option<DataStream>)>> {
+        Box::pin(async move { data::read_stream(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.ExportGroup`.
-    pub async fn export_group(
-        &self,
-        tenant: &str,
-        request: &api::ExportGroupRequest,
-    ) -> Result<data::ExportStream> {
-        data::export_group(self.get_node()?, tenant, request).await
+    pub fn export_group<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::ExportGroupRequest,
+    ) -> BoxFuture<'a, Result<data::ExportStream>> {
+        Box::pin(async move { data::export_group(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.Stat`.
-    pub async fn stat(
-        &self,
-        tenant: &str,
-        request: &api::StatRequest,
-    ) -> Result<api::StatResponse> {
-        data::stat(self.get_node()?, tenant, request).await
+    pub fn stat<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::StatRequest,
+    ) -> BoxFuture<'a, Result<api::StatResponse>> {
+        Box::pin(async move { data::stat(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.Move`.
-    pub async fn move_group(
-        &self,
-        tenant: &str,
-        request: &api::MoveRequest,
-    ) -> Result<api::MoveResponse> {
-        data::move_group(self.get_node()?, tenant, request).await
+    pub fn move_group<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::MoveRequest,
+    ) -> BoxFuture<'a, Result<api::MoveResponse>> {
+        Box::pin(async move { data::move_group(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.Explain`.
-    pub async fn explain(
-        &self,
-        tenant: &str,
-        request: &api::ExplainRequest,
-    ) -> Result<api::ExplainResponse> {
-        data::explain(self.get_node()?, tenant, request).await
+    pub fn explain<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::ExplainRequest,
+    ) -> BoxFuture<'a, Result<api::ExplainResponse>> {
+        Box::pin(async move { data::explain(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.Prefetch`.
-    pub async fn prefetch(
-        &self,
-        tenant: &str,
-        request: &api::PrefetchRequest,
-    ) -> Result<api::PrefetchResponse> {
-        data::prefetch(self.get_node()?, tenant, request).await
+    pub fn prefetch<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::PrefetchRequest,
+    ) -> BoxFuture<'a, Result<api::PrefetchResponse>> {
+        Box::pin(async move { data::prefetch(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.SetOverrides`.
-    pub async fn set_overrides<'a>(
-        &self,
+    pub fn set_overrides<'a>(
+        &'a self,
         caller: impl Into<Caller<'a>>,
-        request: &api::SetOverridesRequest,
-    ) -> Result<api::SetOverridesResponse> {
-        data::set_overrides(self.get_node()?, caller.into(), request).await
+        request: &'a api::SetOverridesRequest,
+    ) -> BoxFuture<'a, Result<api::SetOverridesResponse>> {
+        self.set_overrides_as(caller.into(), request)
+    }
+
+    fn set_overrides_as<'a>(
+        &'a self,
+        caller: Caller<'a>,
+        request: &'a api::SetOverridesRequest,
+    ) -> BoxFuture<'a, Result<api::SetOverridesResponse>> {
+        Box::pin(async move { data::set_overrides(self.get_node()?, caller, request).await })
     }
 
     /// Serves `Memory.GetOverrides`.
-    pub async fn get_overrides(
-        &self,
-        tenant: &str,
-        request: &api::GetOverridesRequest,
-    ) -> Result<api::Overrides> {
-        data::get_overrides(self.get_node()?, tenant, request).await
+    pub fn get_overrides<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::GetOverridesRequest,
+    ) -> BoxFuture<'a, Result<api::Overrides>> {
+        Box::pin(async move { data::get_overrides(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.ListGroups`.
-    pub async fn list_groups(
-        &self,
-        tenant: &str,
-        request: &api::ListGroupsRequest,
-    ) -> Result<api::NamePage> {
-        data::list_groups(self.get_node()?, tenant, request).await
+    pub fn list_groups<'a>(
+        &'a self,
+        tenant: &'a str,
+        request: &'a api::ListGroupsRequest,
+    ) -> BoxFuture<'a, Result<api::NamePage>> {
+        Box::pin(async move { data::list_groups(self.get_node()?, tenant, request).await })
     }
 
     /// Serves `Memory.ListNamespaces` for the one shard `shard_id`.
-    pub async fn list_namespaces(
-        &self,
-        tenant: &str,
+    pub fn list_namespaces<'a>(
+        &'a self,
+        tenant: &'a str,
         shard_id: u32,
-        request: &api::ListNamespacesRequest,
-    ) -> Result<api::NamePage> {
-        data::list_namespaces(self.get_node()?, tenant, ShardId(shard_id), request).await
+        request: &'a api::ListNamespacesRequest,
+    ) -> BoxFuture<'a, Result<api::NamePage>> {
+        Box::pin(async move {
+            data::list_namespaces(self.get_node()?, tenant, ShardId(shard_id), request).await
+        })
     }
 
     /// Serves `Memory.DeleteNamespace`.
-    pub async fn delete_namespace<'a>(
-        &self,
+    pub fn delete_namespace<'a>(
+        &'a self,
         caller: impl Into<Caller<'a>>,
-        request: &api::DeleteNamespaceRequest,
-    ) -> Result<api::DeleteNamespaceResponse> {
-        data::delete_namespace(self.get_node()?, caller.into(), request).await
+        request: &'a api::DeleteNamespaceRequest,
+    ) -> BoxFuture<'a, Result<api::DeleteNamespaceResponse>> {
+        self.delete_namespace_as(caller.into(), request)
+    }
+
+    fn delete_namespace_as<'a>(
+        &'a self,
+        caller: Caller<'a>,
+        request: &'a api::DeleteNamespaceRequest,
+    ) -> BoxFuture<'a, Result<api::DeleteNamespaceResponse>> {
+        Box::pin(async move { data::delete_namespace(self.get_node()?, caller, request).await })
     }
 
     /// Serves `Memory.GetRouting`.
@@ -274,100 +317,113 @@ impl NodeService {
     }
 
     /// As [`Self::set_time_scale`], without an effect if `request_id` has been applied.
-    pub async fn set_time_scale_once(
+    pub fn set_time_scale_once(
         &self,
         scale: f64,
         request_id: Option<api::RequestId>,
-    ) -> Result<()> {
-        cluster::set_time_scale(self.get_node()?, scale, request_id).await
+    ) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { cluster::set_time_scale(self.get_node()?, scale, request_id).await })
     }
 
     /// Serves `Admin.DeclareLost`.
-    pub async fn declare_lost(&self, request: &api::DeclareLostRequest) -> Result<()> {
-        cluster::declare_lost(self.get_node()?, request).await
+    pub fn declare_lost<'a>(
+        &'a self,
+        request: &'a api::DeclareLostRequest,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { cluster::declare_lost(self.get_node()?, request).await })
     }
 
     /// Serves `Admin.Erase`.
-    pub async fn erase(&self, token: u64) -> Result<api::EraseResponse> {
-        if token == 0 {
-            return Err(Error::invalid_argument("token is 0; it must be a random nonzero number"));
-        }
-        let pending = self.list_activations_before_erasure().await?;
-        if !pending.is_empty() {
-            return Ok(api::EraseResponse { pending, ..Default::default() });
-        }
-        Ok(poll_erasure(&self.get_node()?.store, token).await)
+    pub fn erase(&self, token: u64) -> BoxFuture<'_, Result<api::EraseResponse>> {
+        Box::pin(async move {
+            if token == 0 {
+                return Err(Error::invalid_argument(
+                    "token is 0; it must be a random nonzero number",
+                ));
+            }
+            let pending = self.list_activations_before_erasure().await?;
+            if !pending.is_empty() {
+                return Ok(api::EraseResponse { pending, ..Default::default() });
+            }
+            Ok(poll_erasure(&self.get_node()?.store, token).await)
+        })
     }
 
     /// Serves `Admin.ListArchiveClaims`.
-    pub async fn list_archive_claims(&self) -> Result<Vec<api::ArchiveClaim>> {
-        self.get_node()?.migrator.ownership.list_archive_claims().await
+    pub fn list_archive_claims(&self) -> BoxFuture<'_, Result<Vec<api::ArchiveClaim>>> {
+        Box::pin(async move { self.get_node()?.migrator.ownership.list_archive_claims().await })
     }
 
     /// Serves `Admin.CreateArchiveHold`.
-    pub async fn create_archive_hold(&self, id: &str) -> Result<()> {
-        self.get_node()?.migrator.ownership.create_archive_hold(id).await
+    pub fn create_archive_hold<'a>(&'a self, id: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.get_node()?.migrator.ownership.create_archive_hold(id).await })
     }
 
     /// Serves `Admin.ForgetArchiveClaim`.
-    pub async fn forget_archive_claim(&self, id: &str) -> Result<()> {
-        self.get_node()?.migrator.ownership.forget_archive_claim(id).await
+    pub fn forget_archive_claim<'a>(&'a self, id: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.get_node()?.migrator.ownership.forget_archive_claim(id).await })
     }
 
     /// Serves `Admin.TakeArchiveOwnership`.
-    pub async fn take_archive_ownership(&self) -> Result<()> {
-        self.get_node()?.migrator.ownership.take_archive_ownership().await
+    pub fn take_archive_ownership(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move { self.get_node()?.migrator.ownership.take_archive_ownership().await })
     }
 
     /// Serves `Admin.CreateBackup`.
-    pub async fn create_backup(&self, cursor: &[u8]) -> Result<api::CreateBackupResponse> {
-        self.get_node()?.backups.create_backup(cursor, Ok(())).await
+    pub fn create_backup<'a>(
+        &'a self,
+        cursor: &'a [u8],
+    ) -> BoxFuture<'a, Result<api::CreateBackupResponse>> {
+        Box::pin(async move { self.get_node()?.backups.create_backup(cursor, Ok(())).await })
     }
 
     /// As [`Self::create_backup`], while the control group is unavailable with `error`.
-    pub async fn create_shard_backups(
-        &self,
-        cursor: &[u8],
+    pub fn create_shard_backups<'a>(
+        &'a self,
+        cursor: &'a [u8],
         error: Error,
-    ) -> Result<api::CreateBackupResponse> {
-        self.get_node()?.backups.create_backup(cursor, Err(error)).await
+    ) -> BoxFuture<'a, Result<api::CreateBackupResponse>> {
+        Box::pin(async move { self.get_node()?.backups.create_backup(cursor, Err(error)).await })
     }
 
     /// Serves `Admin.PlanStop`.
-    pub async fn plan_stop(&self, request: &api::PlanStopRequest) -> Result<()> {
-        cluster::plan_stop(self.get_node()?, request).await
+    pub fn plan_stop<'a>(&'a self, request: &'a api::PlanStopRequest) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { cluster::plan_stop(self.get_node()?, request).await })
     }
 
     /// Serves `Admin.Drain`.
-    pub async fn drain(&self, name: &str) -> Result<()> {
-        cluster::drain(self.get_node()?, name).await
+    pub fn drain<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { cluster::drain(self.get_node()?, name).await })
     }
 
     /// Serves `Admin.SplitShard`.
-    pub async fn split_shard(
-        &self,
-        request: &api::SplitShardRequest,
-    ) -> Result<api::SplitShardResponse> {
-        split_shard(self.get_node()?, request).await
+    pub fn split_shard<'a>(
+        &'a self,
+        request: &'a api::SplitShardRequest,
+    ) -> BoxFuture<'a, Result<api::SplitShardResponse>> {
+        Box::pin(async move { split_shard(self.get_node()?, request).await })
     }
 
     /// Serves `Admin.RepairShard`. It returns a `halted_count` of 0 only if the shard has a leader.
-    pub async fn repair_shard(
+    pub fn repair_shard(
         &self,
         request: api::RepairShardRequest,
-    ) -> Result<api::RepairShardResponse> {
-        let (node, shard) = (self.get_node()?, ShardId(request.shard_id));
-        let response = node.replicas.repair_shard(request).await?;
-        if response.halted_count == 0
-            && let Some(assignment) = node.member.get_map().shards.get(&shard)
-        {
-            let probe = tiermem_backup::require_range_leaders(&node.replicas, &assignment.range);
-            probe.await.map_err(|error| {
+    ) -> BoxFuture<'_, Result<api::RepairShardResponse>> {
+        Box::pin(async move {
+            let (node, shard) = (self.get_node()?, ShardId(request.shard_id));
+            let response = node.replicas.repair_shard(request).await?;
+            if response.halted_count == 0
+                && let Some(assignment) = node.member.get_map().shards.get(&shard)
+            {
+                let probe =
+                    tiermem_backup::require_range_leaders(&node.replicas, &assignment.range);
+                probe.await.map_err(|error| {
                 Error::unavailable(format!(
                     "shard {shard} has been repaired, but has not resumed: {error}; see `tiermem status`"
                 ))
             })?;
-        }
-        Ok(response)
+            }
+            Ok(response)
+        })
     }
 }

@@ -19,7 +19,7 @@ use tonic::{Request, Response};
 use crate::gateway::{Effect, Gateway, confirm_token, run_change, run_until_stopped};
 use crate::grpc::{Reply, extract_request_id, get_principal};
 use crate::options::derive_peer_address;
-use crate::status::{describe_cluster, merge_node_status, summarize_cluster};
+use tiermem_node::cluster_status::{describe_cluster, merge_node_status, summarize_cluster};
 
 /// A node that takes longer to report its status counts as unreachable.
 const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(1);

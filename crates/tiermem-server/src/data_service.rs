@@ -12,6 +12,7 @@ mod unary;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use tiermem_admission::{FlowId, Resource, run_with_deadline};
 use tiermem_client::Client;
 use tiermem_node::{Caller, NodeService};
@@ -22,6 +23,9 @@ use self::authorization::Addressed;
 use crate::access::{Metering, Principal};
 use crate::gateway::{Effect, Gateway, run_until_stopped};
 use crate::monitoring::{Measured, Operation, RequestTarget, RequestTrace};
+
+/// A call of [`NodeService`].
+type LocalCall<'a, T> = BoxFuture<'a, Result<T>>;
 
 /// Serves one principal on one boot. Each call is authorized again, so a stream of calls can keep it.
 #[derive(Clone)]
@@ -155,7 +159,7 @@ impl DataService {
         &self,
         options: CallOptions,
         request: Request,
-        run_locally: impl AsyncFnOnce(&NodeService, &str, &Request) -> Result<T>,
+        run_locally: impl for<'a> FnOnce(&'a NodeService, &'a str, &'a Request) -> LocalCall<'a, T>,
         forward: impl FnOnce(Client, Request) -> Forwarded,
     ) -> Result<T> {
         let run_locally = async |service: &NodeService, caller: Caller<'_>, request: &Request| {

@@ -29,7 +29,6 @@ mod options;
 mod pipeline_service;
 mod rate_limit;
 mod security;
-mod status;
 #[cfg(test)]
 mod tests;
 mod token_limits;
@@ -56,7 +55,6 @@ pub use tiermem_storage::{Workers, is_catching_panics};
 pub use self::attributes::Attributes;
 pub use self::error::ServerError;
 pub use self::options::ServerOptions;
-pub use self::status::{describe_cluster, merge_node_status};
 
 /// How long clients have to receive their last replies.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use tiermem_admission::{BULK_STEP_BYTES, FlowId, Resource, SMALL_CALL_BYTES};
 use tiermem_holder::{is_cached_on_read, is_only_in_archive};
@@ -87,12 +88,12 @@ pub(crate) async fn read_inline(
 }
 
 /// Returns a `streamed` response without data if the read is too large or slow for a shared stream.
-pub async fn read_small(
-    node: &Arc<Node>,
-    tenant: &str,
-    request: &api::ReadRequest,
-) -> Result<api::ReadResponse> {
-    Ok(read(node, tenant, request, LargeData::Omitted).await?.0)
+pub fn read_small<'a>(
+    node: &'a Arc<Node>,
+    tenant: &'a str,
+    request: &'a api::ReadRequest,
+) -> BoxFuture<'a, Result<api::ReadResponse>> {
+    Box::pin(async move { Ok(read(node, tenant, request, LargeData::Omitted).await?.0) })
 }
 
 pub(crate) async fn read_stream(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tiermem_proto::{Error, Result, api, limits};
 
 use super::caller::Caller;
@@ -29,29 +30,38 @@ impl CommitUpload {
     }
 
     /// Handles a `CommitPart.PutData`.
-    pub async fn add_put_data(&mut self, put_index: u32, data: Bytes) -> Result<()> {
-        let (PendingCommit { header, values, .. }, index) = (&mut self.commit, put_index as usize);
-        let put = get_operation(&header.puts, "put_index", index)?;
-        let size = values.measure_with_write_time(index) + data.len() as u64;
-        limits::validate_object_size(&put.name, size)?;
-        values.add_part(index, data);
-        self.stage_received_data().await
+    pub fn add_put_data(&mut self, put_index: u32, data: Bytes) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let (PendingCommit { header, values, .. }, index) =
+                (&mut self.commit, put_index as usize);
+            let put = get_operation(&header.puts, "put_index", index)?;
+            let size = values.measure_with_write_time(index) + data.len() as u64;
+            limits::validate_object_size(&put.name, size)?;
+            values.add_part(index, data);
+            self.stage_received_data().await
+        })
     }
 
     /// Handles a `CommitPart.AppendRecords`.
-    pub async fn add_records(&mut self, append_index: u32, records: Vec<Bytes>) -> Result<()> {
-        let PendingCommit { header, values, .. } = &mut self.commit;
-        let append = get_operation(&header.appends, "append_index", append_index as usize)?;
-        for record in &records {
-            limits::validate_record_size(&append.name, record.len() as u64)?;
-        }
-        let index = header.puts.len() + append_index as usize;
-        // An append without records has already been counted once.
-        let counted = usize::from(values.as_slice()[index].record_sizes.is_empty());
-        self.operation_count += records.len().saturating_sub(counted) as u64;
-        limits::validate_operation_count(self.operation_count)?;
-        values.add_records(index, records);
-        self.stage_received_data().await
+    pub fn add_records(
+        &mut self,
+        append_index: u32,
+        records: Vec<Bytes>,
+    ) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let PendingCommit { header, values, .. } = &mut self.commit;
+            let append = get_operation(&header.appends, "append_index", append_index as usize)?;
+            for record in &records {
+                limits::validate_record_size(&append.name, record.len() as u64)?;
+            }
+            let index = header.puts.len() + append_index as usize;
+            // An append without records has already been counted once.
+            let counted = usize::from(values.as_slice()[index].record_sizes.is_empty());
+            self.operation_count += records.len().saturating_sub(counted) as u64;
+            limits::validate_operation_count(self.operation_count)?;
+            values.add_records(index, records);
+            self.stage_received_data().await
+        })
     }
 
     /// Handles a `CommitPart.new_request_id`.
@@ -60,8 +70,8 @@ impl CommitUpload {
     }
 
     /// Commits the received data.
-    pub async fn finish(self) -> Result<api::CommitResponse> {
-        self.commit.finish(self.staging_error).await
+    pub fn finish(self) -> BoxFuture<'static, Result<api::CommitResponse>> {
+        Box::pin(self.commit.finish(self.staging_error))
     }
 
     /// A failure ends the stream, unless its request ID has a result. Only the digest of the whole

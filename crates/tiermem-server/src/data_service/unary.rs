@@ -15,7 +15,7 @@ use crate::gateway::Effect;
 const FORWARDED_MOVE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The calls for a task of [`DataService::spawn_stream`]. They are never forwarded, and need not watch for
-/// the end of the boot. Their work is boxed, because the queue of the stream would move its large state.
+/// the end of the boot.
 impl DataService {
     pub async fn commit_locally(
         &self,
@@ -23,7 +23,7 @@ impl DataService {
         request: &api::CommitRequest,
     ) -> Result<api::CommitResponse> {
         let options = CallOptions { deadline, may_forward: false };
-        let commit = |caller| Box::pin(self.service.commit(caller, request));
+        let commit = |caller| self.service.commit(caller, request);
         let result = self
             .run_call(options, request, Effect::Possible, Metering::for_commit(request), commit)
             .await;
@@ -37,10 +37,8 @@ impl DataService {
         request: &api::ReadRequest,
     ) -> Result<api::ReadResponse> {
         let options = CallOptions { deadline, may_forward: false };
-        let read = |caller: Caller<'a>| {
-            Box::pin(
-                async move { read_small(self.service.get_node()?, caller.tenant, request).await },
-            )
+        let read = |caller: Caller<'a>| async move {
+            read_small(self.service.get_node()?, caller.tenant, request).await
         };
         let response =
             self.run_call(options, request, Effect::None, Metering::Counted, read).await?;
@@ -199,11 +197,13 @@ impl DataService {
             self.service.get_node()?;
             return forward(self.gateway.get_caller_forwarder(caller)?, request).await;
         };
-        let list =
-            async |service: &NodeService, tenant: &str, request: &api::ListNamespacesRequest| {
-                service.list_namespaces(tenant, shard_id, request).await
-            };
-        self.dispatch_query(options, request, list, forward).await
+        self.dispatch_query(
+            options,
+            request,
+            |service, tenant, request| service.list_namespaces(tenant, shard_id, request),
+            forward,
+        )
+        .await
     }
 
     pub async fn delete_namespace(

@@ -13,7 +13,7 @@ use tiermem_security::Identity;
 use super::requests::{RequestMetrics, get_tier_label};
 use super::sample::{Sample, TIERS};
 use super::usage::UsageReport;
-use crate::status::list_node_conditions;
+use tiermem_node::cluster_status::list_node_conditions;
 
 /// The metrics of each tenant, with the counted units in one unit of the metric.
 const TENANT_METRICS: [(UsageKind, &str, &str, f64); UsageKind::COUNT] = [

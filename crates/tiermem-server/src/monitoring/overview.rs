@@ -35,7 +35,7 @@ use super::usage::UsageReport;
 use crate::http::digest::{WANT_CONTENT_DIGEST, verify_content};
 use crate::options::derive_http_address;
 use crate::security::Security;
-use crate::status::{describe_cluster, merge_node_status};
+use tiermem_node::cluster_status::{describe_cluster, merge_node_status};
 
 const CACHE_DURATION: Duration = Duration::from_secs(2);
 /// A node that takes longer to report counts as unreachable.

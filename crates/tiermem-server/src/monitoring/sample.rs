@@ -11,7 +11,7 @@ use tiermem_proto::{Tier, api};
 
 use super::requests::{BucketCounts, RequestMetrics};
 use crate::admin_service::add_cpu_time;
-use crate::status::summarize_cluster;
+use tiermem_node::cluster_status::summarize_cluster;
 
 /// The order of all arrays with one element for each tier.
 pub(super) const TIERS: [Tier; 3] = [Tier::Dram, Tier::Nvme, Tier::Archive];

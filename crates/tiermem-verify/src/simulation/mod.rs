@@ -44,6 +44,7 @@ pub use client::SimulatedClient;
 pub use cluster::{Cluster, ClusterOptions};
 pub use copies::CopyKind;
 pub use coverage::{Coverage, CoveragePoint};
+use futures::future::LocalBoxFuture;
 pub use machine::{DiskImage, Machine};
 pub use network::NetworkFaults;
 pub use random_run::{RunSummary, run_seed, run_seed_with_shape};
@@ -61,8 +62,19 @@ pub fn run_scenario<T>(
     options: ClusterOptions,
     scenario: impl AsyncFnOnce(Arc<Cluster>) -> Result<T>,
 ) -> Result<T> {
-    ensure!(fault::IS_AVAILABLE, "the simulation needs debug assertions: use --profile simulation");
+    let mut output = None;
     let cluster = Cluster::new(options);
+    let run = async {
+        output = Some(scenario(cluster.clone()).await?);
+        Ok(())
+    };
+    run_on_cluster(&cluster, Box::pin(run))?;
+    Ok(output.expect("a scenario that succeeds has stored its output"))
+}
+
+/// It is not generic, because each of the hundreds of scenarios would compile the runtime again.
+fn run_on_cluster(cluster: &Arc<Cluster>, scenario: LocalBoxFuture<'_, Result<()>>) -> Result<()> {
+    ensure!(fault::IS_AVAILABLE, "the simulation needs debug assertions: use --profile simulation");
     let audited = cluster.clone();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
@@ -74,7 +86,7 @@ pub fn run_scenario<T>(
     let result = runtime.block_on(async {
         let run = async {
             cluster.start().await?;
-            scenario(cluster.clone()).await
+            scenario.await
         };
         tokio::select! {
             biased;

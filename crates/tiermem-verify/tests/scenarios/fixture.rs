@@ -2,12 +2,14 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::LocalBoxFuture;
 use tiermem_node::NodeService;
 use tiermem_proto::{DEFAULT_TENANT, GroupKey, Location, PackId, Tier, api};
 use tiermem_storage::pack::format_pack_path;
@@ -27,6 +29,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FILLER_COUNT: usize = 1100;
 /// Sorts after the names that the history covers.
 const FILLER_PREFIX: &str = "value-";
+
+type BoxedScript<'a> = Box<dyn FnOnce(Rc<Scenario>) -> LocalBoxFuture<'a, Result<()>> + 'a>;
 
 /// A cluster with one data shard, and the history of its clients.
 pub struct Scenario {
@@ -64,9 +68,14 @@ pub fn run_payloads_first_script(script: impl AsyncFnOnce(&Scenario) -> Result<(
 
 /// Runs `script`, then ends all faults and checks the redundancy, a new commit, the history and the archive.
 pub fn run_script_once(
-    mut options: ClusterOptions,
+    options: ClusterOptions,
     script: impl AsyncFnOnce(&Scenario) -> Result<()>,
 ) -> Result<()> {
+    run_boxed_script(options, Box::new(|scenario| Box::pin(async move { script(&scenario).await })))
+}
+
+/// It is not generic, because each of the hundreds of scripts would compile the checks again.
+fn run_boxed_script(mut options: ClusterOptions, script: BoxedScript<'_>) -> Result<()> {
     let subscriber = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
     let _ = subscriber.without_time().with_test_writer().try_init();
     if let Ok(offset) = std::env::var("TIERMEM_SEED_OFFSET") {
@@ -74,7 +83,7 @@ pub fn run_script_once(
     }
     println!("nvme.max_inline_commit_size={}", options.config.nvme.max_inline_commit_size);
     run_scenario(options, async |cluster| {
-        let scenario = Scenario {
+        let scenario = Rc::new(Scenario {
             workload: Arc::new(Workload::new(WorkloadOptions {
                 prefix: "scenario".into(),
                 group_count: GROUP_COUNT,
@@ -86,9 +95,9 @@ pub fn run_script_once(
             breakpoints: Breakpoints::install(cluster.clone()),
             cluster,
             tasks: RefCell::default(),
-        };
+        });
         scenario.wait_for_preferred_leader().await?;
-        script(&scenario).await?;
+        script(scenario.clone()).await?;
         scenario.wait_until_healthy().await?;
         scenario.cluster.wait_until_rejoined(Duration::from_secs(60)).await?;
         scenario.write_turn(GROUP_COUNT - 1).await?;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use tiermem_control::ClusterMap;
+use tiermem_node::cluster_status::{describe_cluster, merge_node_status};
 use tiermem_proto::{Location, NodeId, api};
-use tiermem_server::{describe_cluster, merge_node_status};
 use tiermem_verify::simulation::ClusterOptions;
 use tiermem_verify::workload::Store;
 

@@ -187,7 +187,7 @@ fn list_down_nodes(nodes: &[NodeStatus], shards: &BTreeMap<u32, Vec<u32>>) -> Ve
 }
 
 /// The conditions that one node reports about itself.
-pub(crate) fn list_node_conditions(node: &NodeStatus) -> Vec<HealthCondition> {
+pub fn list_node_conditions(node: &NodeStatus) -> Vec<HealthCondition> {
     let findings = node.scrub.iter().flat_map(|scrub| &scrub.problems);
     let findings = findings.map(|text| create_problem("scrub_finding", text, ""));
     findings.chain(node.conditions.iter().cloned()).collect()

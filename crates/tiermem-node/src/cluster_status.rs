@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use tiermem_config::{Config, Prices};
 use tiermem_control::{ClusterMap, NodeRecord, NodeState};
-use tiermem_node::name_state;
 use tiermem_proto::NodeId;
 use tiermem_proto::api::{
     ArchiveTraffic, BackupStatus, ClusterStatus, MigrationFlow, MigrationStatus, NodeStatus,
@@ -16,7 +15,8 @@ use tiermem_proto::api::{
 use tiermem_proto::redundancy::Replicas;
 use tiermem_shard::LOCAL_COPY_COUNT;
 
-pub(crate) use self::health::list_node_conditions;
+pub use self::health::list_node_conditions;
+use crate::status::name_state;
 
 const BYTES_PER_GB: f64 = 1e9;
 
@@ -73,7 +73,7 @@ pub fn describe_cluster(
 
 /// Sums `nodes`, which includes the unreachable ones. `shards` has the replicas of each shard of
 /// the shard map, so that a shard is noticed even if none of them answers.
-pub(crate) fn summarize_cluster(
+pub fn summarize_cluster(
     nodes: Vec<NodeStatus>,
     shards: &BTreeMap<u32, Vec<u32>>,
     prices: &Prices,
