@@ -1,4 +1,4 @@
-//! The time that one call spends in each of its stages, for the slow-request log.
+//! The time that one call, or all background work of a node, spends in each stage.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ tokio::task_local! {
     static CURRENT: StageTimes;
 }
 
-/// What a call waits for. Stages may overlap.
+/// What work waits for. Stages may overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// The admission control.
@@ -25,11 +25,48 @@ pub enum Stage {
     Copy,
     /// The commit and the apply of a Raft entry.
     Replicate,
+    /// Writes to the archive.
+    ArchiveWrite,
+    /// The limiter of archive requests, and the delay before a retry.
+    ArchiveLimit,
+    /// A sequence marker, a claim or an identity check of the archive.
+    Marker,
+    /// The I/O scheduler.
+    Scheduler,
 }
 
 impl Stage {
+    /// All stages, in the order of their discriminants.
+    pub const ALL: [Self; 10] = [
+        Self::Queue,
+        Self::Confirm,
+        Self::Nvme,
+        Self::Archive,
+        Self::Copy,
+        Self::Replicate,
+        Self::ArchiveWrite,
+        Self::ArchiveLimit,
+        Self::Marker,
+        Self::Scheduler,
+    ];
     /// The number of stages.
-    pub const COUNT: usize = Self::Replicate as usize + 1;
+    pub const COUNT: usize = Self::ALL.len();
+
+    /// The value of the label `stage` in the metrics.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Queue => "queue",
+            Self::Confirm => "confirm",
+            Self::Nvme => "nvme",
+            Self::Archive => "archive",
+            Self::Copy => "copy",
+            Self::Replicate => "replicate",
+            Self::ArchiveWrite => "archive_write",
+            Self::ArchiveLimit => "archive_limit",
+            Self::Marker => "marker",
+            Self::Scheduler => "scheduler",
+        }
+    }
 }
 
 #[derive(Default)]
@@ -40,7 +77,7 @@ struct StageTime {
     start_time: Option<Instant>,
 }
 
-/// The stage times of one call. Clones share them.
+/// The stage times of one call, or of the background work of a node. Clones share them.
 #[derive(Clone, Default)]
 pub struct StageTimes(Arc<Mutex<[StageTime; Stage::COUNT]>>);
 
@@ -51,6 +88,15 @@ impl StageTimes {
     /// Runs `call`, and records its stages. A spawned task records none.
     pub fn record_call<F: Future>(&self, call: F) -> impl Future<Output = F::Output> + use<F> {
         CURRENT.scope(self.clone(), call)
+    }
+
+    /// As [`begin_stage`], for work outside of [`Self::record_call`].
+    #[must_use]
+    pub fn begin_stage(&self, stage: Stage) -> StageTimer {
+        let time = &mut self.0.lock()[stage as usize];
+        time.timer_count += 1;
+        time.start_time.get_or_insert_with(Instant::now);
+        StageTimer(self.clone(), stage)
     }
 
     /// By [`Stage`], the time for which it has had at least one timer.
@@ -64,13 +110,7 @@ impl StageTimes {
 /// Begins `stage` for the current call. Returns `None` outside of [`StageTimes::record_call`].
 #[must_use]
 pub fn begin_stage(stage: Stage) -> Option<StageTimer> {
-    let times = CURRENT.try_get().ok()?;
-    {
-        let time = &mut times.0.lock()[stage as usize];
-        time.timer_count += 1;
-        time.start_time.get_or_insert_with(Instant::now);
-    }
-    Some(StageTimer(times, stage))
+    CURRENT.try_with(|times| times.begin_stage(stage)).ok()
 }
 
 impl Drop for StageTimer {
@@ -100,6 +140,7 @@ mod tests {
             run_stage(Stage::Nvme, 1).await;
         };
         times.record_call(call).await;
-        assert_eq!(times.get_durations().map(|duration| duration.as_secs()), [7, 0, 4, 0, 0, 0]);
+        let seconds = times.get_durations().map(|duration| duration.as_secs());
+        assert_eq!(seconds, [7, 0, 4, 0, 0, 0, 0, 0, 0, 0]);
     }
 }

@@ -45,14 +45,15 @@ impl Client {
             stub.get_policy(GetPolicyRequest {}).await?;
             stub.get_status(request).await
         };
-        self.call_admin(Target::AnyNode, Semantics::Read, GetStatusRequest {}, call).await
+        self.call_admin(Target::AnyNode, Semantics::Read, GetStatusRequest::default(), call).await
     }
 
     async fn fetch_selected_status(&self) -> Result<ClusterStatus> {
         let call =
             |mut stub: AdminClient<_>, request| async move { stub.get_status(request).await };
-        let status =
-            self.call_admin(Target::AnyNode, Semantics::Read, GetStatusRequest {}, call).await?;
+        let status = self
+            .call_admin(Target::AnyNode, Semantics::Read, GetStatusRequest::default(), call)
+            .await?;
         if status.health == "unavailable"
             && let Some(other) = self.fetch_status_from_unreached_member(&status).await
             && count_reached_members(&other) > count_reached_members(&status)
@@ -64,9 +65,14 @@ impl Client {
 
     /// Returns the status of one of this client's endpoints. It also works before [`Self::init`].
     pub async fn get_node_status(&self) -> Result<NodeStatus> {
+        self.get_node_status_with(GetStatusRequest::default()).await
+    }
+
+    /// As [`Self::get_node_status`], with the options of `request`.
+    pub async fn get_node_status_with(&self, request: GetStatusRequest) -> Result<NodeStatus> {
         let call =
             |mut stub: AdminClient<_>, request| async move { stub.get_node_status(request).await };
-        self.call_admin(Target::Seed, Semantics::Read, GetStatusRequest {}, call).await
+        self.call_admin(Target::Seed, Semantics::Read, request, call).await
     }
 
     async fn fetch_status_from_unreached_member(
@@ -81,7 +87,12 @@ impl Client {
         }
         let probe_endpoint = |endpoint: String| async move {
             let mut stub = create_admin_stub(&self.router.channels, &endpoint)?;
-            let id = stub.get_node_status(GetStatusRequest {}).await.ok()?.into_inner().cluster_id;
+            let id = stub
+                .get_node_status(GetStatusRequest::default())
+                .await
+                .ok()?
+                .into_inner()
+                .cluster_id;
             (!id.is_empty() && ["", &id].contains(&&*first.cluster_id)).then_some(stub)
         };
         let probes: FuturesUnordered<_> = endpoints.into_iter().map(probe_endpoint).collect();
@@ -89,7 +100,8 @@ impl Client {
         let timeout = PROBE_TIMEOUT.min(self.options.timeout);
         let mut stub = tokio::time::timeout(timeout, stubs.next()).await.ok()??;
         let timeout = SECOND_STATUS_TIMEOUT.min(self.options.timeout);
-        let response = tokio::time::timeout(timeout, stub.get_status(GetStatusRequest {})).await;
+        let response =
+            tokio::time::timeout(timeout, stub.get_status(GetStatusRequest::default())).await;
         Some(response.ok()?.ok()?.into_inner())
     }
 }
@@ -114,7 +126,7 @@ pub async fn probe_node_status(
     credentials: &ClientCredentials,
 ) -> Option<NodeStatus> {
     let mut stub = create_admin_stub(&ChannelFactory::new(credentials), endpoint)?;
-    Some(stub.get_node_status(GetStatusRequest {}).await.ok()?.into_inner())
+    Some(stub.get_node_status(GetStatusRequest::default()).await.ok()?.into_inner())
 }
 
 /// As [`probe_node_status`], within `timeout`, and with the addresses that `resolver` yields.
@@ -129,6 +141,7 @@ pub async fn probe_node_status_within(
     // The addresses of a host share this timeout, so one that drops packets leaves time for the next.
     let endpoint = channels.create_endpoint(endpoint).ok()?.connect_timeout(timeout);
     let mut stub = connect_admin_stub(&channels, &endpoint);
-    let response = tokio::time::timeout(timeout, stub.get_node_status(GetStatusRequest {})).await;
+    let response =
+        tokio::time::timeout(timeout, stub.get_node_status(GetStatusRequest::default())).await;
     Some(response.ok()?.ok()?.into_inner())
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use tiermem_admission::StageTimes;
 use tiermem_backup::ArchiveAuthority;
 use tiermem_holder::{Compact, CompactForErasure, ListSegmentReferences, PayloadStore};
 use tiermem_member::Member;
@@ -28,6 +29,8 @@ pub struct Migrator {
     pub ownership: Arc<ClaimManager>,
     /// The totals of all engines.
     pub counters: Counters,
+    /// What the tasks of all engines wait for.
+    pub stage_times: StageTimes,
     /// Held while a demotion reads a pack from local copies. Packs that shared the disk would all
     /// be complete together, and their uploads would compete with recalls in one burst.
     pub(crate) pack_read_lock: tokio::sync::Mutex<()>,
@@ -47,6 +50,7 @@ impl Migrator {
             ownership: ClaimManager::new(store.clone()),
             store,
             counters: Counters::default(),
+            stage_times: StageTimes::default(),
             pack_read_lock: Default::default(),
             space: NodeSpace::default(),
             pending_pins: Default::default(),

@@ -106,7 +106,9 @@ impl Reconciler {
         let run = async move {
             // The task sees every entry that was applied before this point.
             components.engine.trigger.is_apply_recorded.swap(false, Ordering::AcqRel);
-            let report = components.run_task(task, blocked_fingerprint).await;
+            let stage_times = &components.engine.migrator.stage_times;
+            let report =
+                stage_times.record_call(components.run_task(task, blocked_fingerprint)).await;
             reconciler.update_queue(|queue, now| queue.finish_task(id, task, report, now));
         };
         match task.is_background() {

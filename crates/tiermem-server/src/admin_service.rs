@@ -18,6 +18,7 @@ use tonic::{Request, Response};
 
 use crate::gateway::{Effect, Gateway, confirm_token, run_change, run_until_stopped};
 use crate::grpc::{Reply, extract_request_id, get_principal};
+use crate::monitoring::add_counters;
 use crate::options::derive_peer_address;
 use tiermem_node::cluster_status::{describe_cluster, merge_node_status, summarize_cluster};
 
@@ -88,7 +89,12 @@ impl Admin for Gateway {
     }
 
     async fn get_node_status(&self, request: Request<GetStatusRequest>) -> Reply<NodeStatus> {
-        Ok(Response::new(describe_process(self.authorize_admin(&request)?).await?))
+        let service = self.authorize_admin(&request)?;
+        let mut status = describe_process(service.clone()).await?;
+        if request.get_ref().includes_counters {
+            add_counters(&mut status, self, &service).await?;
+        }
+        Ok(Response::new(status))
     }
 
     async fn set_time_scale(

@@ -1,6 +1,7 @@
 //! What all client-facing services of a process share, whatever their transport.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use hyper::HeaderMap;
@@ -36,6 +37,7 @@ pub(crate) struct Gateway {
     pub client_credentials: ClientCredentials,
     /// Shares its lookups with the connections to the peers.
     pub resolver: Resolver,
+    pub segment_directory: PathBuf,
 }
 
 /// Whether a call that is interrupted may have changed the cluster.
@@ -51,6 +53,7 @@ impl Gateway {
         service: Arc<NodeService>,
         local_endpoint: SocketAddr,
         security: &Security,
+        segment_directory: PathBuf,
     ) -> Result<Self, ServerError> {
         let client_credentials = security.client_credentials.clone();
         let credentials = Some(client_credentials.clone());
@@ -68,6 +71,7 @@ impl Gateway {
             request_metrics,
             client_credentials,
             resolver: security.peer_connector.resolver.clone(),
+            segment_directory,
         })
     }
 

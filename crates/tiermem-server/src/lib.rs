@@ -105,6 +105,7 @@ impl NodeServer {
             boot.service.clone(),
             options.get_local_endpoint(),
             &host.security,
+            host.directory.get_segments_path(),
         )?);
         let monitor = Monitor::new(gateway.clone(), &host.security, host.directory.clone());
         Ok(Self { boot, gateway, client_listener, http_listener, monitor, host })

@@ -4,6 +4,7 @@
 //! `object_store::ObjectStore`. Everything above them uses only Tokio time and [`Tasks`], and
 //! iterates no randomly seeded hash map, so a seeded simulation runs it unchanged.
 
+pub mod allocation;
 mod blocking;
 mod coalesce;
 pub mod disk;

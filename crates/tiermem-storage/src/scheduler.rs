@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tiermem_admission::{Stage, begin_stage};
 use tiermem_config::{SchedulerConfig, SchedulerMode};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -189,6 +190,7 @@ impl Scheduler {
 
     /// Waits until work that costs `bytes` of `budget` may start.
     pub async fn acquire_budget(&self, budget: Budget, bytes: u64) {
+        let _timer = begin_stage(Stage::Scheduler);
         let _turn = self.budget_queues[budget as usize].lock().await;
         loop {
             let Some(deadline) = self.state.lock().try_spend_budget(budget, bytes) else { return };
@@ -271,6 +273,7 @@ impl Scheduler {
     }
 
     async fn wait_for_admission(&self, work: Work, bytes: u64, in_flight_bytes: u64) {
+        let _timer = begin_stage(Stage::Scheduler);
         let notify = Arc::new(Notify::new());
         let waiter = {
             let mut state = self.state.lock();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use prometheus::TextEncoder;
 use prometheus::proto::{LabelPair, Metric, MetricFamily, MetricType};
-use tiermem_admission::{Admission, QueueStatus, RejectionReason, Resource, UsageKind};
+use tiermem_admission::{Admission, QueueStatus, RejectionReason, Resource, Stage, UsageKind};
 use tiermem_placement::Policy;
 use tiermem_proto::api::ScrubCounters;
 use tiermem_security::Identity;
@@ -271,6 +271,24 @@ impl Families {
         );
     }
 
+    fn add_stage_times(&mut self, sample: &Sample, requests: &RequestMetrics) {
+        let labels = Stage::ALL.map(|stage| [stage.get_label()]);
+        self.add_series(
+            ("background_wait_seconds_total", "Time in which any background task was in a stage."),
+            ["stage"],
+            labels.into_iter().zip(sample.background_waits.map(|time| time.as_secs_f64())),
+        );
+        let series = requests.stage_totals.list_operations().flat_map(|totals| {
+            let stages = totals.list_stage_durations();
+            stages.map(move |(stage, time)| ([totals.operation, stage], time.as_secs_f64()))
+        });
+        self.add_series(
+            ("request_wait_seconds_total", "Time that requests have spent in a stage."),
+            ["operation", "stage"],
+            series,
+        );
+    }
+
     fn add_backups(&mut self, Sample { status, .. }: &Sample) {
         let backups = status.backups.unwrap_or_default();
         let gauges = [
@@ -336,6 +354,7 @@ pub(super) fn encode_metrics(
     families.add_scrub(sample);
     families.add_admission(admission);
     families.add_usage(requests);
+    families.add_stage_times(sample, requests);
     TextEncoder.encode_to_string(&families.0).expect("each family has a name and a series")
 }
 

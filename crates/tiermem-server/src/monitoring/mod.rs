@@ -5,15 +5,18 @@
 //! - A node samples only itself. Nodes exchange samples only while a dashboard is open, and the
 //!   size of an exchange depends only on the replicas of one node.
 
+mod counters;
 mod explain;
 mod exposition;
 mod history;
+mod machine;
 mod overview;
 mod readiness;
 mod requests;
 mod routes;
 mod sample;
 mod slow_requests;
+mod stage_totals;
 mod usage;
 
 use std::sync::{Arc, Weak};
@@ -32,6 +35,7 @@ use super::directory::DataDirectory;
 use super::gateway::Gateway;
 use super::security::Security;
 
+pub(super) use self::counters::add_counters;
 pub(super) use self::requests::{Measured, Operation, RequestMetrics};
 pub(super) use self::routes::handle_request;
 pub(super) use self::slow_requests::RequestTrace;

@@ -11,6 +11,7 @@ use tiermem_node::{DataStream, ExportStream};
 use tiermem_proto::{Error, ErrorKind, Result, Tier, api};
 
 use super::slow_requests::SlowRequestLog;
+use super::stage_totals::StageTotals;
 use super::usage::UsageTracker;
 
 /// The upper bounds of the latency buckets in seconds. They include the default latency targets.
@@ -47,7 +48,7 @@ const READ_TIERS: &[Tier] = &[Tier::Unspecified, Tier::Dram, Tier::Nvme, Tier::A
 const NO_TIER: &[Tier] = &[Tier::Unspecified];
 
 /// The name and the tiers of each [`Operation`], in the order of its variants.
-const OPERATIONS: [(&str, &[Tier]); 14] = [
+pub(super) const OPERATIONS: [(&str, &[Tier]); 14] = [
     ("read", READ_TIERS),
     ("large_read", READ_TIERS),
     ("commit", &[Tier::Nvme]),
@@ -147,6 +148,9 @@ pub(crate) struct RequestMetrics {
     failures: IntCounter,
     pub(super) usage: UsageTracker,
     pub(super) slow_requests: SlowRequestLog,
+    pub(super) stage_totals: StageTotals,
+    /// The part of `stage_totals` that is of slow requests.
+    pub(super) slow_stage_totals: StageTotals,
 }
 
 impl Default for RequestMetrics {
@@ -168,6 +172,8 @@ impl Default for RequestMetrics {
             durations,
             usage: UsageTracker::default(),
             slow_requests: SlowRequestLog::default(),
+            stage_totals: StageTotals::default(),
+            slow_stage_totals: StageTotals::default(),
             errors: IntCounterVec::new(options, &["operation", "kind"]).expect("valid names"),
             failures: IntCounter::new("tiermem_request_failures_total", help).expect("valid name"),
         }

@@ -1,14 +1,17 @@
 //! What one node knows about itself at one moment, in a size that does not depend on its shards.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tiermem_admission::Stage;
 use tiermem_consensus::VOTER_COUNT;
 use tiermem_node::{NodeService, observe_node};
 use tiermem_proto::api::{ClusterStatus, NodeStatus, ReplicaStatus};
 use tiermem_proto::redundancy::count_required_repairs;
 use tiermem_proto::{Tier, api};
 
+use super::counters::get_background_waits;
 use super::requests::{BucketCounts, RequestMetrics};
 use crate::admin_service::add_cpu_time;
 use tiermem_node::cluster_status::summarize_cluster;
@@ -73,6 +76,8 @@ pub(super) struct Sample {
     pub gauges: Gauges,
     pub counters: Counters,
     pub health: NodeHealth,
+    /// By [`Stage`].
+    pub background_waits: [Duration; Stage::COUNT],
 }
 
 impl Gauges {
@@ -161,6 +166,8 @@ impl Sample {
             flow_bytes: TIERS.map(|source| TIERS.map(|to| sum_flow_bytes(&status, source, to))),
             latencies: requests.count_latencies(),
         };
-        Self { health: assess_health(&status, is_ready), status, share, gauges, counters }
+        let (health, background_waits) =
+            (assess_health(&status, is_ready), get_background_waits(service));
+        Self { health, status, share, gauges, counters, background_waits }
     }
 }

@@ -24,6 +24,8 @@ const MAX_EVENTS_PER_SECOND: u64 = 5;
 /// The requests that a node, and the dashboard, keep.
 pub(super) const RECENT_REQUEST_COUNT: usize = 20;
 const RETENTION_SECONDS: u64 = 300;
+/// A request spends time in the later stages only within these.
+const LOGGED_STAGE_COUNT: usize = Stage::Replicate as usize + 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SlowRequest {
@@ -35,7 +37,7 @@ pub(super) struct SlowRequest {
     name: GroupName,
     duration_ms: f64,
     /// By [`Stage`].
-    stage_durations_ms: [f64; Stage::COUNT],
+    stage_durations_ms: [f64; LOGGED_STAGE_COUNT],
 }
 
 #[derive(Default)]
@@ -66,6 +68,7 @@ impl SlowRequestLog {
         self.total_count.fetch_add(1, Relaxed);
         let Some(omitted_count) = self.limiter.lock().admit_event(Instant::now()) else { return };
         let convert_to_ms = |duration: Duration| duration.as_micros() as f64 / 1e3;
+        let stage_durations = trace.stages.get_durations();
         let request = SlowRequest {
             time: get_unix_time().as_secs(),
             operation: trace.operation.get_label().into(),
@@ -76,7 +79,7 @@ impl SlowRequestLog {
             },
             name: trace.target.into(),
             duration_ms: convert_to_ms(duration),
-            stage_durations_ms: trace.stages.get_durations().map(convert_to_ms),
+            stage_durations_ms: std::array::from_fn(|index| convert_to_ms(stage_durations[index])),
         };
         let [queue_ms, confirm_ms, nvme_ms, archive_ms, copy_ms, replicate_ms] =
             request.stage_durations_ms;
@@ -137,17 +140,21 @@ impl<'a> RequestTrace<'a> {
 
 impl Drop for RequestTrace<'_> {
     fn drop(&mut self) {
-        if !self.target.group.is_empty() && self.outcome != Some(Err(ErrorKind::NotLeader)) {
-            self.metrics.usage.count_group_request(self.target);
+        let (duration, stage_durations) = (self.start_time.elapsed(), self.stages.get_durations());
+        if self.outcome != Some(Err(ErrorKind::NotLeader)) {
+            self.metrics.stage_totals.add_request(self.operation, duration, stage_durations);
+            if !self.target.group.is_empty() {
+                self.metrics.usage.count_group_request(self.target);
+            }
         }
-        let duration = self.start_time.elapsed();
         // These operations take as long as their data is large, or as their client is slow.
         let is_unbounded = matches!(self.operation, Operation::CommitStream | Operation::Move);
         if duration < self.slow_threshold || is_unbounded {
             return;
         }
-        let allowance = self.stages.get_durations()[Stage::Archive as usize].min(ARCHIVE_ALLOWANCE);
+        let allowance = stage_durations[Stage::Archive as usize].min(ARCHIVE_ALLOWANCE);
         if duration.saturating_sub(allowance) >= self.slow_threshold {
+            self.metrics.slow_stage_totals.add_request(self.operation, duration, stage_durations);
             self.metrics.slow_requests.record_request(self, duration);
         }
     }
