@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use object_store::ObjectStore;
 use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_identity::DirectoryIdentity;
@@ -12,6 +11,7 @@ use tiermem_storage::Tasks;
 use tiermem_storage::disk::Disk;
 use tiermem_storage::index::Index;
 use tiermem_storage::log::LogStore;
+use tiermem_storage::pack::ArchiveServices;
 use tiermem_transport::Network;
 use tokio::time::Instant;
 
@@ -36,7 +36,7 @@ pub struct Environment {
     pub disk: Arc<dyn Disk>,
     pub index: Arc<dyn Index>,
     pub log: Arc<dyn LogStore>,
-    pub archive: Arc<dyn ObjectStore>,
+    pub archive: ArchiveServices,
     /// The number of bundled services that `--archive` names.
     pub archive_service_count: usize,
     /// The directory with the index and the log that an earlier boot has set aside.

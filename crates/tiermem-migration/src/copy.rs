@@ -329,6 +329,9 @@ impl<'a> Copier<'a> {
         let ordinal = first_ordinal + self.pack_count.fetch_add(1, Ordering::Relaxed);
         let pack =
             PackId { shard: shard.id, epoch: self.epoch, boot: migrator.member.boot, ordinal };
+        let version = migrator.member.check_index(shard.get_cluster_version());
+        let version = version.map_err(|error| self.record_error(error)).ok()?;
+        let pack = migrator.store.packs.assign_service(pack, version);
         let is_only_copy = offsets.iter().any(|(index, _)| items[*index].task.uploads_only_copy);
         let confirmation = match self.purpose {
             Purpose::Demotion => Confirmation::Batched,

@@ -366,7 +366,7 @@ impl NodeService {
         }
         // A service whose volume is not mounted answers as an empty one.
         if !options.accepts_data_loss
-            && let found_count = packs.count_services_with_backups(listed_count).await?
+            && let found_count = packs.count_services_with_backups().await?
             && found_count < stated_count as usize
         {
             return Err(Error::invalid_argument(format!(

@@ -7,6 +7,8 @@
 use crate::{BootId, Epoch, PackId, ShardId};
 
 const KIND_SHIFT: u32 = 29;
+/// Bit 28 tells whether the ID names a service.
+const INDEX_BITS: u32 = 28;
 
 /// What an object of a backup holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +30,7 @@ impl PackId {
         kind: BackupObjectKind,
         index: u32,
     ) -> Self {
-        assert!(index >> KIND_SHIFT == 0, "the object index {index} exceeds {KIND_SHIFT} bits");
+        assert!(index >> INDEX_BITS == 0, "the object index {index} exceeds {INDEX_BITS} bits");
         Self { shard, epoch: Epoch(number), boot, ordinal: (kind as u32) << KIND_SHIFT | index }
     }
 

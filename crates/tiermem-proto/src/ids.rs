@@ -91,7 +91,7 @@ pub struct PackId {
     pub shard: ShardId,
     /// The migration attempt that wrote the pack. Only that attempt may add references to it.
     pub epoch: Epoch,
-    /// The boot of the writer.
+    /// The boot of the writer, in which [`Self::with_service`] replaces the last bytes.
     pub boot: BootId,
     /// Unique within the attempt.
     pub ordinal: u32,

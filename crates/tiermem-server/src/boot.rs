@@ -4,7 +4,6 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use object_store::ObjectStore;
 use tiermem_control::NodeInfo;
 use tiermem_member::{Clock, DirectoryIdentity, Environment, NodeOptions};
 use tiermem_node::{NodeService, can_catch_up};
@@ -12,6 +11,7 @@ use tiermem_proto::BootId;
 use tiermem_storage::disk::DirectDisk;
 use tiermem_storage::index::{Index, LsmIndex};
 use tiermem_storage::log::{DiskLog, LogDirectory, LogOptions};
+use tiermem_storage::pack::ArchiveServices;
 use tiermem_storage::{StorageError, Tasks, Workers, find_unreadable_file, names_media_error};
 use tiermem_transport::{Network, PeerProtocol, Transport, serve_peers};
 use tokio::net::TcpListener;
@@ -35,7 +35,7 @@ pub(crate) struct Host {
     pub directory: Arc<DataDirectory>,
     pub directory_identity: DirectoryIdentity,
     pub peer_listener: Arc<TcpListener>,
-    pub archive: Arc<dyn ObjectStore>,
+    pub archive: ArchiveServices,
     pub archive_service_count: usize,
     pub security: Security,
     pub workers: Workers,

@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use object_store::ObjectStore;
 use tiermem_config::Config;
 use tiermem_control::NodeInfo;
 use tiermem_member::NodeOptions;
 use tiermem_proto::BootId;
 use tiermem_security::Resolver;
 use tiermem_security::{Credentials, SERVER_NAME};
-use tiermem_storage::pack::{self, PrivateService, ServiceHost};
+use tiermem_storage::pack::{self, ArchiveServices, PrivateService, ServiceHost};
 
 use crate::ServerError;
 
@@ -105,7 +103,7 @@ impl ServerOptions {
     pub(crate) fn connect_archive(
         &self,
         resolver: &Resolver,
-    ) -> Result<Arc<dyn ObjectStore>, ServerError> {
+    ) -> Result<ArchiveServices, ServerError> {
         let archive = &self.config.archive;
         let url = archive.url.as_deref();
         let url =
@@ -131,14 +129,19 @@ impl ServerOptions {
             (Some(address), None) => pack::connect_plain_service(url, address, find_host(address)),
             (None, _) => pack::connect(url, archive.endpoint.as_deref()),
         };
-        let store = match &self.list_archive_services()[..] {
-            [] => connect(None),
-            addresses => {
-                let stores = addresses.iter().map(Some).map(connect);
-                stores.collect::<Result<_, _>>().map(pack::stripe_stores)
-            }
+        // A host name keeps the ID of its service when its IP address changes.
+        let format_name = |address: &SocketAddr| match self.archive_host_names.get(address) {
+            Some(host_name) => format!("{host_name}:{}", address.port()),
+            None => address.to_string(),
         };
-        store.map_err(|error| ServerError::InvalidOptions(error.to_string()))
+        let services = match &self.list_archive_services()[..] {
+            [] => connect(None).map(ArchiveServices::from),
+            addresses => (addresses.iter())
+                .map(|address| connect(Some(address)).map(|store| (format_name(address), store)))
+                .collect::<Result<Vec<_>, _>>()
+                .map(ArchiveServices::new),
+        };
+        services.map_err(|error| ServerError::InvalidOptions(error.to_string()))
     }
 
     /// The `archive_addresses` without repetitions, which would count as further services.

@@ -1,7 +1,7 @@
 //! Uploads the objects of one backup, so that a PUT that arrives late cannot restore erased data.
 
 use tiermem_proto::fault::reach_failpoint;
-use tiermem_proto::{BackupObjectKind, Error, PackId, Result};
+use tiermem_proto::{BackupObjectKind, Error, PackId, Result, ServiceId};
 use tiermem_shard::Outcome;
 use tiermem_shard::backup::BackupStep;
 use tiermem_storage::pack::{OpenRequests, PackBuilder};
@@ -13,6 +13,8 @@ use crate::host::ShardHost;
 pub(super) struct Uploader<'a> {
     host: &'a ShardHost,
     pub number: u64,
+    /// All objects go to one service, so those of a kind form one run.
+    service: Option<ServiceId>,
     /// The number of uploaded objects, by the value of their kind.
     object_counts: [u32; 4],
     /// When the shard exceeds `backup.max_age`. From then on, its uploads wait for no permit.
@@ -33,7 +35,11 @@ impl<'a> Uploader<'a> {
         }
         match host.propose_step(BackupStep::Begin).await? {
             Outcome::Began(epoch) => {
-                Ok(Self { host, number: epoch.0, object_counts: [0; 4], deadline })
+                let (member, kind) = (&host.store.member, BackupObjectKind::Manifest);
+                let manifest = PackId::for_backup(host.shard.id, epoch.0, member.boot, kind, 0);
+                let version = member.check_index(host.shard.get_cluster_version())?;
+                let service = host.store.packs.assign_service(manifest, version).get_service();
+                Ok(Self { host, number: epoch.0, service, object_counts: [0; 4], deadline })
             }
             other => Err(Error::internal(format!("BackupStep::Begin had the outcome {other:?}"))),
         }
@@ -50,7 +56,9 @@ impl<'a> Uploader<'a> {
     /// The ID of the next uploaded object of `kind`.
     pub fn get_next_object(&self, kind: BackupObjectKind) -> PackId {
         let (shard, boot) = (self.host.shard.id, self.host.store.member.boot);
-        PackId::for_backup(shard, self.number, boot, kind, self.object_counts[kind as usize])
+        let index = self.object_counts[kind as usize];
+        let object = PackId::for_backup(shard, self.number, boot, kind, index);
+        self.service.map_or(object, |service| object.with_service(service))
     }
 
     /// Uploads `builder` as the next object of `kind`. After an error, the backup must be abandoned.

@@ -213,4 +213,7 @@ impl Feature {
 }
 
 /// The features of cluster version 8.
-impl Feature {}
+impl Feature {
+    /// Shard: the IDs of new packs and backup objects name their archive service.
+    pub const PACK_SERVICES: Self = Self(ClusterVersion::V8);
+}

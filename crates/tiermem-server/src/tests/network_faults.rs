@@ -233,7 +233,7 @@ async fn archive_name_is_resolved_for_each_connection() {
         let (store, deadline) =
             (options.connect_archive(&resolver).unwrap(), Instant::now() + TIMEOUT);
         // A lookup that is slow yields the previous address.
-        while let Err(error) = store.list_with_delimiter(None).await {
+        while let Err(error) = store.create_striped_store().list_with_delimiter(None).await {
             assert!(Instant::now() < deadline, "{error}");
         }
         // Without a name server, the address from the start serves, however old it is.
@@ -242,7 +242,7 @@ async fn archive_name_is_resolved_for_each_connection() {
         let resolver =
             tiermem_security::Resolver::new(|_| Err(std::io::ErrorKind::TimedOut.into()));
         let store = options.connect_archive(&resolver.with_max_address_age(Duration::ZERO));
-        store.unwrap().list_with_delimiter(None).await.unwrap();
+        store.unwrap().create_striped_store().list_with_delimiter(None).await.unwrap();
     }
 }
 

@@ -1,21 +1,13 @@
 //! The listings with which a restore finds the backups in an archive.
 
-use std::cmp::Reverse;
-
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::{GetRange, path::Path};
+use futures::future::try_join_all;
+use object_store::{ObjectMeta, path::Path};
 use tiermem_proto::{BootId, PackId, ShardId};
 
 use super::PackStore;
 use super::format::format_backup_prefix;
 use super::retry::{Progress, run_attempts};
-use super::striped::ServiceSelection;
-use crate::{Result, StorageError};
-
-/// A service that gets its share of the new objects has none of this many, for each service, with a
-/// probability below e^-32.
-const SAMPLE_COUNT_PER_SERVICE: usize = 32;
-const SAMPLE_CONCURRENCY: usize = 16;
+use crate::Result;
 
 impl PackStore {
     /// As [`Self::list_packs`], for the objects of the backups that `shard` wrote.
@@ -23,31 +15,13 @@ impl PackStore {
         self.list_packs_below(&format_backup_prefix(self.cluster_id, shard), shard).await
     }
 
-    /// Counts how many of the `service_count` archive services have an object of a sample of the backups.
-    pub async fn count_services_with_backups(&self, service_count: usize) -> Result<usize> {
-        let mut objects = self.client.list(&format!("{}/backups", self.cluster_id).into()).await?;
+    /// Counts the archive services that have an object of a backup.
+    pub async fn count_services_with_backups(&self) -> Result<usize> {
+        let prefix = format!("{}/backups", self.cluster_id).into();
+        let listings = Vec::from_iter(self.services.iter().map(|s| s.client.list(&prefix)));
         // Each service gets the empty objects.
-        objects.retain(|object| object.size > 0);
-        objects.sort_by_key(|object| Reverse(object.last_modified));
-        // A recently added service has only new objects, and the times in a copy of the archive are arbitrary.
-        let sample_count = SAMPLE_COUNT_PER_SERVICE * service_count;
-        let older = objects.iter().skip(sample_count).step_by(1 + objects.len() / sample_count);
-        let objects = Vec::from_iter(objects.iter().take(sample_count).chain(older));
-        let has_object = async |index, path: &Path| {
-            let (range, selection) = (GetRange::Bounded(0..1), ServiceSelection::Only(index));
-            match self.client.get_from_services(path, range, false, selection).await {
-                Err(StorageError::NotFound(_) | StorageError::Corrupt(_)) => Ok(false),
-                result => result.map(|_| true),
-            }
-        };
-        let mut count = 0;
-        for index in 0..service_count {
-            let reads =
-                Vec::from_iter(objects.iter().map(|object| has_object(index, &object.location)));
-            let results = stream::iter(reads).buffer_unordered(SAMPLE_CONCURRENCY);
-            count += usize::from(results.try_any(std::future::ready).await?);
-        }
-        Ok(count)
+        let has_backup = |objects: &&Vec<ObjectMeta>| objects.iter().any(|object| object.size > 0);
+        Ok(try_join_all(listings).await?.iter().filter(has_backup).count())
     }
 
     /// Lists the IDs of all clusters with an object in the archive.

@@ -46,10 +46,10 @@ pub(super) struct FetchedRange {
 
 pub(super) struct ArchiveClient {
     pub store: Arc<dyn ObjectStore>,
-    pub latency: Mutex<LatencyTracker>,
-    pub traffic: Mutex<ArchiveTraffic>,
-    pub upload_limiter: UploadLimiter,
-    pub health: ArchiveHealth,
+    pub latency: Arc<Mutex<LatencyTracker>>,
+    pub traffic: Arc<Mutex<ArchiveTraffic>>,
+    pub upload_limiter: Arc<UploadLimiter>,
+    pub health: Arc<ArchiveHealth>,
     pub admission: Admission,
     /// Records each completed upload of a pack.
     completed_uploads: Progress,
@@ -59,6 +59,19 @@ impl ArchiveClient {
     pub fn new(store: Arc<dyn ObjectStore>, admission: Admission) -> Self {
         let (latency, traffic, upload_limiter, health, completed_uploads) = Default::default();
         Self { store, latency, traffic, upload_limiter, health, admission, completed_uploads }
+    }
+
+    /// A client for the one service behind `store`. It shares the counters of the node with this one.
+    pub fn for_service(&self, store: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            store,
+            latency: self.latency.clone(),
+            traffic: self.traffic.clone(),
+            upload_limiter: self.upload_limiter.clone(),
+            health: self.health.clone(),
+            admission: self.admission.clone(),
+            completed_uploads: Progress::default(),
+        }
     }
 
     /// Waits until a request may start. Its own timeouts begin afterwards.

@@ -7,11 +7,12 @@
 
 use std::sync::OnceLock;
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use object_store::PutMode;
 use tiermem_proto::{BackupObjectKind, PackId, ShardId};
 use tokio::sync::Semaphore;
 
+use super::services::Service;
 use super::{ArchiveOperation, PackStore, format_pack_path};
 use crate::{Result, StorageError};
 
@@ -106,13 +107,13 @@ impl PackStore {
 
     async fn send_deletion(&self, PackDeletion { pack, keeps_name }: PackDeletion) -> Result<()> {
         let path = format_pack_path(self.cluster_id, pack);
-        let request = async {
-            match keeps_name {
-                true => self.client.write_tombstone(&path, PutMode::Overwrite).await,
-                false => self.client.delete(&path).await,
-            }
+        let send_request = async |service: &Service| match keeps_name {
+            true => service.client.write_tombstone(&path, PutMode::Overwrite).await,
+            false => service.client.delete(&path).await,
         };
-        self.run_confirmed(ArchiveOperation::Delete, request).await
+        let services = self.find_services(pack.get_service()).await?;
+        let requests = try_join_all(Vec::from_iter(services.iter().copied().map(send_request)));
+        self.run_confirmed(ArchiveOperation::Delete, requests).await.map(drop)
     }
 }
 

@@ -14,7 +14,6 @@ mod client;
 mod confirmation;
 mod connect;
 mod deletion_queue;
-mod duplicates;
 mod format;
 #[cfg(test)]
 mod fuzzing;
@@ -28,7 +27,12 @@ mod precondition_probe;
 mod prefix_listing;
 mod reply_check;
 mod retry;
+mod routing;
+#[cfg(test)]
+mod routing_tests;
 mod sequence;
+mod service_selection;
+mod services;
 mod settings;
 mod signing_time;
 mod single_flight;
@@ -42,11 +46,13 @@ mod versions;
 use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use object_store::{Attribute, GetRange, ObjectStore, PutMode, PutOptions, path::Path};
+use object_store::{Attribute, GetRange, PutMode, PutOptions, path::Path};
 use tiermem_admission::{Admission, FlowId, Resource};
 use tiermem_proto::codec::compute_checksum;
 use tiermem_proto::{BootId, Epoch, PACK_CONTENT_TYPE, PackId, ShardId, api::ArchiveTraffic};
@@ -70,7 +76,8 @@ pub use self::latency::PROBE_INTERVAL;
 pub use self::overload::UploadPermit;
 use self::pacing::UploadPacing;
 pub use self::sequence::{SequenceAdvance, SequenceMarkers, SequenceWriter};
-use self::single_flight::SingleFlight;
+pub use self::services::ArchiveServices;
+use self::services::{MAX_SUSPECT_LISTING_AGE, Service};
 use self::striped::ServiceSelection;
 pub use self::tombstone::OpenRequests;
 pub use self::verification::SentPack;
@@ -101,9 +108,15 @@ fn is_urgent(priority: Priority) -> bool {
 
 /// The packs of one cluster.
 pub struct PackStore {
+    /// Sends the requests that concern all services.
     client: Arc<ArchiveClient>,
+    /// In the order of the configuration. It is not empty.
+    services: Vec<Service>,
+    locations: routing::Locations,
+    upload_durations: service_selection::UploadDurations,
+    /// The index of the service that gets the next availability probe.
+    probed_index: AtomicUsize,
     cluster_id: BootId,
-    single_flight: SingleFlight,
     deletion_queue: DeletionQueue,
     put_options: PutOptions,
     identity: Option<identity::ArchiveIdentity>,
@@ -116,24 +129,29 @@ pub struct PackStore {
 }
 
 impl PackStore {
-    /// Uses the keys of `store` that belong to `cluster_id`.
+    /// Uses the keys of `services` that belong to `cluster_id`.
     ///
-    /// `store` reports that it is full with HTTP status 507, or with an error whose source is
+    /// A service reports that it is full with HTTP status 507, or with an error whose source is
     /// [`StorageError::Full`].
-    pub fn new(store: Arc<dyn ObjectStore>, cluster_id: BootId) -> Self {
-        Self::with_admission(store, cluster_id, Admission::default())
+    pub fn new(services: impl Into<ArchiveServices>, cluster_id: BootId) -> Self {
+        Self::with_admission(services, cluster_id, Admission::default())
     }
 
     /// As [`Self::new`], with the admission control of a node.
     pub fn with_admission(
-        store: Arc<dyn ObjectStore>,
+        services: impl Into<ArchiveServices>,
         cluster_id: BootId,
         admission: Admission,
     ) -> Self {
+        let services = services.into();
+        let client = Arc::new(ArchiveClient::new(services.create_striped_store(), admission));
         Self {
-            client: Arc::new(ArchiveClient::new(store, admission)),
+            services: services.create_services(&client),
+            client,
+            locations: Default::default(),
+            upload_durations: Default::default(),
+            probed_index: Default::default(),
             cluster_id,
-            single_flight: SingleFlight::default(),
             deletion_queue: DeletionQueue::default(),
             identity: None,
             received_markers: Default::default(),
@@ -208,7 +226,11 @@ impl PackStore {
         let size = body.content_length() as u64;
         let path = format_pack_path(self.cluster_id, pack);
         let footer = footer.encode();
-        let put = self.client.create(&path, body, &options, &footer);
+        let service = self.get_upload_service(pack);
+        let put = self.track_upload(service, size, async {
+            self.register_service_id(pack).await?;
+            service.client.create(&path, body, &options, &footer).await
+        });
         let put = put.inspect_ok(|_| open_requests.start_verification());
         let has_own_check = confirmation == Confirmation::Immediate || !self.has_recent_check();
         let has_matching_checksum = match has_own_check {
@@ -269,9 +291,7 @@ impl PackStore {
         for mut planned in plan_ranges(&stored, GET_LIMITS) {
             // The second GET rules out damage in transit.
             for _ in 0..2 {
-                let fetched = self
-                    .fetch_range(pack, planned.range.clone(), priority, ServiceSelection::Preferred)
-                    .await?;
+                let fetched = self.fetch_range(pack, planned.range.clone(), priority).await?;
                 planned.extent_indexes.retain(|index| {
                     let result = self.extract_payload(pack, &fetched, stored[*index]);
                     results[indexes[*index]] = result.map(|data| Bytes::copy_from_slice(&data));
@@ -282,7 +302,7 @@ impl PackStore {
                 }
             }
         }
-        if self.get_service_count() > 1 {
+        if self.services.len() > 1 {
             let (failed_results, failed_extents): (Vec<_>, Vec<Extent>) =
                 results.iter_mut().zip(extents).filter(|(result, _)| result.is_err()).unzip();
             match self.read(pack, &failed_extents, priority).await {
@@ -323,27 +343,40 @@ impl PackStore {
             };
             planned.extent_indexes.iter().copied().map(extract).collect()
         };
-        let read_from = |selection| {
-            let fetch = self.fetch_range(pack, planned.range.clone(), priority, selection);
+        let read_from = |service, may_reuse| {
+            let range = planned.range.clone();
+            let fetch = self.fetch_from_service(service, pack, range, priority, may_reuse);
             fetch.and_then(|fetched| ready(extract_payloads(fetched)))
         };
-        // A background read may be a check of the stored bytes.
-        let selection =
-            if is_urgent(priority) { ServiceSelection::Any } else { ServiceSelection::Preferred };
-        match read_from(selection).await {
-            // Damage in transit must not be reported as damage to the only durable copy.
-            Err(StorageError::Corrupt(_)) => Box::pin(self.read_intact_duplicate(read_from)).await,
-            result => result,
-        }
+        let read = |service| async move {
+            match read_from(service, true).await {
+                // Damage in transit must not be reported as damage to the only durable copy.
+                Err(StorageError::Corrupt(_)) => Box::pin(read_from(service, false)).await,
+                result => result,
+            }
+        };
+        self.route_read(pack, MAX_SUSPECT_LISTING_AGE, read).await
     }
 
-    /// With [`ServiceSelection::Any`], the result may be that of a completed GET.
+    /// Downloads `range` of `pack`. The result is never that of a completed GET.
     async fn fetch_range(
         &self,
         pack: PackId,
         range: Range<u64>,
         priority: Priority,
-        selection: ServiceSelection,
+    ) -> Result<FetchedRange> {
+        let read = |service| self.fetch_from_service(service, pack, range.clone(), priority, false);
+        self.route_read(pack, MAX_SUSPECT_LISTING_AGE, read).await
+    }
+
+    /// With `may_reuse`, the result of an urgent read may be that of a completed GET.
+    async fn fetch_from_service(
+        &self,
+        service: &Service,
+        pack: PackId,
+        range: Range<u64>,
+        priority: Priority,
+        may_reuse: bool,
     ) -> Result<FetchedRange> {
         let is_urgent = is_urgent(priority);
         let _permit = if is_urgent {
@@ -354,23 +387,17 @@ impl PackStore {
             let resource = Resource::BackgroundArchiveReads;
             Some(self.client.admission.admit_step(resource, FlowId::NODE, weight).await)
         };
-        let (client, cluster_id) = (self.client.clone(), self.cluster_id);
+        let (client, cluster_id) = (service.client.clone(), self.cluster_id);
         let get_range = GetRange::Bounded(range.clone());
-        let may_reuse = selection == ServiceSelection::Any;
-        let accepts_any_service = may_reuse && self.get_service_count() > 1;
         let fetch = async move {
             let path = format_pack_path(cluster_id, pack);
-            client.get_from_services(&path, get_range, is_urgent, selection).await
+            client.get_from_services(&path, get_range, is_urgent, ServiceSelection::Preferred).await
         };
-        if matches!(selection, ServiceSelection::Only(_)) {
+        // A background read may be a check of the stored bytes.
+        if !is_urgent {
             return Box::pin(fetch).await;
         }
-        if !is_urgent {
-            return self.confirm_absence(Box::pin(fetch).await).await;
-        }
-        let fetch =
-            self.single_flight.join_or_start(pack, range, may_reuse, accepts_any_service, fetch);
-        self.confirm_absence(fetch.await).await
+        service.single_flight.join_or_start(pack, range, may_reuse, false, fetch).await
     }
 
     fn extract_payload(
@@ -394,18 +421,19 @@ impl PackStore {
 
     /// Lists the payloads of a pack.
     pub async fn read_directory(&self, pack: PackId) -> Result<Vec<DirectoryEntry>> {
-        self.read_intact_duplicate(|selection| self.fetch_directory(pack, selection)).await
+        let read = |service| self.fetch_directory(service, pack);
+        self.route_read(pack, MAX_SUSPECT_LISTING_AGE, read).await
     }
 
     async fn fetch_directory(
         &self,
+        service: &Service,
         pack: PackId,
-        selection: ServiceSelection,
     ) -> Result<Vec<DirectoryEntry>> {
-        let path = format_pack_path(self.cluster_id, pack);
-        let get_range = |range| self.client.get_from_services(&path, range, false, selection);
-        let suffix = get_range(GetRange::Suffix(DIRECTORY_PREFETCH_BYTES)).await;
-        let mut suffix = self.confirm_absence(suffix).await?;
+        let (path, selection) =
+            (format_pack_path(self.cluster_id, pack), ServiceSelection::Preferred);
+        let get_range = |range| service.client.get_from_services(&path, range, false, selection);
+        let mut suffix = get_range(GetRange::Suffix(DIRECTORY_PREFETCH_BYTES)).await?;
         let footer = Footer::decode(&path, &suffix.data)?;
         if footer.directory_offset < suffix.offset {
             suffix = get_range(GetRange::Offset(footer.directory_offset)).await?;
@@ -423,14 +451,17 @@ impl PackStore {
     }
 
     async fn list_packs_below(&self, prefix: &Path, shard: ShardId) -> Result<Vec<(PackId, u64)>> {
-        let objects = self.run_confirmed(ArchiveOperation::List, self.client.list(prefix)).await?;
-        let mut packs: Vec<_> = objects
-            .iter()
-            .filter(|object| object.size > 0)
-            .filter_map(|object| {
+        let list_service = async |service: &Service| {
+            let mut objects = service.client.list(prefix).await?;
+            objects.retain(|object| object.size > 0);
+            let packs = objects.iter().filter_map(|object| {
                 Some((parse_pack_path(self.cluster_id, shard, &object.location)?, object.size))
-            })
-            .collect();
+            });
+            let packs = packs.inspect(|(pack, _)| service.record_listed_pack(*pack));
+            Ok(Vec::from_iter(packs))
+        };
+        let listings = try_join_all(Vec::from_iter(self.services.iter().map(list_service)));
+        let mut packs = self.run_confirmed(ArchiveOperation::List, listings).await?.concat();
         packs.sort_unstable();
         Ok(packs)
     }
@@ -438,14 +469,23 @@ impl PackStore {
     /// Measures the latency of the archive on `pack`, at most once in each [`PROBE_INTERVAL`]
     /// without another GET.
     pub async fn probe_latency(&self, pack: PackId) {
-        self.client.probe_latency(&format_pack_path(self.cluster_id, pack)).await;
+        let path = format_pack_path(self.cluster_id, pack);
+        self.get_read_service(pack).client.probe_latency(&path).await;
     }
 
-    /// Tests whether the archive answers. The control group has no packs, so it answers `NotFound`.
+    /// Tests whether a service answers. The calls take the services in turn, and stay with one that fails.
+    /// The control group has no packs, so the answer is `NotFound`.
     pub async fn probe_availability(&self) {
         let pack =
             PackId { shard: ShardId::CONTROL, epoch: Epoch(0), boot: self.cluster_id, ordinal: 0 };
-        let _ = self.client.send_probe(&format_pack_path(self.cluster_id, pack)).await;
+        let service = &self.services[self.probed_index.load(Ordering::Relaxed)];
+        match service.client.send_probe(&format_pack_path(self.cluster_id, pack)).await {
+            Err(StorageError::Unavailable(_)) => service.load.record_failure(),
+            _ => {
+                let next_index = (service.index + 1) % self.services.len();
+                self.probed_index.store(next_index, Ordering::Relaxed);
+            }
+        }
     }
 
     /// The admission control through which all requests pass.

@@ -1,7 +1,7 @@
-//! Spreads packs over several archive services, for a cluster that one of them cannot serve.
+//! Presents several archive services as one store, for the small objects that describe the cluster.
 //!
 //! Rendezvous hashing of the path selects the service of a new object. A read asks that service
-//! first and then the others, and a delete or a tombstone goes to all of them. Invariant: an object
+//! first and then the others, and a delete or an empty object goes to all of them. Invariant: an object
 //! is reported absent or empty only if no service has more.
 //! Services may thus be added or listed in any order.
 
@@ -15,7 +15,7 @@ use futures::future::{FutureExt, join_all, try_join_all};
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use tokio::time::timeout;
@@ -40,10 +40,13 @@ pub(super) struct ServiceIndex(pub usize);
 pub(super) enum ServiceSelection {
     /// That of the most preferred service with the object.
     Preferred,
-    /// The first one with the whole bounded range, so that an unresponsive service blocks no read of another.
-    Any,
-    /// That of the service with this index.
-    Only(usize),
+}
+
+/// Sorts `services` by their preference for `path`. The packs without a service ID are placed this way.
+pub(super) fn rank_services<T>(services: &mut [T], path: &Path, get_index: impl Fn(&T) -> usize) {
+    services.sort_by_cached_key(|service| {
+        xxh3_64_with_seed(path.as_ref().as_bytes(), get_index(service) as u64)
+    });
 }
 
 /// Presents `stores`, of which there is at least one, as one store.
@@ -62,7 +65,7 @@ impl StripedStore {
     /// The stores in the order of their preference for `path`.
     fn rank_stores(&self, path: &Path) -> Vec<&dyn ObjectStore> {
         let mut indexes: Vec<usize> = (0..self.0.len()).collect();
-        indexes.sort_by_key(|index| xxh3_64_with_seed(path.as_ref().as_bytes(), *index as u64));
+        rank_services(&mut indexes, path, |index| *index);
         indexes.into_iter().map(|index| &*self.0[index]).collect()
     }
 
@@ -115,10 +118,6 @@ impl ObjectStore for StripedStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let selection = options.extensions.get::<ServiceSelection>().copied();
-        if let Some(ServiceSelection::Only(index)) = selection {
-            return self.0[index].get_opts(path, options).await;
-        }
         let (mut reported_error, mut tombstone) = (None, None);
         let (stores, mut requests) = (self.rank_stores(path), FuturesUnordered::new());
         let send_get = |rank: usize| {
@@ -129,20 +128,14 @@ impl ObjectStore for StripedStore {
         // No request is sent before `requests` is polled again.
         requests.extend((1..stores.len()).map(send_get));
         let mut results = stream::iter(first_result).chain(requests);
-        let is_sufficient = |object: &GetResult| {
-            selection == Some(ServiceSelection::Any)
-                && options.range == Some(GetRange::Bounded(object.range.clone()))
-        };
         let mut received = BTreeMap::new();
         for rank in 0..stores.len() {
             let result = loop {
                 if let Some(result) = received.remove(&rank) {
                     break result;
                 }
-                match results.next().await.expect("each rank has a result") {
-                    (_, Ok(object)) if is_sufficient(&object) => return Ok(object),
-                    (other_rank, result) => received.insert(other_rank, result),
-                };
+                let (other_rank, result) = results.next().await.expect("each rank has a result");
+                received.insert(other_rank, result);
             };
             match result {
                 Ok(object) if object.meta.size > 0 => return Ok(object),

@@ -1,6 +1,7 @@
 //! Tests over an in-memory object store. `tiermem-archive` tests the pack store under HTTP faults.
 
 use futures::future::try_join_all;
+use object_store::ObjectStore;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStoreExt, memory::InMemory};
 use tiermem_proto::{Epoch, GroupKey, PayloadId};
@@ -294,12 +295,16 @@ async fn hedged_get_transfers_its_bytes_once() {
     assert_eq!(start_time.elapsed(), 8 * LATENCY, "the body of the hedge was read");
 }
 
+fn name_services(stores: &[Arc<dyn ObjectStore>]) -> ArchiveServices {
+    ArchiveServices::new((0..).map(|index| format!("service-{index}")).zip(stores.to_vec()))
+}
+
 /// Returns two services with the same pack, and a store for each order of them.
 async fn create_striped_stores() -> ([Fixture; 2], [PackStore; 2]) {
     let services = [Fixture::upload(&[100]).await, Fixture::upload(&[100]).await];
     let stores = [[0, 1], [1, 0]].map(|order| {
         let objects = order.map(|index| services[index].objects.clone() as Arc<dyn ObjectStore>);
-        PackStore::new(stripe_stores(objects.to_vec()), CLUSTER_ID).with_identity(
+        PackStore::new(name_services(&objects), CLUSTER_ID).with_identity(
             2,
             PACK.boot,
             Default::default,
@@ -361,7 +366,7 @@ async fn damaged_duplicate_does_not_hide_the_intact_pack_of_any_service() {
 #[tokio::test(start_paused = true)]
 async fn fence_of_a_stored_pack_writes_no_tombstone_to_another_service() {
     let services = [(); 2].map(|()| Arc::new(InMemory::new()) as Arc<dyn ObjectStore>);
-    let packs = PackStore::new(stripe_stores(services.to_vec()), CLUSTER_ID);
+    let packs = PackStore::new(name_services(&services), CLUSTER_ID);
     let size = packs.upload(PACK, build_pack(&[100]).0).await.unwrap();
     for (pack, expected_sizes) in [(PACK, vec![size]), (PackId { ordinal: 1, ..PACK }, vec![0, 0])]
     {

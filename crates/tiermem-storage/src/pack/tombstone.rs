@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use futures::future::try_join_all;
 use object_store::{
     ObjectMeta, ObjectStoreExt, PutMode, PutOptions, PutPayload, PutResult, path::Path,
 };
@@ -12,6 +13,7 @@ use tiermem_proto::PackId;
 use super::client::ArchiveClient;
 use super::health::ArchiveOperation;
 use super::retry::{AttemptError, Progress, is_definite_refusal, run_attempts};
+use super::services::{MAX_LISTING_AGE, Service};
 use super::{PackStore, format_pack_path};
 use crate::{Result, StorageError};
 
@@ -105,23 +107,30 @@ impl PackStore {
             return Ok(());
         }
         let path = format_pack_path(self.cluster_id, pack);
-        self.run_confirmed(
-            ArchiveOperation::Write,
-            self.client.write_tombstone(&path, PutMode::Create),
-        )
-        .await
+        let services = self.find_services(pack.get_service()).await?;
+        let puts = services.iter().map(|s| s.client.write_tombstone(&path, PutMode::Create));
+        let puts = try_join_all(Vec::from_iter(puts));
+        self.run_confirmed(ArchiveOperation::Write, puts).await.map(drop)
     }
 
     /// Returns the size of `pack`, which is 0 if it is absent or a tombstone.
     pub async fn fetch_size(&self, pack: PackId) -> Result<u64> {
-        let (client, path) = (&self.client, format_pack_path(self.cluster_id, pack));
-        let start_attempt = |_| async { Ok(client.send_head(&path).await?.size) };
-        let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
-        let result =
-            run_attempts(&|| format!("HEAD {path}"), overlap, &progress, start_attempt).await;
-        match self.confirm_absence(result).await {
+        let path = &format_pack_path(self.cluster_id, pack);
+        let read = |service| Self::fetch_size_from_service(service, path);
+        match self.route_read(pack, MAX_LISTING_AGE, read).await {
             Err(StorageError::NotFound(_)) => Ok(0),
             result => result,
+        }
+    }
+
+    /// A tombstone is `NotFound`, because another service may have the pack.
+    async fn fetch_size_from_service(service: &Service, path: &Path) -> Result<u64> {
+        let client = &service.client;
+        let start_attempt = |_| async { Ok(client.send_head(path).await?.size) };
+        let (overlap, progress) = (client.overlap_on_stall(), Progress::default());
+        match run_attempts(&|| format!("HEAD {path}"), overlap, &progress, start_attempt).await? {
+            0 => Err(StorageError::NotFound(format!("pack {path} has a tombstone"))),
+            size => Ok(size),
         }
     }
 }

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use tiermem_proto::PackId;
 
 use super::format::{FOOTER_BYTES, Footer};
-use super::striped::ServiceSelection;
 use super::{ArchiveOperation, Confirmation, OpenRequests, PackStore, format_pack_path};
 use crate::scheduler::Priority;
 use crate::{Result, StorageError};
@@ -109,9 +108,7 @@ impl PackStore {
 
     async fn fetch_verified_pack(&self, pack: PackId, length: u64) -> Result<Bytes> {
         let path = format_pack_path(self.cluster_id, pack);
-        let fetched = self
-            .fetch_range(pack, 0..length.max(1), Priority::Scrub, ServiceSelection::Preferred)
-            .await?;
+        let fetched = self.fetch_range(pack, 0..length.max(1), Priority::Scrub).await?;
         let footer = Footer::decode(&path, &fetched.data)?;
         let directory = footer.directory_offset as usize..fetched.data.len() - FOOTER_BYTES;
         let directory = fetched.data.get(directory).unwrap_or_default();

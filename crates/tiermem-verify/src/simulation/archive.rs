@@ -12,7 +12,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    CopyOptions, Error, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
     Result,
 };
@@ -20,7 +20,9 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tiermem_storage::StorageError;
-use tiermem_storage::pack::{DamagedBody, MatchingChecksum};
+use tiermem_storage::pack::{ArchiveServices, DamagedBody, MatchingChecksum};
+
+use super::archive_load::{Method, RequestCounts, ServiceCapacity, ServiceLoad, Stall};
 
 /// The current faults of the archive.
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,24 +73,63 @@ struct Shared {
     object_faults: Mutex<ObjectFaults>,
     disconnected_machine: Mutex<Option<usize>>,
     slow_machine: Mutex<Option<(usize, Duration)>>,
+    load: ServiceLoad,
+    /// The other services of the archive, if this is its first.
+    further_services: Vec<SimulatedArchive>,
 }
 
-/// The archive that all simulated nodes share, and the index of the machine that uses this handle.
+/// An archive service that all simulated nodes share, and the index of the machine that uses this handle.
+/// The first service also stands for the whole archive. Each fault affects one service.
 #[derive(Clone)]
 pub struct SimulatedArchive(Arc<Shared>, Option<usize>);
 
 impl SimulatedArchive {
     /// Creates an empty archive whose latencies and faults derive from `seed`.
     pub fn new(seed: u64) -> Self {
-        Self::with_objects(InMemory::new(), seed)
+        Self::with_service_count(1, seed)
+    }
+
+    pub(super) fn with_service_count(count: usize, seed: u64) -> Self {
+        Self::with_services((0..count).map(|_| InMemory::new()).collect(), seed)
     }
 
     /// Returns an independent archive with the present objects, and without faults.
     pub fn fork(&self, seed: u64) -> Self {
-        Self::with_objects(self.0.objects.fork(), seed)
+        Self::with_services(self.list_services().map(|s| s.0.objects.fork()).collect(), seed)
     }
 
-    fn with_objects(objects: InMemory, seed: u64) -> Self {
+    /// This service, and the further ones of its archive.
+    pub fn list_services(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(&self.0.further_services)
+    }
+
+    /// The service with `index` in [`Self::list_services`].
+    pub fn get_service(&self, index: usize) -> &Self {
+        self.list_services().nth(index).expect("index is below the number of services")
+    }
+
+    /// The stored objects of the first service that has `path`, or else those of this one.
+    pub fn find_objects(&self, path: &Path) -> &InMemory {
+        let has_path = |service: &&Self| {
+            let result = service.objects().head(path).now_or_never();
+            result.is_some_and(|result| result.is_ok_and(|object| object.size > 0))
+        };
+        self.0.further_services.iter().find(has_path).unwrap_or(self).objects()
+    }
+
+    fn with_services(mut services: Vec<InMemory>, seed: u64) -> Self {
+        let further_services = (1..).zip(services.split_off(1)).map(|(index, objects)| {
+            Self::with_objects(index, objects, Vec::new(), seed.wrapping_add(4 * index as u64))
+        });
+        Self::with_objects(0, services.remove(0), further_services.collect(), seed)
+    }
+
+    fn with_objects(
+        index: usize,
+        objects: InMemory,
+        further_services: Vec<Self>,
+        seed: u64,
+    ) -> Self {
         use ChecksumSupport::{Ignored, Verified};
         let shared = Shared {
             checksum_support: Mutex::new(if seed % 4 == 3 { Ignored } else { Verified }),
@@ -100,6 +141,8 @@ impl SimulatedArchive {
             deletion_count: AtomicU64::new(0),
             disconnected_machine: Mutex::default(),
             slow_machine: Mutex::default(),
+            load: ServiceLoad::new(ArchiveServices::derive_id(&format_service_name(index))),
+            further_services,
         };
         Self(Arc::new(shared), None)
     }
@@ -116,6 +159,21 @@ impl SimulatedArchive {
     /// Adds a latency to all requests of the machine with the given index.
     pub fn set_slow_machine(&self, index_and_latency: Option<(usize, Duration)>) {
         *self.0.slow_machine.lock() = index_and_latency;
+    }
+
+    /// Limits the rate of this service, which is unlimited at first.
+    pub fn set_capacity(&self, capacity: ServiceCapacity) {
+        *self.0.load.capacity.lock() = Some(capacity);
+    }
+
+    /// Replaces the stall. The waiting requests proceed unless their callers have given up.
+    pub fn set_stall(&self, stall: Stall) {
+        self.0.load.stall.send_replace(stall);
+    }
+
+    /// The requests that each service has received since the previous call.
+    pub fn take_request_counts(&self) -> Vec<RequestCounts> {
+        self.list_services().map(|s| std::mem::take(&mut *s.0.load.counts.lock())).collect()
     }
 
     /// Replaces the faults.
@@ -143,20 +201,21 @@ impl SimulatedArchive {
         &self.0.objects
     }
 
-    /// Lists the stored objects, except claims, markers, probes and the empty tombstones of fenced uploads.
+    /// Lists the objects of all services, except claims, markers, probes and the empty tombstones of fenced uploads.
     pub fn list_objects(&self) -> Vec<ObjectMeta> {
         let is_pack = |object: &ObjectMeta| {
             let path = object.location.as_ref();
-            let other_names = ["/claims/", "/sequence/", "/checksum-probe"];
+            let other_names = ["/claims/", "/sequence/", "/services/", "/checksum-probe"];
             ready(object.size > 0 && !other_names.iter().any(|name| path.contains(name)))
         };
-        let objects = self.0.objects.list(None).try_filter(is_pack);
+        let listings = Vec::from_iter(self.list_services().map(|s| s.0.objects.list(None)));
+        let objects = stream::iter(listings).flatten().try_filter(is_pack);
         let listing = objects.try_collect().now_or_never();
         listing.and_then(Result::ok).expect("listing memory neither waits nor fails")
     }
 
     pub(super) fn count_deletions(&self) -> u64 {
-        self.0.deletion_count.load(Ordering::Relaxed)
+        self.list_services().map(|s| s.0.deletion_count.load(Ordering::Relaxed)).sum()
     }
 
     /// Runs `effect` after the latency, independently of the caller.
@@ -188,6 +247,11 @@ impl SimulatedArchive {
     }
 }
 
+/// The address under which the nodes list the archive service with `index`.
+pub(super) fn format_service_name(index: usize) -> String {
+    format!("archive-{index}")
+}
+
 fn create_error(source: StorageError) -> Error {
     Error::Generic { store: "simulation", source: source.into() }
 }
@@ -216,6 +280,7 @@ impl ObjectStore for SimulatedArchive {
         data: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
+        self.0.load.admit_request(Method::Put, path, data.content_length() as u64).await;
         let path = path.clone();
         self.perform(|shared| async move {
             let (mut data, mut options) = (data, options);
@@ -255,6 +320,11 @@ impl ObjectStore for SimulatedArchive {
         if self.0.object_faults.lock().unreadable_path.as_deref() == Some(path.as_ref()) {
             return Err(create_error(StorageError::Unavailable("500".into())));
         }
+        let size = match &options.range {
+            Some(GetRange::Bounded(range)) => range.end - range.start,
+            _ => 0,
+        };
+        self.0.load.admit_request(Method::Get, path, size).await;
         let path = path.clone();
         self.perform(|shared| async move { shared.objects.get_opts(&path, options).await }).await
     }
@@ -265,20 +335,30 @@ impl ObjectStore for SimulatedArchive {
     ) -> BoxStream<'static, Result<Path>> {
         let archive = self.clone();
         let delete = move |path: Path| {
-            let archive = archive.clone();
+            let (archive, counted_path) = (archive.clone(), path.clone());
             let effect = |shared: Arc<Shared>| async move {
                 shared.deletion_count.fetch_add(1, Ordering::Relaxed);
                 shared.objects.delete(&path).await.map(|()| path)
             };
-            async move { archive.perform(effect).await }
+            async move {
+                archive.0.load.admit_request(Method::Delete, &counted_path, 0).await;
+                archive.perform(effect).await
+            }
         };
         paths.and_then(delete).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (archive, prefix) = (self.clone(), prefix.cloned());
-        let effect = |shared: Arc<Shared>| async move { Ok(shared.objects.list(prefix.as_ref())) };
-        stream::once(async move { archive.perform(effect).await }).try_flatten().boxed()
+        let request = async move {
+            archive
+                .0
+                .load
+                .admit_request(Method::List, &prefix.clone().unwrap_or_default(), 0)
+                .await;
+            archive.perform(|shared| async move { Ok(shared.objects.list(prefix.as_ref())) }).await
+        };
+        stream::once(request).try_flatten().boxed()
     }
 
     async fn put_multipart_opts(
@@ -291,6 +371,7 @@ impl ObjectStore for SimulatedArchive {
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let prefix = prefix.cloned();
+        self.0.load.admit_request(Method::List, &prefix.clone().unwrap_or_default(), 0).await;
         self.perform(
             |shared| async move { shared.objects.list_with_delimiter(prefix.as_ref()).await },
         )

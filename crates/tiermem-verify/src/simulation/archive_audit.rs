@@ -71,7 +71,10 @@ impl Cluster {
             }
         };
         let prefix = map.cluster_id.to_string().into();
-        let objects: Vec<_> = self.archive.objects().list(Some(&prefix)).try_collect().await?;
+        let mut objects = Vec::new();
+        for service in self.archive.list_services() {
+            objects.extend(service.objects().list(Some(&prefix)).try_collect::<Vec<_>>().await?);
+        }
         let leaked = objects.into_iter().filter(|object| !is_expected(object));
         Ok(leaked.map(|object| format!("{} ({} bytes)", object.location, object.size)).collect())
     }

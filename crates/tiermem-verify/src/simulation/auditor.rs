@@ -136,7 +136,9 @@ impl Auditor {
         let is_lost = location.holder().map(tiermem_shard::create_lost_location) == Some(location);
         is_lost && self.is_loss_accepted
             || self.excused_files.contains(&location.file)
-            || location.pack().is_some_and(|pack| self.excused_pack_boots.contains(&pack.boot))
+            || location.pack().is_some_and(|pack| {
+                self.excused_pack_boots.iter().any(|boot| pack.is_written_by(*boot))
+            })
             || location.segment().is_some_and(|segment| self.excused_boots.contains(&segment.boot))
     }
 
@@ -244,7 +246,12 @@ fn is_intact(
         FileId::Pack(pack) => {
             let path = format_pack_path(cluster.get_cluster_id(), pack);
             let range = location.offset..location.offset + u64::from(payload.size);
-            cluster.archive.objects().get_range(&path, range).now_or_never().and_then(Result::ok)
+            cluster
+                .archive
+                .find_objects(&path)
+                .get_range(&path, range)
+                .now_or_never()
+                .and_then(Result::ok)
         }
     };
     data.is_some_and(|data| codec::compute_checksum(&data) == payload.checksum)

@@ -20,10 +20,11 @@ use tiermem_node::NodeService;
 use tiermem_proto::codec::version::{ClusterVersion, get_supported_versions};
 use tiermem_proto::redundancy::count_required_repairs;
 use tiermem_proto::{BootId, Location, NodeId, api};
-use tiermem_storage::pack::{format_pack_path, stripe_stores};
+use tiermem_storage::pack::{ArchiveServices, format_pack_path};
 use tiermem_storage::{StorageError, Tasks};
 use tokio::time::Instant;
 
+use super::archive::format_service_name;
 use super::auditor::Auditor;
 use super::machine::{Boot, START_TIME_US};
 use super::network::SimulatedNetwork;
@@ -61,6 +62,8 @@ pub struct ClusterOptions {
     pub zone_delay: Duration,
     /// The number of data shards.
     pub shard_count: u32,
+    /// The number of archive services.
+    pub archive_service_count: usize,
     /// The configuration of every node.
     pub config: Config,
     /// Replaces `config` on the first machines.
@@ -88,6 +91,7 @@ impl ClusterOptions {
             zone_count: 0,
             zone_delay: Duration::ZERO,
             shard_count: 1,
+            archive_service_count: 1,
             initial_configs: Vec::new(),
             config,
             initial_clock_skews_us: Vec::new(),
@@ -114,7 +118,7 @@ pub struct Cluster {
     pub options: ClusterOptions,
     /// The shared archive.
     pub archive: SimulatedArchive,
-    /// A second archive service for the boots from now on. The audit does not see its packs.
+    /// A further archive service for the boots from now on. The audit does not see its packs.
     pub appended_archive: Mutex<Option<Arc<dyn object_store::ObjectStore>>>,
     /// The faults of the network.
     pub network: Mutex<NetworkFaults>,
@@ -142,7 +146,10 @@ impl Cluster {
     pub(super) fn new(options: ClusterOptions) -> Arc<Self> {
         let mut random = SmallRng::seed_from_u64(options.seed);
         Arc::new(Self {
-            archive: SimulatedArchive::new(random.random()),
+            archive: SimulatedArchive::with_service_count(
+                options.archive_service_count,
+                random.random(),
+            ),
             appended_archive: Mutex::default(),
             network: Mutex::default(),
             random: Mutex::new(random),
@@ -289,7 +296,8 @@ impl Cluster {
             config: self.configs.lock().get(&index).unwrap_or(&self.options.config).clone(),
         };
         let (cluster, weak_boot) = (Arc::downgrade(self), Arc::downgrade(&boot));
-        let mut services = vec![Arc::new(self.archive.connect_machine(index)) as _];
+        let connect = |service: &SimulatedArchive| Arc::new(service.connect_machine(index)) as _;
+        let mut services = Vec::from_iter(self.archive.list_services().map(connect));
         services.extend(self.appended_archive.lock().clone());
         let archive_service_count = if services.len() > 1 { services.len() } else { 0 };
         let environment = Environment {
@@ -298,7 +306,7 @@ impl Cluster {
             disk: storage.disk,
             index: storage.index,
             log: storage.log,
-            archive: stripe_stores(services),
+            archive: ArchiveServices::new((0..).map(format_service_name).zip(services)),
             directory_identity: machine.get_directory_identity(
                 self.address_overrides.lock().moved_from.get(&index).cloned(),
             ),
@@ -392,8 +400,8 @@ impl Cluster {
     /// Inverts one stored bit of the archive copy at `location`.
     pub fn flip_pack_bit(&self, location: Location) -> Result<()> {
         let pack = location.pack().context("the location is not in the archive")?;
-        let (objects, path) =
-            (self.archive.objects(), format_pack_path(self.get_cluster_id(), pack));
+        let path = format_pack_path(self.get_cluster_id(), pack);
+        let objects = self.archive.find_objects(&path);
         self.auditor.lock().excuse_file(location.file);
         let rewrite = async {
             let mut data = objects.get(&path).await?.bytes().await?.to_vec();
@@ -430,7 +438,10 @@ impl Cluster {
     /// Ends all faults that can end, and starts all machines that still exist.
     pub fn heal(self: &Arc<Self>) {
         *self.network.lock() = NetworkFaults::default();
-        self.archive.set_faults(Default::default());
+        for service in self.archive.list_services() {
+            service.set_faults(Default::default());
+            service.set_stall(Default::default());
+        }
         for machine in self.list_machines() {
             machine.set_paused(false);
             machine.set_clock_skew(0);

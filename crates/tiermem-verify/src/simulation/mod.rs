@@ -10,6 +10,7 @@
 mod apply_thread;
 mod archive;
 mod archive_audit;
+mod archive_load;
 mod attachment_audit;
 mod auditor;
 mod client;
@@ -40,6 +41,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 pub use archive::{ArchiveFaults, ChecksumSupport, ObjectFaults, SimulatedArchive};
+pub use archive_load::{Method, RequestCounts, ServiceCapacity, Stall, Subject};
 pub use client::SimulatedClient;
 pub use cluster::{Cluster, ClusterOptions};
 pub use copies::CopyKind;

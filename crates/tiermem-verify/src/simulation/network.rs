@@ -51,6 +51,8 @@ pub struct NetworkFaults {
     pub delay_rate: f64,
     /// The Raft messages of all groups since the last [`Cluster::heal`], lost ones included.
     pub raft_message_count: usize,
+    /// The calls since the last [`Cluster::heal`], by the index of their target and their name.
+    pub call_counts: BTreeMap<(usize, String), u64>,
     /// By machine; see [`Cluster::limit_bandwidth`].
     slow_links: BTreeMap<usize, Arc<SlowLink>>,
     /// By machine; see [`Cluster::slow_down_machine`].
@@ -173,6 +175,8 @@ impl Network for SimulatedNetwork {
         self.wait_for_lookup(address).await?;
         let refused = || Error::unavailable(format!("the connection to {address} failed"));
         let (cluster, to) = self.connect(address).ok_or_else(refused)?;
+        *cluster.network.lock().call_counts.entry((to, request.get_name().into())).or_default() +=
+            1;
         let is_exempt = cluster.network.lock().allows_clock_calls
             && request.decode_call::<tiermem_member::ReadClocks>().is_some();
         let is_cut = |index| cluster.network.lock().call_cuts.contains(&index);
