@@ -4,6 +4,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 
 | New in version 8 | Content |
 |---|---|
+| Archive services | The [service ID in the name of a pack](../../docs/internals/formats.md#packs), and the objects `service-ids/ID` |
 
 | New in version 7 | Content |
 |---|---|
