@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tiermem_proto::GroupKey;
 use tokio::time::Instant;
 use tonic::codegen::http::HeaderValue;
@@ -161,70 +162,87 @@ impl Client {
     }
 
     /// Issues a request ID in advance, so that a commit can be retried after the caller crashes.
-    pub async fn create_request_id(&self) -> Result<RequestId> {
-        let issue_time_us = match self.router.get_confirmed_time_us() {
-            Some(time_us) => time_us,
-            None => crate::cluster_time::estimate_request_time_us(&self.fetch_best_time().await?),
-        };
-        Ok(generate_request_id(issue_time_us))
+    pub fn create_request_id(&self) -> BoxFuture<'_, Result<RequestId>> {
+        Box::pin(async move {
+            let issue_time_us = match self.router.get_confirmed_time_us() {
+                Some(time_us) => time_us,
+                None => {
+                    crate::cluster_time::estimate_request_time_us(&self.fetch_best_time().await?)
+                }
+            };
+            Ok(generate_request_id(issue_time_us))
+        })
     }
 
     /// Fetches the shard map and the cluster time from any node.
-    pub async fn get_routing(&self) -> Result<Routing> {
-        let state = RetryState::new(Semantics::Read, None);
-        self.call_unary(Target::AnyNode, state, |attempt| async move {
-            let request = GetRoutingRequest::default();
-            let response = attempt.create_memory_stub().get_routing(request).await?;
-            self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
-            Ok(response)
+    pub fn get_routing(&self) -> BoxFuture<'_, Result<Routing>> {
+        Box::pin(async move {
+            let state = RetryState::new(Semantics::Read, None);
+            self.call_unary(Target::AnyNode, state, |attempt| async move {
+                let request = GetRoutingRequest::default();
+                let response = attempt.create_memory_stub().get_routing(request).await?;
+                self.router.merge_routing(&attempt.route.connection.peer, response.get_ref());
+                Ok(response)
+            })
+            .await
         })
-        .await
     }
 
     /// Describes a group. It is not a touch.
-    pub async fn stat(&self, request: StatRequest) -> Result<StatResponse> {
-        let key = self.encode_group_key(&request.namespace, &request.group)?;
-        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
-        self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
-            attempt.create_memory_stub().stat(attempt.wrap_message(request.clone())).await
+    pub fn stat(&self, request: StatRequest) -> BoxFuture<'_, Result<StatResponse>> {
+        Box::pin(async move {
+            let key = self.encode_group_key(&request.namespace, &request.group)?;
+            let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+            self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
+                attempt.create_memory_stub().stat(attempt.wrap_message(request.clone())).await
+            })
+            .await
         })
-        .await
     }
 
     /// Migrates a group and returns after the cutover. After a timeout the error is
     /// `OutcomeUnknown`, and the call can be repeated.
-    pub async fn move_group(&self, request: MoveRequest) -> Result<MoveResponse> {
-        let key = self.encode_group_key(&request.namespace, &request.group)?;
-        if request.tier() == Tier::Unspecified {
-            let message = format!("tier is {}, but must be DRAM, NVMe or archive", request.tier);
-            return Err(Error::invalid_argument(message));
-        }
-        let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
-        self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
-            attempt.create_memory_stub().r#move(attempt.wrap_message(request.clone())).await
+    pub fn move_group(&self, request: MoveRequest) -> BoxFuture<'_, Result<MoveResponse>> {
+        Box::pin(async move {
+            let key = self.encode_group_key(&request.namespace, &request.group)?;
+            if request.tier() == Tier::Unspecified {
+                let message =
+                    format!("tier is {}, but must be DRAM, NVMe or archive", request.tier);
+                return Err(Error::invalid_argument(message));
+            }
+            let (request, state) = (&request, RetryState::new(Semantics::Idempotent, None));
+            self.call_unary(Target::Key(key.as_bytes()), state, |attempt| async move {
+                attempt.create_memory_stub().r#move(attempt.wrap_message(request.clone())).await
+            })
+            .await
         })
-        .await
     }
 
     /// Deletes all groups of a namespace. It takes the name or a [`DeleteNamespaceRequest`].
-    pub async fn delete_namespace(
+    pub fn delete_namespace(
         &self,
         request: impl Into<DeleteNamespaceRequest>,
-    ) -> Result<DeleteNamespaceResponse> {
+    ) -> BoxFuture<'_, Result<DeleteNamespaceResponse>> {
         let DeleteNamespaceRequest { namespace, request_id, call_id } = request.into();
-        limits::validate_name("namespace", &namespace)?;
-        let key = GroupKey::encode_prefix(self.get_tenant(), &namespace, "");
-        let write = TrackedWrite::new(self, (&namespace, None), request_id, call_id);
-        let (namespace, call_id) = (&namespace, write.call_id);
-        write
-            .run_call(&key, self.begin_write(request_id), |attempt: Attempt| async move {
-                let request_id = attempt.request_id;
-                let request =
-                    DeleteNamespaceRequest { namespace: namespace.clone(), request_id, call_id };
-                let request = attempt.wrap_message(request);
-                attempt
-                    .extract_message(attempt.create_memory_stub().delete_namespace(request).await)
-            })
-            .await
+        Box::pin(async move {
+            limits::validate_name("namespace", &namespace)?;
+            let key = GroupKey::encode_prefix(self.get_tenant(), &namespace, "");
+            let write = TrackedWrite::new(self, (&namespace, None), request_id, call_id);
+            let (namespace, call_id) = (&namespace, write.call_id);
+            write
+                .run_call(&key, self.begin_write(request_id), |attempt: Attempt| async move {
+                    let request_id = attempt.request_id;
+                    let request = DeleteNamespaceRequest {
+                        namespace: namespace.clone(),
+                        request_id,
+                        call_id,
+                    };
+                    let request = attempt.wrap_message(request);
+                    attempt.extract_message(
+                        attempt.create_memory_stub().delete_namespace(request).await,
+                    )
+                })
+                .await
+        })
     }
 }

@@ -20,6 +20,7 @@ use crate::requirement::Requirement;
 use crate::retry::{Failure, RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Bytes, Client, Error, Kind, Object, Result, limits};
+use futures::future::BoxFuture;
 
 /// The data of a streamed read, split at arbitrary positions.
 pub type DataStream = BoxStream<'static, Result<Bytes>>;
@@ -130,27 +131,29 @@ async fn read_streamed(attempt: Attempt, request: &ReadRequest) -> Result<ReadRe
 
 impl Client {
     /// Reads one version of a group into memory. The response is never `streamed`.
-    pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
-        limits::validate_read(&request)?;
-        let key = self.encode_group_key(&request.namespace, &request.group)?;
-        let (request, target) = (&request, Target::Key(key.as_bytes()));
-        let requirement = Requirement::find_for_read(request);
-        let state = RetryState::new(Semantics::Read, None).with_requirement(requirement);
-        if !self.options.forwarding {
-            let response = if requirement.is_none()
-                && let Some(route) = self.router.open_first_route()
-            {
-                Box::pin(self.read_through_seed(route, target, request)).await?
-            } else {
-                self.call(target, state, |attempt| read_whole(attempt, request)).await?
-            };
-            self.write_history.lock().observe_version(&key, response.version);
-            return Ok(response);
-        }
-        self.call_unary(target, state, |attempt| async move {
-            attempt.create_memory_stub().read(attempt.wrap_message(request.clone())).await
+    pub fn read(&self, request: ReadRequest) -> BoxFuture<'_, Result<ReadResponse>> {
+        Box::pin(async move {
+            limits::validate_read(&request)?;
+            let key = self.encode_group_key(&request.namespace, &request.group)?;
+            let (request, target) = (&request, Target::Key(key.as_bytes()));
+            let requirement = Requirement::find_for_read(request);
+            let state = RetryState::new(Semantics::Read, None).with_requirement(requirement);
+            if !self.options.forwarding {
+                let response = if requirement.is_none()
+                    && let Some(route) = self.router.open_first_route()
+                {
+                    Box::pin(self.read_through_seed(route, target, request)).await?
+                } else {
+                    self.call(target, state, |attempt| read_whole(attempt, request)).await?
+                };
+                self.write_history.lock().observe_version(&key, response.version);
+                return Ok(response);
+            }
+            self.call_unary(target, state, |attempt| async move {
+                attempt.create_memory_stub().read(attempt.wrap_message(request.clone())).await
+            })
+            .await
         })
-        .await
     }
 
     /// Awaits the next part of a stream. Its snapshot is taken, so a change of leader is no reason
@@ -173,24 +176,30 @@ impl Client {
     /// Reads one version of a group in bounded memory. Returns the header and the data parts of
     /// `ReadStream`; there are none unless `header.streamed` is set. A failure after the first data
     /// part is an item of the stream.
-    pub async fn read_stream(&self, request: ReadRequest) -> Result<(ReadResponse, DataStream)> {
-        limits::validate_read(&request)?;
-        let key = self.encode_group_key(&request.namespace, &request.group)?;
-        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
-        let state = state.with_requirement(Requirement::find_for_read(request));
-        let open_stream = |attempt| async move {
-            let (header, mut reader) = PartReader::open(attempt, request).await?;
-            Ok((header, reader.read_data().await?, reader))
-        };
-        let (header, first_data, reader) =
-            self.call(Target::Key(key.as_bytes()), state, open_stream).await?;
-        let Some(first_data) = first_data else { return Ok((header, stream::empty().boxed())) };
-        let remainder = stream::try_unfold((self.clone(), reader), |(client, mut reader)| async {
-            let attempt = reader.attempt.clone();
-            let data = client.continue_stream(&attempt, reader.read_data()).await?;
-            Ok(data.map(|data| (data, (client, reader))))
-        });
-        Ok((header, stream::iter([Ok(first_data)]).chain(remainder).boxed()))
+    pub fn read_stream(
+        &self,
+        request: ReadRequest,
+    ) -> BoxFuture<'_, Result<(ReadResponse, DataStream)>> {
+        Box::pin(async move {
+            limits::validate_read(&request)?;
+            let key = self.encode_group_key(&request.namespace, &request.group)?;
+            let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+            let state = state.with_requirement(Requirement::find_for_read(request));
+            let open_stream = |attempt| async move {
+                let (header, mut reader) = PartReader::open(attempt, request).await?;
+                Ok((header, reader.read_data().await?, reader))
+            };
+            let (header, first_data, reader) =
+                self.call(Target::Key(key.as_bytes()), state, open_stream).await?;
+            let Some(first_data) = first_data else { return Ok((header, stream::empty().boxed())) };
+            let remainder =
+                stream::try_unfold((self.clone(), reader), |(client, mut reader)| async {
+                    let attempt = reader.attempt.clone();
+                    let data = client.continue_stream(&attempt, reader.read_data()).await?;
+                    Ok(data.map(|data| (data, (client, reader))))
+                });
+            Ok((header, stream::iter([Ok(first_data)]).chain(remainder).boxed()))
+        })
     }
 }
 

@@ -10,6 +10,7 @@ use crate::call::Attempt;
 use crate::retry::{Failure, RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Result};
+use futures::future::BoxFuture;
 
 async fn receive_part(
     attempt: &Attempt,
@@ -23,24 +24,28 @@ async fn receive_part(
 impl Client {
     /// Streams one version of a whole group in bounded memory. It is not a touch. An absent group
     /// is `NotFound`. After an `Unavailable` item, discard the parts and call again.
-    pub async fn export_group(
+    pub fn export_group(
         &self,
         request: ExportGroupRequest,
-    ) -> Result<BoxStream<'static, Result<Part>>> {
-        let key = self.encode_group_key(&request.namespace, &request.group)?;
-        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
-        let open_stream = |attempt: Attempt| async move {
-            let mut stub = attempt.create_memory_stub();
-            let response = stub.export_group(attempt.wrap_message(request.clone())).await;
-            let parts = attempt.extract_message(response)?;
-            Ok((attempt, parts))
-        };
-        let (attempt, parts) = self.call(Target::Key(key.as_bytes()), state, open_stream).await?;
-        let state = (self.clone(), attempt, parts);
-        let parts = stream::try_unfold(state, |(client, attempt, mut parts)| async {
-            let part = client.continue_stream(&attempt, receive_part(&attempt, &mut parts)).await?;
-            Ok(part.map(|part| (part, (client, attempt, parts))))
-        });
-        Ok(parts.boxed())
+    ) -> BoxFuture<'_, Result<BoxStream<'static, Result<Part>>>> {
+        Box::pin(async move {
+            let key = self.encode_group_key(&request.namespace, &request.group)?;
+            let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+            let open_stream = |attempt: Attempt| async move {
+                let mut stub = attempt.create_memory_stub();
+                let response = stub.export_group(attempt.wrap_message(request.clone())).await;
+                let parts = attempt.extract_message(response)?;
+                Ok((attempt, parts))
+            };
+            let (attempt, parts) =
+                self.call(Target::Key(key.as_bytes()), state, open_stream).await?;
+            let state = (self.clone(), attempt, parts);
+            let parts = stream::try_unfold(state, |(client, attempt, mut parts)| async {
+                let part =
+                    client.continue_stream(&attempt, receive_part(&attempt, &mut parts)).await?;
+                Ok(part.map(|part| (part, (client, attempt, parts))))
+            });
+            Ok(parts.boxed())
+        })
     }
 }

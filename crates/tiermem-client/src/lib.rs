@@ -16,7 +16,8 @@
 //!
 //! There are two layers. The methods of [`Client`] take and return the messages of [`api`], and
 //! [`Group`] builds those messages. Every call is validated, routed to the shard leader and
-//! retried until [`ClientOptions::timeout`]. Calls need a Tokio runtime.
+//! retried until [`ClientOptions::timeout`]. Calls need a Tokio runtime. The methods of the
+//! data API return boxed futures, so that the crates which await them do not compile them again.
 
 mod access;
 mod admin;

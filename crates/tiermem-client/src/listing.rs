@@ -9,6 +9,7 @@ use crate::api::{ListGroupsRequest, ListNamespacesRequest, NamePage};
 use crate::retry::{RetryState, Semantics};
 use crate::shard_map::Target;
 use crate::{Client, Error, Result, limits};
+use futures::future::BoxFuture;
 
 /// How many shards a listing of namespaces queries at once.
 const SHARD_CONCURRENCY: usize = 32;
@@ -50,44 +51,56 @@ impl Client {
     }
 
     /// Fetches one page of group names.
-    pub async fn list_groups_page(&self, request: ListGroupsRequest) -> Result<NamePage> {
-        limits::validate_name("namespace", &request.namespace)?;
-        limits::validate_bound("group", &request.prefix)?;
-        tiermem_proto::tags::validate_listing(&request)?;
-        limits::resolve_page_length(request.limit)?;
-        let key = tiermem_proto::tags::encode_listing_start(self.get_tenant(), &request);
-        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
-        self.call_unary(Target::Key(&key), state, |attempt| async move {
-            attempt.create_memory_stub().list_groups(attempt.wrap_message(request.clone())).await
+    pub fn list_groups_page(&self, request: ListGroupsRequest) -> BoxFuture<'_, Result<NamePage>> {
+        Box::pin(async move {
+            limits::validate_name("namespace", &request.namespace)?;
+            limits::validate_bound("group", &request.prefix)?;
+            tiermem_proto::tags::validate_listing(&request)?;
+            limits::resolve_page_length(request.limit)?;
+            let key = tiermem_proto::tags::encode_listing_start(self.get_tenant(), &request);
+            let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+            self.call_unary(Target::Key(&key), state, |attempt| async move {
+                attempt
+                    .create_memory_stub()
+                    .list_groups(attempt.wrap_message(request.clone()))
+                    .await
+            })
+            .await
         })
-        .await
     }
 
     /// Fetches one page of namespaces. Without `shard_id`, it merges the pages of all shards.
-    pub async fn list_namespaces_page(&self, request: ListNamespacesRequest) -> Result<NamePage> {
-        limits::validate_bound("namespace", &request.prefix)?;
-        limits::validate_bound("namespace", &request.cursor)?;
-        let page_length = limits::resolve_page_length(request.limit)?;
-        self.get_routing().await?;
-        let mut shard_ids = self.router.list_shard_ids();
-        if let Some(shard_id) = request.shard_id {
-            if !shard_ids.contains(&shard_id) {
-                return Err(Error::invalid_argument(format!("shard_id {shard_id} does not exist")));
+    pub fn list_namespaces_page(
+        &self,
+        request: ListNamespacesRequest,
+    ) -> BoxFuture<'_, Result<NamePage>> {
+        Box::pin(async move {
+            limits::validate_bound("namespace", &request.prefix)?;
+            limits::validate_bound("namespace", &request.cursor)?;
+            let page_length = limits::resolve_page_length(request.limit)?;
+            self.get_routing().await?;
+            let mut shard_ids = self.router.list_shard_ids();
+            if let Some(shard_id) = request.shard_id {
+                if !shard_ids.contains(&shard_id) {
+                    return Err(Error::invalid_argument(format!(
+                        "shard_id {shard_id} does not exist"
+                    )));
+                }
+                return self.list_shard_namespaces(shard_id, &request).await;
             }
-            return self.list_shard_namespaces(shard_id, &request).await;
-        }
-        // Each page names the next shard, which reveals those that were split off in the meantime.
-        let (mut queried_ids, mut pages) = (BTreeSet::new(), Vec::<NamePage>::new());
-        while !shard_ids.is_empty() {
-            queried_ids.extend(shard_ids.iter().copied());
-            let round = stream::iter(shard_ids)
-                .map(|shard_id| self.list_shard_namespaces(shard_id, &request))
-                .buffer_unordered(SHARD_CONCURRENCY);
-            pages.extend(round.try_collect::<Vec<_>>().await?);
-            let next_ids = pages.iter().filter_map(|page| page.next_shard_id);
-            shard_ids = next_ids.filter(|id| !queried_ids.contains(id)).collect();
-        }
-        Ok(merge_pages(pages, page_length))
+            // Each page names the next shard, which reveals those that were split off in the meantime.
+            let (mut queried_ids, mut pages) = (BTreeSet::new(), Vec::<NamePage>::new());
+            while !shard_ids.is_empty() {
+                queried_ids.extend(shard_ids.iter().copied());
+                let round = stream::iter(shard_ids)
+                    .map(|shard_id| self.list_shard_namespaces(shard_id, &request))
+                    .buffer_unordered(SHARD_CONCURRENCY);
+                pages.extend(round.try_collect::<Vec<_>>().await?);
+                let next_ids = pages.iter().filter_map(|page| page.next_shard_id);
+                shard_ids = next_ids.filter(|id| !queried_ids.contains(id)).collect();
+            }
+            Ok(merge_pages(pages, page_length))
+        })
     }
 
     async fn list_shard_namespaces(

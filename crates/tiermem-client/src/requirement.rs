@@ -3,6 +3,7 @@
 //! Protobuf drops unknown fields without an error, also in a node that forwards the request. Each field
 //! that changes the meaning of a call therefore has a [`Requirement`], which every attempt checks.
 
+use futures::future::BoxFuture;
 use tiermem_proto::ANY_MAP_VERSION;
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
 
@@ -51,17 +52,19 @@ async fn fetch_node_routing(attempt: &Attempt, verify_time: bool) -> Result<Rout
 impl Client {
     /// Whether the active cluster version has `feature`, which must be of version 7 or later. It asks a
     /// node unless the client already knows that it does.
-    pub async fn supports_feature(&self, feature: Feature) -> Result<bool> {
-        if self.router.get_cluster_version().supports(feature) {
-            return Ok(true);
-        }
-        let state = RetryState::new(Semantics::Read, None);
-        self.call(Target::AnyNode, state, |attempt| async move {
-            let routing = fetch_node_routing(&attempt, false).await?;
-            self.router.merge_routing(&attempt.route.connection.peer, &routing);
-            Ok(self.router.get_cluster_version().supports(feature))
+    pub fn supports_feature(&self, feature: Feature) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async move {
+            if self.router.get_cluster_version().supports(feature) {
+                return Ok(true);
+            }
+            let state = RetryState::new(Semantics::Read, None);
+            self.call(Target::AnyNode, state, |attempt| async move {
+                let routing = fetch_node_routing(&attempt, false).await?;
+                self.router.merge_routing(&attempt.route.connection.peer, &routing);
+                Ok(self.router.get_cluster_version().supports(feature))
+            })
+            .await
         })
-        .await
     }
 
     /// Fails unless the node of `attempt` may receive a request with `requirement`.

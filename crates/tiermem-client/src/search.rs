@@ -13,14 +13,16 @@ use crate::{Client, Result};
 
 impl Client {
     /// Searches a group or a namespace.
-    pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse> {
-        validate_search(&request)?;
-        let key = encode_search_start(self.get_tenant(), &request);
-        let (request, state) = (&request, RetryState::new(Semantics::Read, None));
-        self.call_unary(Target::Key(&key), state, |attempt| async move {
-            attempt.create_memory_stub().search(attempt.wrap_message(request.clone())).await
+    pub fn search(&self, request: SearchRequest) -> BoxFuture<'_, Result<SearchResponse>> {
+        Box::pin(async move {
+            validate_search(&request)?;
+            let key = encode_search_start(self.get_tenant(), &request);
+            let (request, state) = (&request, RetryState::new(Semantics::Read, None));
+            self.call_unary(Target::Key(&key), state, |attempt| async move {
+                attempt.create_memory_stub().search(attempt.wrap_message(request.clone())).await
+            })
+            .await
         })
-        .await
     }
 
     /// Starts a search of the groups of `namespace` whose names start with `group_prefix`.

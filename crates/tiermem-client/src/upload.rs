@@ -3,6 +3,7 @@
 //! Invariant: an attempt sends `End` only after the whole source has been read without an error,
 //! and never after the attempt loop has classified the attempt as not sent.
 
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use prost::Message;
@@ -69,28 +70,33 @@ impl Client {
     ///
     /// Without `request_id` the client issues one. With one, the call is a retry: an error that is
     /// not the recorded result of the ID ends as `OutcomeUnknown`.
-    pub async fn commit(&self, request: CommitRequest) -> Result<CommitResponse> {
-        let request_bytes = request.encoded_len();
-        if request_bytes > MAX_UNARY_BYTES {
-            let parts = stream::iter([Ok(Part::End(End {}))]);
-            return self.send_commit_stream(request, parts, |_| true, true).await;
-        }
-        limits::validate_commit(&request)?;
-        if request.confirmation_id != 0
-            && let Some(response) = Box::pin(self.forward_confirmation(&request)).await
-        {
-            return Ok(response);
-        }
-        let (request, state) = (&request, self.begin_write(request.request_id));
-        let state = state.with_requirement(Requirement::find_for_commit(request));
-        self.run_commit(request, state, true, |attempt, request| async move {
-            if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
-                return attempt.send_pipelined_commit(request).await;
+    pub fn commit(&self, request: CommitRequest) -> BoxFuture<'_, Result<CommitResponse>> {
+        Box::pin(async move {
+            let request_bytes = request.encoded_len();
+            if request_bytes > MAX_UNARY_BYTES {
+                let parts = stream::iter([Ok(Part::End(End {}))]);
+                return self
+                    .send_commit_stream(request, parts.boxed(), Box::new(|_| true), true)
+                    .await;
             }
-            let response = attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
-            attempt.extract_message(response)
+            limits::validate_commit(&request)?;
+            if request.confirmation_id != 0
+                && let Some(response) = Box::pin(self.forward_confirmation(&request)).await
+            {
+                return Ok(response);
+            }
+            let (request, state) = (&request, self.begin_write(request.request_id));
+            let state = state.with_requirement(Requirement::find_for_commit(request));
+            self.run_commit(request, state, true, |attempt, request| async move {
+                if attempt.can_use_pipeline() && request_bytes <= MAX_PIPELINED_BYTES {
+                    return attempt.send_pipelined_commit(request).await;
+                }
+                let response =
+                    attempt.create_memory_stub().commit(attempt.wrap_message(request)).await;
+                attempt.extract_message(response)
+            })
+            .await
         })
-        .await
     }
 
     /// Applies a commit whose data continues in `parts`, which are the parts of `CommitStream`
@@ -115,9 +121,9 @@ impl Client {
                 }
             }
         }
-        let parts = stream::iter(buffered).chain(parts);
-        self.send_commit_stream(header, parts, |bytes| bytes <= REPLAY_LIMIT_BYTES, is_repeatable)
-            .await
+        let parts = stream::iter(buffered).chain(parts).boxed();
+        let may_retain = Box::new(|bytes| bytes <= REPLAY_LIMIT_BYTES);
+        self.send_commit_stream(header, parts, may_retain, is_repeatable).await
     }
 
     /// As [`Self::commit_stream`]. `may_retain` gets the total size of the consumed parts after each
@@ -128,15 +134,25 @@ impl Client {
         parts: impl Stream<Item = Result<Part>> + Send + 'static,
         may_retain: impl FnMut(usize) -> bool + Send + 'static,
     ) -> Result<CommitResponse> {
-        self.send_commit_stream(header, parts, may_retain, false).await
+        self.send_commit_stream(header, parts.boxed(), Box::new(may_retain), false).await
     }
 
     /// `is_repeatable` states that `may_retain` never returns false.
-    async fn send_commit_stream(
+    fn send_commit_stream(
+        &self,
+        header: CommitRequest,
+        parts: BoxStream<'static, Result<Part>>,
+        may_retain: Box<dyn FnMut(usize) -> bool + Send>,
+        is_repeatable: bool,
+    ) -> BoxFuture<'_, Result<CommitResponse>> {
+        Box::pin(self.run_commit_stream(header, parts, may_retain, is_repeatable))
+    }
+
+    async fn run_commit_stream(
         &self,
         mut header: CommitRequest,
-        parts: impl Stream<Item = Result<Part>> + Send + 'static,
-        may_retain: impl FnMut(usize) -> bool + Send + 'static,
+        parts: BoxStream<'static, Result<Part>>,
+        may_retain: Box<dyn FnMut(usize) -> bool + Send>,
         is_repeatable: bool,
     ) -> Result<CommitResponse> {
         limits::validate_commit(&header)?;
@@ -146,7 +162,7 @@ impl Client {
         let quantity = "the size of the names and metadata of the commit in bytes";
         let header_limit = limits::MAX_MESSAGE_BYTES as u64 - 1024;
         limits::check_limit(quantity, header.encoded_len() as u64, header_limit)?;
-        let (source, may_retain) = (source.fuse().boxed(), Box::new(may_retain));
+        let source = source.fuse().boxed();
         let upload =
             Upload { retained, source, source_bytes: 0, source_request_id: None, may_retain };
         let upload = Mutex::new(upload);
