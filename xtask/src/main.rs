@@ -2,6 +2,7 @@
 
 mod fuzz;
 mod regressions;
+mod release;
 mod test_suites;
 mod typescript;
 
@@ -27,6 +28,8 @@ enum Task {
     /// Run the scripts of all fixed bugs in parallel. It needs root; see
     /// docs/internals/testing.md.
     Regressions(regressions::Options),
+    /// Build `tiermem` with profile-guided optimization; see docs/guide/installation.md.
+    Release(release::Options),
     /// Run only the Python tests.
     TestPython {
         /// Passed to pytest.
@@ -71,6 +74,7 @@ fn main() -> Result<()> {
         Task::Check => run_quick_checks(),
         Task::Test => test_suites::run_all_suites(),
         Task::Regressions(options) => regressions::run_regression_scripts(&options),
+        Task::Release(options) => release::build_release(options),
         Task::TestPython { pytest_arguments } => test_python(&pytest_arguments),
         Task::TestS3 { pytest_arguments } => test_s3(&pytest_arguments),
         Task::TestPackages => test_packages(),

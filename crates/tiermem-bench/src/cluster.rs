@@ -144,6 +144,12 @@ impl ClusterArguments {
             if let Some(Err(error)) = cluster.local.as_mut().map(LocalCluster::check_alive) {
                 eprintln!("warning: {error}");
             }
+            // An instrumented server writes its profile only if it exits by itself.
+            if let Some(local) = &mut cluster.local
+                && std::env::var_os("LLVM_PROFILE_FILE").is_some()
+            {
+                local.stop().await;
+            }
             result
         })
     }
