@@ -53,6 +53,11 @@ impl ClientFactory {
         Ok(Client::new(&self.endpoints, self.options.clone())?)
     }
 
+    /// Creates a client that sends its calls about a single node to `endpoint`.
+    pub fn create_node_client(&self, endpoint: &str) -> Result<Client> {
+        Ok(Client::new(endpoint, self.options.clone())?)
+    }
+
     /// Returns a factory whose clients have a new token of `tenant`.
     pub async fn create_tenant_factory(&self, tenant: &str) -> Result<Self> {
         let request = CreateTokenRequest { tenant: tenant.to_owned(), ..Default::default() };

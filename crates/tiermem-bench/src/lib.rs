@@ -5,6 +5,7 @@
 
 mod affinity;
 mod aging;
+mod archive_rate;
 mod cluster;
 mod compression;
 mod control_plane;
@@ -22,9 +23,11 @@ mod methods;
 mod operations;
 mod oscillation;
 mod payload;
+mod profile;
 mod recall;
 mod replay;
 mod restore;
+mod retries;
 mod run_arguments;
 mod scale;
 mod schedule;
@@ -56,6 +59,8 @@ pub enum Command {
     ControlPlane(control_plane::ControlPlaneArguments),
     /// Add up the results of the generators of one `scale` run
     ScaleMerge(scale::MergeArguments),
+    /// Measure the rates that the archive sustains, which bound the duration of a wave
+    ArchiveRate(archive_rate::ArchiveRateArguments),
     /// Measure the storage cost while groups of all ages are overwritten and deleted
     Churn(wave::churn::ChurnArguments),
     /// Measure first reads by tier and size, and the archive requests of cold groups
@@ -97,6 +102,7 @@ impl Command {
             Self::Scale(arguments) => scale::run_benchmark(&arguments, output),
             Self::ControlPlane(arguments) => control_plane::run_benchmark(&arguments, output),
             Self::ScaleMerge(arguments) => scale::merge_results(&arguments, output),
+            Self::ArchiveRate(arguments) => archive_rate::run_benchmark(&arguments, output),
             Self::Churn(arguments) => wave::churn::run_benchmark(&arguments, output),
             Self::Recall(arguments) => recall::run_benchmark(&arguments, output),
             Self::Search(arguments) => search::run_benchmark(&arguments, output),

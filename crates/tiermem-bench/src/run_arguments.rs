@@ -9,7 +9,7 @@ use crate::cluster::parse_positive_duration;
 pub struct RunArguments {
     /// The seed of the payloads and the traffic [default: random]
     #[arg(long)]
-    seed: Option<u64>,
+    pub seed: Option<u64>,
     /// The limit for one operation, retries included
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_positive_duration)]
     pub timeout: Duration,

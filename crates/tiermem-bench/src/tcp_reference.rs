@@ -4,6 +4,7 @@
 //! A request is its body length and the reply length, each a big-endian u32, and then the body.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -13,6 +14,8 @@ use tokio::task::JoinSet;
 
 use crate::cluster::run_until_signal;
 
+/// A run waits for its exchanges, so one with a stopped machine must end.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BODY_BYTES: usize = 1 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 static ZEROS: [u8; MAX_BODY_BYTES] = [0; MAX_BODY_BYTES];
@@ -79,6 +82,14 @@ impl ReferenceClient {
 
     /// Sends `request_bytes`, and waits for a reply of `reply_bytes`.
     pub async fn exchange_bytes(&self, request_bytes: u32, reply_bytes: u32) -> Result<()> {
+        let exchange =
+            tokio::time::timeout(EXCHANGE_TIMEOUT, self.run_exchange(request_bytes, reply_bytes));
+        exchange.await.with_context(|| {
+            format!("{} has not replied within {EXCHANGE_TIMEOUT:?}", self.address)
+        })?
+    }
+
+    async fn run_exchange(&self, request_bytes: u32, reply_bytes: u32) -> Result<()> {
         let idle_stream = self.idle_streams.lock().pop();
         let mut stream = match idle_stream {
             Some(stream) => stream,

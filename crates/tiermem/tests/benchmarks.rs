@@ -228,7 +228,8 @@ async fn replay_on_an_external_cluster_detects_foreign_data_and_restores_the_tim
 
 #[tokio::test]
 async fn wave_uploads_the_cohort_under_verified_turns() {
-    let sizes = ["wave", "--wave-size", "10MB", "--groups", "20", "--rate", "50"];
+    let sizes =
+        ["wave", "--kind", "upload", "--wave-size", "10MB", "--groups", "20", "--rate", "50"];
     let periods = ["--warmup", "0", "--quiet", "1", "--reclamation-timeout", "0", "--probes", "10"];
     let (report, error) = run_command(&[&sizes, &periods, &LOCAL_CLUSTER]).await;
     assert_eq!(error, None);
@@ -240,6 +241,36 @@ async fn wave_uploads_the_cohort_under_verified_turns() {
     let comparisons = report["quiet"]["tcp_comparisons"].as_array().unwrap();
     assert!(comparisons[0]["tcp"]["p50_ms"].as_f64().unwrap() > 0.0, "{report}");
     assert!(comparisons.iter().any(|row| row["operation"] == "month_old_read"), "{report}");
+}
+
+#[tokio::test]
+async fn wave_cools_scattered_files_while_the_turns_are_uploaded() {
+    let sizes =
+        ["wave", "--wave-size", "40MB", "--wave-percent", "50", "--groups", "20", "--rate", "50"];
+    let periods = ["--upload-delay", "1s", "--quiet", "1", "--reclamation-timeout", "0"];
+    let (report, error) = run_command(&[&sizes, &periods, &LOCAL_CLUSTER]).await;
+    assert_eq!(error, None);
+    let get_number = |key: &str| report.pointer(key).and_then(Value::as_f64).expect(key);
+    let wave_bytes = get_number("/wave_bytes");
+    assert!(
+        (wave_bytes..1.01 * wave_bytes).contains(&get_number("/final_bytes/cold_bytes")),
+        "{report}"
+    );
+    assert!(get_number("/final_bytes/warm_bytes") >= 40e6, "{report}");
+    assert!(get_number("/summary/migrated_share") >= 0.99, "{report}");
+    assert_eq!((get_number("/summary/early_share"), get_number("/wrong_answers")), (0.0, 0.0));
+    assert!(get_number("/returning_reads/p50_ms") > 0.0, "{report}");
+}
+
+#[tokio::test]
+async fn archive_rate_writes_and_verifies_objects() {
+    let (cluster, _, _) = start_cluster().await;
+    let address = cluster.archive().unwrap().endpoint();
+    let options = ["archive-rate", "--archive", &address, "--duration", "1s", "--concurrency", "2"];
+    let (report, error) = run_command(&[&options]).await;
+    assert_eq!(error, None);
+    assert_eq!(report["archive_rate"]["error_count"], 0);
+    assert!(report["archive_rate"]["get_bytes_per_second"].as_f64() > Some(0.0), "{report}");
 }
 
 async fn run_interference(cases: &str, options: &[&str]) -> (Value, Option<String>) {
@@ -284,7 +315,7 @@ async fn scale_merges_the_results_of_two_generators() {
         let target =
             ["scale", "--endpoints", &endpoints, "--slice", slice, "--start-at", &start_time];
         let load = ["--groups", "20", "--rate", "40", "--duration", "12s", "--window", "4s"];
-        let wave = ["--wave-size", "2MB", "--wave-after", "4s"];
+        let wave = ["--kind", "upload", "--wave-size", "2MB", "--wave-after", "4s"];
         let (report, error) = run_command(&[&target, &load, &wave]).await;
         assert_eq!(error, None);
         let path = cluster.data_directory().join(name);
@@ -301,6 +332,55 @@ async fn scale_merges_the_results_of_two_generators() {
     assert!((rate - first.1 - second.1).abs() < 1e-6, "{rate} from {first:?} and {second:?}");
     let (_, error) = run_command(&[&["scale-merge", &first.0]]).await;
     assert_eq!(error.as_deref(), Some("the files hold 1 of 2 slices"));
+}
+
+/// The paused nodes outlast the timeout of the commits, and then the generators continue.
+#[tokio::test]
+async fn scale_survives_timeouts_of_its_import_and_reports_where_the_time_goes() {
+    let (mut cluster, endpoints, client) = start_cluster().await;
+    let paths =
+        ["0.json", "1.json"].map(|name| cluster.data_directory().join(name).display().to_string());
+    let run_slice = async |index: usize| {
+        let slice = format!("{index}/2");
+        let target =
+            ["scale", "--endpoints", &endpoints, "--slice", &slice, "--output", &paths[index]];
+        let load = [
+            "--groups",
+            "20",
+            "--rate",
+            "40",
+            "--duration",
+            "6s",
+            "--window",
+            "1s",
+            "--timeout",
+            "1s",
+        ];
+        let setup = ["--run-name", "test", "--import-concurrency", "1", "--settle-time", "0"];
+        let wave = ["--wave-size", "30MB", "--wave-percent", "50", "--upload-delay", "500ms"];
+        run_command(&[&target, &load, &setup, &wave]).await.1
+    };
+    let pause_nodes = async {
+        while client.get_status().await.unwrap().group_count < 5 {}
+        (0..5).for_each(|index| cluster.node_mut(index).pause().unwrap());
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        (0..5).for_each(|index| cluster.node_mut(index).resume().unwrap());
+    };
+    assert_eq!(tokio::join!(run_slice(0), run_slice(1), pause_nodes), (None, None, ()));
+    let (report, error) = run_command(&[&["scale-merge", &paths[0], &paths[1]]]).await;
+    assert_eq!(error, None);
+    let get_number = |key: &str| report.pointer(key).and_then(Value::as_f64).expect(key);
+    assert!(get_number("/import/retry_count") > 0.0);
+    assert!(get_number("/wave/wave_bytes") >= 30e6);
+    assert_eq!(
+        (get_number("/wave/early_share"), get_number("/wave/wave_shares/node_count")),
+        (0.0, 5.0)
+    );
+    assert!(get_number("/wave/wave_shares/requests/commit/stage_shares/replicate") > 0.0);
+    assert!(get_number("/wave/wave_shares/background_wait_shares/archive") > 0.0);
+    let verified_bytes = get_number("/results/file_verification/verified_bytes");
+    assert_eq!(verified_bytes, get_number("/results/file_verification/imported_bytes"));
+    assert_eq!(run_slice(0).await.as_deref(), Some("--run-name \"test\" has been used before"));
 }
 
 #[tokio::test]

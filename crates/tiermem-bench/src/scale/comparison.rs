@@ -1,56 +1,80 @@
-//! Compares the latencies before and during the wave with plain TCP exchanges.
+//! The single requests of each phase of a run, beside plain TCP exchanges of their size.
 
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::Serialize;
 
 use super::results::Results;
 use crate::latency::LatencySummary;
+use crate::profile::{Outage, TimeShares, WaveSummary};
 use crate::wave::probes::Subject;
 
-/// The wave counts as complete once this share of its bytes is in the archive.
-const COMPLETE_SHARE: f64 = 0.95;
+/// The latency target of a month-old read.
+const LATENCY_TARGET: Duration = Duration::from_millis(50);
+/// The figures of an outage leave out the elections that follow it.
+const FAILOVER_S: f64 = 3.0;
 
 #[derive(Debug, Serialize)]
 struct Comparison {
     subject: Subject,
     operation_count: u64,
     latency: LatencySummary,
+    over_50_ms_share: f64,
     tcp_exchange: Option<LatencySummary>,
+    tcp_over_50_ms_share: f64,
 }
 
-/// The figures of the time before the wave, or of the wave.
+/// The figures of the quiet period, the wave, an outage, or one of several rates.
 #[derive(Debug, Serialize)]
 pub struct Phase {
-    name: &'static str,
+    name: String,
     period_s: Range<f64>,
-    archived_megabytes_per_second: f64,
+    /// The turns and the reads of files that have failed or were not sent. They have no latency.
+    failed_count: u64,
     comparisons: Vec<Comparison>,
-}
-
-/// The archived bytes at `time_s`. A status that misses a node is too low, so it takes the maximum.
-fn find_archived_bytes(results: &Results, time_s: f64) -> u64 {
-    let samples = results.samples.iter().filter(|sample| sample.time_s <= time_s);
-    samples.chain(results.samples.first()).map(|sample| sample.archived_bytes).max().unwrap_or(0)
+    returning_reads: Option<LatencySummary>,
+    /// The summary of a wave has those of its phases.
+    shares: Option<TimeShares>,
 }
 
 impl Phase {
-    /// Returns the phases of `results`. A wave that does not complete lasts until the end.
-    pub fn list_phases(results: &Results) -> Vec<Self> {
+    pub fn list_phases(
+        results: &Results,
+        wave: Option<&WaveSummary>,
+        outage: Option<&Outage>,
+    ) -> Vec<Self> {
         let plan = &results.plan;
-        let (start_s, end_s) = (plan.wave_start_s, results.windows.len() as f64 * plan.window_s);
-        if plan.wave_bytes == 0 || start_s >= end_s {
-            return vec![Self::new("quiet", results, 0.0..end_s)];
+        let stage_s = plan.windows_per_stage as f64 * plan.window_s;
+        let add_shares = |phase: Self| {
+            let shares = Some(TimeShares::new(results.nodes.0.values(), phase.period_s.clone()));
+            Self { shares, ..phase }
+        };
+        let mut phases = Vec::new();
+        if let Some(schedule) = &plan.wave {
+            phases.push(Self::new("quiet", results, schedule.quiet_period_s.clone()));
+            phases.extend(wave.map(|wave| Self::new("wave", results, wave.period_s.clone())));
+        } else if plan.rates.len() == 1 {
+            let end_s = outage.map_or(stage_s, |outage| outage.period_s.start);
+            phases.push(add_shares(Self::new("quiet", results, 0.0..end_s)));
+        } else {
+            for (index, rate) in (0..).zip(&plan.rates) {
+                let period_s = f64::from(index) * stage_s..f64::from(index + 1) * stage_s;
+                phases.push(add_shares(Self::new(&format!("{rate} turns/s"), results, period_s)));
+            }
         }
-        let complete_bytes = find_archived_bytes(results, start_s)
-            + (plan.wave_bytes as f64 * COMPLETE_SHARE) as u64;
-        let completion = results.samples.iter().find(|s| s.archived_bytes >= complete_bytes);
-        let wave_period_s = start_s..completion.map_or(end_s, |sample| sample.time_s);
-        vec![Self::new("quiet", results, 0.0..start_s), Self::new("wave", results, wave_period_s)]
+        if let Some(Outage { period_s, .. }) = outage {
+            phases.push(add_shares(Self::new(
+                "outage",
+                results,
+                period_s.start + FAILOVER_S..period_s.end,
+            )));
+        }
+        phases
     }
 
-    fn new(name: &'static str, results: &Results, period_s: Range<f64>) -> Self {
+    fn new(name: &str, results: &Results, period_s: Range<f64>) -> Self {
         let total = results.sum_windows(|time_s| period_s.contains(&time_s));
         let comparisons = Subject::ALL.into_iter().filter_map(|subject| {
             let (operations, exchanges) = total.get_latencies(subject);
@@ -58,81 +82,65 @@ impl Phase {
                 subject,
                 operation_count: operations.count_operations(),
                 latency: operations.compute_summary()?,
+                over_50_ms_share: operations.compute_share_above(LATENCY_TARGET),
                 tcp_exchange: exchanges.compute_summary(),
+                tcp_over_50_ms_share: exchanges.compute_share_above(LATENCY_TARGET),
             })
         });
-        let Range { start, end } = period_s;
-        let bytes = find_archived_bytes(results, end) - find_archived_bytes(results, start);
         Self {
-            name,
+            name: name.to_owned(),
             period_s,
-            archived_megabytes_per_second: bytes as f64 / 1e6 / (end - start),
+            failed_count: total.failed_count + total.unsent_count + total.failed_read_count,
             comparisons: comparisons.collect(),
+            returning_reads: total.returning.compute_summary(),
+            shares: None,
         }
+    }
+
+    /// The p99 of `subject` in the wave, over that in the quiet period.
+    pub fn compute_wave_p99_ratio(phases: &[Self], subject: Subject) -> Option<f64> {
+        let find_p99_ms = |name: &str| {
+            let comparisons = &phases.iter().find(|phase| phase.name == name)?.comparisons;
+            Some(
+                comparisons.iter().find(|comparison| comparison.subject == subject)?.latency.p99_ms,
+            )
+        };
+        Some(find_p99_ms("wave")? / find_p99_ms("quiet")?)
     }
 }
 
 impl fmt::Display for Phase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { name, period_s: Range { start, end }, archived_megabytes_per_second, .. } = self;
+        let Self { name, period_s: Range { start, end }, failed_count, .. } = self;
+        self.shares.iter().try_for_each(|shares| write!(formatter, "{name}, {shares}"))?;
         writeln!(
             formatter,
-            "{name}, from {start:.0} s to {end:.0} s: {archived_megabytes_per_second:.0} MB/s archived"
+            "{name}, from {start:.0} s to {end:.0} s: single requests, of which {failed_count} failed"
         )?;
-        for Comparison { subject, operation_count, latency, tcp_exchange } in &self.comparisons {
-            let LatencySummary { p50_ms, p99_ms, .. } = latency;
-            let subject = format!("{subject:?}");
-            write!(
-                formatter,
-                "  {subject:24}{operation_count:9} p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms"
-            )?;
-            if let Some(LatencySummary { p50_ms, p99_ms, .. }) = tcp_exchange {
-                write!(formatter, "; TCP p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms")?;
+        writeln!(
+            formatter,
+            "  {:24}    count  p50 ms  p99 ms  >50 ms | TCP p50     p99  >50 ms | over TCP",
+            ""
+        )?;
+        let format_cells = |LatencySummary { p50_ms, p99_ms, .. }, share: f64| {
+            format!("{p50_ms:7.1} {p99_ms:7.1} {:6.1}%", share * 100.0)
+        };
+        for comparison in &self.comparisons {
+            let Comparison { subject, operation_count, latency, .. } = comparison;
+            let (subject, cells) =
+                (format!("{subject:?}"), format_cells(*latency, comparison.over_50_ms_share));
+            write!(formatter, "  {subject:24}{operation_count:9} {cells}")?;
+            if let Some(tcp) = comparison.tcp_exchange {
+                let (p50_ratio, p99_ratio) =
+                    (latency.p50_ms / tcp.p50_ms, latency.p99_ms / tcp.p99_ms);
+                let cells = format_cells(tcp, comparison.tcp_over_50_ms_share);
+                write!(formatter, " | {cells} | {p50_ratio:.1}; {p99_ratio:.1}")?;
             }
             writeln!(formatter)?;
         }
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::{Duration, Instant};
-
-    use super::*;
-    use crate::scale::results::{Plan, Sample, Window};
-    use crate::wave::traffic::{Operation, OperationKind};
-
-    #[test]
-    fn wave_ends_once_its_bytes_are_archived() {
-        let subject = Subject::MonthOldRead(1 << 20);
-        let mut window = Window::default();
-        let (start_time, latency) = (Instant::now(), Duration::from_millis(4));
-        window.record_probe(&Operation {
-            kind: OperationKind::Probe(subject),
-            start_time,
-            latency,
-        });
-        let samples = (0..).zip([5, 5, 55, 105, 105]).map(|(index, megabytes)| Sample {
-            time_s: f64::from(index) * 10.0,
-            archived_bytes: megabytes * 1_000_000,
-            ..Sample::default()
-        });
-        let results = Results {
-            plan: Plan {
-                window_s: 10.0,
-                wave_start_s: 10.0,
-                wave_bytes: 100_000_000,
-                ..Plan::default()
-            },
-            windows: vec![window; 4],
-            samples: samples.collect(),
-            ..Results::default()
+        let Some(LatencySummary { p50_ms, p99_ms, .. }) = self.returning_reads else {
+            return Ok(());
         };
-        let [quiet, wave] = &Phase::list_phases(&results)[..] else {
-            panic!("expected two phases")
-        };
-        assert_eq!((&wave.period_s, wave.archived_megabytes_per_second), (&(10.0..30.0), 5.0));
-        assert_eq!([quiet, wave].map(|phase| phase.comparisons[0].operation_count), [1, 2]);
+        writeln!(formatter, "  {:33} {p50_ms:7.1} {p99_ms:7.1}", "Read of a cooling group")
     }
 }

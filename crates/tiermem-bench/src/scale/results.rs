@@ -9,6 +9,7 @@ use tiermem_proto::Tier;
 use tiermem_proto::api::ClusterStatus;
 
 use crate::latency::{LatencyHistogram, LatencySummary};
+use crate::profile::{ClusterSeries, WaveContents, WaveSchedule};
 use crate::wave::probes::Subject;
 use crate::wave::traffic::{Operation, OperationKind};
 
@@ -34,6 +35,13 @@ impl Buckets {
         self.0.values().sum()
     }
 
+    /// The share of the operations that took longer than `latency`.
+    pub fn compute_share_above(&self, latency: Duration) -> f64 {
+        let slow_count: u64 =
+            self.0.range(latency.as_micros() as u64 + 1..).map(|(_, count)| count).sum();
+        slow_count as f64 / self.count_operations() as f64
+    }
+
     pub fn compute_summary(&self) -> Option<LatencySummary> {
         let mut histogram = LatencyHistogram::default();
         for (latency_us, count) in &self.0 {
@@ -51,6 +59,10 @@ pub struct Window {
     pub failed_count: u64,
     /// Turns that were dropped because too many were in flight.
     pub unsent_count: u64,
+    /// The failed reads of files.
+    pub failed_read_count: u64,
+    /// The reads of groups that are cooling.
+    pub returning: Buckets,
     /// From the scheduled time of the turn.
     pub recall: Buckets,
     /// From the send time of the commit.
@@ -70,6 +82,10 @@ impl Window {
         let (buckets, subject) = match operation.kind {
             OperationKind::Probe(subject) => (&mut self.probes, subject),
             OperationKind::TcpExchange(subject) => (&mut self.exchanges, subject),
+            OperationKind::ReturningRead => {
+                return self.returning.record_latency(operation.latency);
+            }
+            OperationKind::Failure => return self.failed_read_count += 1,
             kind => unreachable!("the probes have run an operation of kind {kind:?}"),
         };
         buckets[find_subject_index(subject)].record_latency(operation.latency);
@@ -90,6 +106,8 @@ impl Window {
         self.completed_count += other.completed_count;
         self.failed_count += other.failed_count;
         self.unsent_count += other.unsent_count;
+        self.failed_read_count += other.failed_read_count;
+        self.returning.add_buckets(&other.returning);
         self.recall.add_buckets(&other.recall);
         self.commit.add_buckets(&other.commit);
         let others = other.probes.iter().chain(&other.exchanges);
@@ -119,13 +137,13 @@ pub struct Sample {
 
 /// Derives samples from consecutive statuses.
 #[derive(Default)]
-pub struct Sampler {
+pub struct StatusSampler {
     time_s: f64,
     /// By boot ID.
     cpu_times_us: BTreeMap<String, u64>,
 }
 
-impl Sampler {
+impl StatusSampler {
     pub fn take_sample(&mut self, status: ClusterStatus, time_s: f64) -> Sample {
         let nodes = status.nodes.into_iter().filter(|node| node.reachable);
         let cpu_times_us: BTreeMap<_, _> = nodes.map(|n| (n.boot_id, n.cpu_time_us)).collect();
@@ -163,8 +181,25 @@ pub struct Plan {
     pub rates: Vec<f64>,
     pub windows_per_stage: usize,
     pub window_s: f64,
-    pub wave_bytes: u64,
-    pub wave_start_s: f64,
+    pub wave: Option<WaveSchedule>,
+}
+
+/// The import of one generator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Import {
+    pub bytes: u64,
+    pub duration_s: f64,
+    /// The commits that failed, after all retries of the client, and were sent again.
+    pub retry_count: u64,
+    /// The wait for the nodes of the slice, after all generators had finished.
+    pub settling_s: f64,
+}
+
+/// The final read of the imported files of one or more generators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileVerification {
+    pub imported_bytes: u64,
+    pub verified_bytes: u64,
 }
 
 /// The measurements of one or more generators.
@@ -177,7 +212,15 @@ pub struct Results {
     pub verified_slices: BTreeSet<usize>,
     pub errors: u64,
     pub wrong_answers: u64,
-    pub preload_s: f64,
+    /// What has made a part of the run invalid.
+    pub failures: Vec<String>,
+    /// By slice.
+    pub imports: BTreeMap<usize, Import>,
+    pub file_verification: FileVerification,
+    pub wave_contents: WaveContents,
+    /// The nodes of the cluster, of which `nodes` may lack some.
+    pub node_count: usize,
+    pub nodes: ClusterSeries,
     pub generator_cpu_s: f64,
     pub windows: Vec<Window>,
     /// Taken by slice 0.
@@ -206,7 +249,12 @@ impl Results {
         self.verified_slices.extend(other.verified_slices);
         self.errors += other.errors;
         self.wrong_answers += other.wrong_answers;
-        self.preload_s = self.preload_s.max(other.preload_s);
+        self.failures.extend(other.failures);
+        self.imports.extend(other.imports);
+        self.file_verification.imported_bytes += other.file_verification.imported_bytes;
+        self.file_verification.verified_bytes += other.file_verification.verified_bytes;
+        self.wave_contents.add_contents(&other.wave_contents);
+        self.nodes.0.extend(other.nodes.0);
         self.generator_cpu_s += other.generator_cpu_s;
         self.windows.iter_mut().zip(&other.windows).for_each(|(own, other)| own.add_window(other));
         self.samples.extend(other.samples);

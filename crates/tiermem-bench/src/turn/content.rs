@@ -3,10 +3,13 @@
 //! The commits of a group are numbered in the order in which they are sent. The preload stands
 //! for the first [`TAIL_COMMIT_COUNT`] of them, so that every recall returns a full trace tail.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::store::{Commit, Recall};
 use super::verifier::WrongAnswer;
+use super::workload::BLOB_WRITE_PROBABILITY;
 use crate::payload::{PayloadCodec, WriteId};
 
 const STATE_BYTES: usize = 8 << 10;
@@ -21,6 +24,22 @@ pub const TAIL_RECORD_COUNT: usize = 10;
 pub const TAIL_COMMIT_COUNT: usize = TAIL_RECORD_COUNT / COMMIT_RECORD_COUNT;
 /// The commit number of the preloaded state, vector page and blob.
 pub const PRELOAD_COMMIT: u32 = TAIL_COMMIT_COUNT as u32 - 1;
+
+/// The payload bytes that the preload stores in each group.
+pub const PRELOAD_BYTES: usize =
+    STATE_BYTES + VECTOR_PAGE_BYTES + TAIL_RECORD_COUNT * RECORD_BYTES + BLOB_BYTES;
+
+/// The expected live bytes that are younger than `age`, in groups that run `group_rates` turns a second.
+pub fn estimate_recent_bytes(group_rates: impl IntoIterator<Item = f64>, age: Duration) -> u64 {
+    let added_bytes =
+        (COMMIT_RECORD_COUNT * RECORD_BYTES) as f64 + BLOB_WRITE_PROBABILITY * BLOB_BYTES as f64;
+    let estimate_group_bytes = |rate: f64| {
+        let turn_count = rate * age.as_secs_f64();
+        turn_count * added_bytes
+            + (1.0 - (-turn_count).exp()) * (STATE_BYTES + VECTOR_PAGE_BYTES) as f64
+    };
+    group_rates.into_iter().map(estimate_group_bytes).sum::<f64>() as u64
+}
 
 /// The payload codecs of one group.
 pub struct GroupContent {

@@ -22,6 +22,7 @@ use anyhow::{Result, ensure};
 use crate::cluster::{self, ClusterArguments, run_until_signal};
 use crate::host::Hardware;
 use crate::run_arguments::RunArguments;
+pub(crate) use content::{PRELOAD_BYTES, estimate_recent_bytes};
 pub(crate) use generator::{Load, generate_load};
 pub use peers::exec::{ExecArguments, run_program};
 use peers::{Comparison, PeerArguments};

@@ -56,6 +56,16 @@ pub trait Store: Send + Sync + 'static {
         commit: Commit,
     ) -> impl Future<Output = Result<u64, CommitError>> + Send;
 
+    /// As [`Self::commit`], for the commit that creates the group. If it fails with a transient error of the
+    /// tiermem client, it may be repeated.
+    fn preload_group(
+        &self,
+        group_index: usize,
+        commit: Commit,
+    ) -> impl Future<Output = anyhow::Result<u64>> + Send {
+        async move { Ok(self.commit(group_index, commit).await?) }
+    }
+
     /// Removes the group.
     fn delete_group(&self, group_index: usize) -> impl Future<Output = anyhow::Result<()>> + Send;
 }

@@ -1,9 +1,10 @@
 //! The tiermem driver. Each group has its own namespace, as the conversation of one user has.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tiermem_client::{Client, ErrorKind, Group, Kind, Put, Tier};
+use tiermem_client::{Client, CommitBuilder, ErrorKind, Group, Kind, Put, Tier};
 
 use super::store::{Commit, CommitError, Recall, Store};
 
@@ -14,6 +15,7 @@ const TRACE: &str = "trace";
 /// The groups of one run.
 pub struct TiermemStore {
     groups: Vec<Group>,
+    preload_idle_time: Option<Duration>,
     recall_count: AtomicU64,
     disk_recall_count: AtomicU64,
 }
@@ -25,7 +27,27 @@ impl TiermemStore {
         let run_id: u64 = rand::random();
         let create_group = |index| client.group(format!("bench-{run_id:016x}-{index}"), "turns");
         let groups = (0..group_count).map(create_group).collect();
-        Self { groups, recall_count: 0.into(), disk_recall_count: 0.into() }
+        Self {
+            groups,
+            preload_idle_time: None,
+            recall_count: 0.into(),
+            disk_recall_count: 0.into(),
+        }
+    }
+
+    /// Makes the preload older than `upload_delay`, so that it is uploaded before the turns start.
+    pub fn with_uploaded_preload(self, upload_delay: Duration) -> Self {
+        Self { preload_idle_time: Some(2 * upload_delay), ..self }
+    }
+
+    fn build_commit(&self, group_index: usize, commit: Commit) -> CommitBuilder {
+        let builder = self.groups[group_index]
+            .commit()
+            .put(STATE, commit.state)
+            .put_with(VECTOR_PAGE, Put::new(commit.vector_page).kind(Kind::Vector))
+            .append(TRACE, commit.records);
+        let Some((number, data)) = commit.blob else { return builder };
+        builder.put_with(format_blob_name(number), Put::new(data).kind(Kind::Blob))
     }
 
     /// Counts all recalls, and those of groups whose serving tier was not DRAM.
@@ -65,21 +87,26 @@ impl Store for TiermemStore {
 
     async fn commit(&self, group_index: usize, commit: Commit) -> Result<u64, CommitError> {
         let record_count = commit.records.len() as u64;
-        let mut builder = self.groups[group_index]
-            .commit()
-            .put(STATE, commit.state)
-            .put_with(VECTOR_PAGE, Put::new(commit.vector_page).kind(Kind::Vector))
-            .append(TRACE, commit.records);
-        if let Some((number, data)) = commit.blob {
-            builder = builder.put_with(format_blob_name(number), Put::new(data).kind(Kind::Blob));
-        }
-        match builder.send().await {
+        match self.build_commit(group_index, commit).send().await {
             // The verifier rejects the length 0 that stands for a missing offset.
             Ok(result) => Ok(result.first_offsets.get(TRACE).map_or(0, |o| o + record_count)),
             Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {
                 Err(CommitError::OutcomeUnknown(error.message))
             }
             Err(error) => Err(CommitError::Refused(error.message)),
+        }
+    }
+
+    async fn preload_group(&self, group_index: usize, commit: Commit) -> anyhow::Result<u64> {
+        let record_count = commit.records.len() as u64;
+        let mut builder = self.build_commit(group_index, commit).if_trace_length(TRACE, 0);
+        if let Some(idle_time) = self.preload_idle_time {
+            builder = builder.idle_time(idle_time);
+        }
+        match builder.send().await {
+            // The name of the group is random, so a conflict means that an earlier attempt has created it.
+            Err(error) if error.kind() != ErrorKind::Conflict => Err(error.into()),
+            _ => Ok(record_count),
         }
     }
 

@@ -12,12 +12,13 @@ use super::content::{GroupContent, TAIL_RECORD_COUNT};
 use super::store::{CommitError, Store};
 use super::verifier::{GroupVerifier, WrongAnswer};
 use crate::failures::FailureLog;
+use crate::retries::Retries;
 use crate::tasks::run_concurrently;
 
 /// The skew of the popularity of groups.
 pub const ZIPF_EXPONENT: f64 = 0.9;
 const BLOB_READ_PROBABILITY: f64 = 0.05;
-const BLOB_WRITE_PROBABILITY: f64 = 0.02;
+pub(super) const BLOB_WRITE_PROBABILITY: f64 = 0.02;
 const UNTIMED_CONCURRENCY: usize = 64;
 /// The groups whose history is read at once. One generator may serve dozens of nodes.
 const HISTORY_CONCURRENCY: usize = 256;
@@ -84,17 +85,23 @@ impl<S: Store> Workload<S> {
 
     /// Stores a state, a vector page, a full trace tail and one blob in each group.
     pub async fn preload_groups(self: &Arc<Self>) -> Result<()> {
-        self.visit_groups(|workload, group_index| async move {
+        self.preload_groups_with(&Retries::disabled()).await
+    }
+
+    /// As [`Self::preload_groups`], with `retries`.
+    pub async fn preload_groups_with(self: &Arc<Self>, retries: &Retries) -> Result<()> {
+        let preload_group = |workload: Arc<Self>, group_index: usize, retries: Retries| async move {
             let commit = workload.groups[group_index].content.generate_preload();
-            let result = workload.store.commit(group_index, commit).await;
+            let preload = || workload.store.preload_group(group_index, commit.clone());
+            let result = retries.run_attempts(preload).await;
             let length = result.with_context(|| format!("cannot preload group {group_index}"))?;
             ensure!(
                 length == TAIL_RECORD_COUNT as u64,
                 "group {group_index} has {length} records after the preload of {TAIL_RECORD_COUNT}"
             );
             Ok(())
-        })
-        .await
+        };
+        self.visit_groups(|workload, index| preload_group(workload, index, retries.clone())).await
     }
 
     /// Recalls each group once, which verifies the last acknowledged commit of each.
@@ -108,12 +115,12 @@ impl<S: Store> Workload<S> {
     }
 
     /// Reads the whole trace and every blob of each group, which verifies all acknowledged commits.
-    pub async fn verify_histories(self: &Arc<Self>) -> Result<()> {
-        let verify = |(group_index, workload): (usize, Arc<Self>)| async move {
-            let result = workload.verify_history(group_index).await;
+    pub async fn verify_histories(self: &Arc<Self>, retries: &Retries) -> Result<()> {
+        let verify = |(group_index, (workload, retries)): (usize, (Arc<Self>, Retries))| async move {
+            let result = retries.run_attempts(|| workload.verify_history(group_index)).await;
             result.with_context(|| format!("the final read of group {group_index} failed"))
         };
-        let groups = (0..self.groups.len()).zip(std::iter::repeat(self.clone()));
+        let groups = (0..self.groups.len()).zip(std::iter::repeat((self.clone(), retries.clone())));
         run_concurrently(HISTORY_CONCURRENCY, groups.map(verify)).await
     }
 

@@ -15,8 +15,9 @@ use serde::Serialize;
 use tiermem_config::Config;
 
 use super::dataset::{FileGroup, MEAN_FILE_BYTES, count_bytes, draw_sizes, import_groups};
+use super::files::GROUP_FILE_COUNT;
 use super::monitor::{IdealPlacement, Monitor, Sample};
-use super::plan::{GROUP_FILE_COUNT, compute_idle_time, size_tiers};
+use super::plan::{compute_idle_time, size_tiers};
 use super::{SATURATION_CONCURRENCY, SETUP_TIMEOUT, parse_wave_size};
 use crate::cluster::{Cluster, ClusterArguments, parse_positive_duration, run_until_signal};
 use crate::failures::FailureLog;

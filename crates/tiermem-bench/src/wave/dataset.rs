@@ -11,6 +11,7 @@ use tiermem_client::{Bytes, Client, Group, Kind, Put, RangeRead};
 
 use crate::failures::FailureLog;
 use crate::payload::{MIN_PAYLOAD_BYTES, PayloadCodec, WriteId};
+use crate::retries::Retries;
 use crate::tasks::run_concurrently;
 
 pub const MEAN_FILE_BYTES: u64 = 167_000;
@@ -164,9 +165,22 @@ pub fn count_files(groups: &[Arc<FileGroup>]) -> u64 {
     groups.iter().map(|group| group.sizes.len() as u64).sum()
 }
 
-/// Stores `groups` with their idle times.
+/// Stores `groups` with their idle times, `concurrency` at a time.
+pub async fn import_groups_with(
+    groups: &[Arc<FileGroup>],
+    concurrency: usize,
+    retries: &Retries,
+) -> Result<()> {
+    let imports = groups.iter().map(|group| {
+        let (group, retries) = (group.clone(), retries.clone());
+        async move { retries.run_attempts(|| group.clone().import_files()).await }
+    });
+    run_concurrently(concurrency, imports).await
+}
+
+/// As [`import_groups_with`], for a small cluster.
 pub async fn import_groups(groups: &[Arc<FileGroup>]) -> Result<()> {
-    run_concurrently(UNTIMED_CONCURRENCY, groups.iter().cloned().map(FileGroup::import_files)).await
+    import_groups_with(groups, UNTIMED_CONCURRENCY, &Retries::new("retry of an import")).await
 }
 
 #[cfg(test)]

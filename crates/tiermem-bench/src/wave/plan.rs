@@ -10,22 +10,24 @@ use tiermem_client::Client;
 use tiermem_config::{Config, PolicyConfig};
 
 use super::WaveArguments;
-use super::dataset::{FileGroup, MEAN_FILE_BYTES, count_bytes, count_files, draw_sizes};
+use super::dataset::{FileGroup, MEAN_FILE_BYTES, count_files, draw_sizes};
+use super::files::{GROUP_FILE_COUNT, WaveFiles, WaveKind, WaveLayout};
 use super::monitor::IdealPlacement;
 use super::traffic::FileReference;
-use crate::aging::{DAY, compute_clock_step};
+use crate::aging::DAY;
 
 const MONTH_OLD_IDLE_TIMES: std::ops::Range<Duration> =
     DAY.saturating_mul(20)..DAY.saturating_mul(61);
 const MAX_MONTH_OLD_FILE_BYTES: usize = 1 << 20;
 /// Recalls of the cohort read files up to the size of the blob of a turn.
 const MAX_COHORT_READ_BYTES: usize = 128 << 10;
-pub const GROUP_FILE_COUNT: usize = 10;
-/// What the preload stores in each turn group.
-const TURN_GROUP_BYTES: u64 = 150 << 10;
+const TURN_GROUP_BYTES: u64 = crate::turn::PRELOAD_BYTES as u64;
 const TURN_GROUP_OBJECT_COUNT: u64 = 4;
 /// The DRAM of one node for each turn group. It holds about a quarter of the groups.
 const DRAM_BYTES_PER_GROUP: u64 = 1800;
+
+/// Holds what the turns of a cooling wave upload in half an hour at 5,000 a second.
+const TURN_UPLOAD_CAPACITY: ByteSize = ByteSize::gib(100);
 
 /// Makes DRAM so small that recalls need the disk, and all other limits so large that none binds.
 pub fn adjust_config(arguments: &WaveArguments, config: &mut Config) -> Result<()> {
@@ -34,7 +36,13 @@ pub fn adjust_config(arguments: &WaveArguments, config: &mut Config) -> Result<(
     config.scheduler.mode = arguments.scheduler.unwrap_or(config.scheduler.mode);
     config.cluster.failure_timeout =
         arguments.failure_timeout.unwrap_or(config.cluster.failure_timeout);
-    size_tiers(arguments.compute_stored_bytes() + group_count * TURN_GROUP_BYTES, config)
+    config.scheduler.nodes_per_disk = arguments.nodes_per_disk.or(config.scheduler.nodes_per_disk);
+    size_tiers(arguments.compute_stored_bytes() + group_count * TURN_GROUP_BYTES, config)?;
+    config.policy.upload_delay = arguments.get_upload_delay();
+    if arguments.kind == WaveKind::Cooling {
+        config.archive.emulator.capacity += TURN_UPLOAD_CAPACITY;
+    }
+    Ok(())
 }
 
 /// Makes the durable tiers large enough for `stored_bytes`, and stops the aging clock.
@@ -55,64 +63,76 @@ pub fn size_tiers(stored_bytes: u64, config: &mut Config) -> Result<()> {
 
 /// The files of one run.
 pub struct Plan {
-    /// Not yet uploaded, and due after one step of the clock.
-    pub cohort: Vec<Arc<FileGroup>>,
-    /// Evenly aged over a year.
+    pub files: WaveFiles,
+    /// Beside an upload wave: evenly aged over a year.
     pub history: Vec<Arc<FileGroup>>,
     /// Month-old files of fixed sizes.
     pub probe_files: Vec<Arc<FileGroup>>,
     pub object_count: u64,
-    pub ideal_before_wave: IdealPlacement,
-    pub ideal_after_wave: IdealPlacement,
+    /// The placement of `history` and `probe_files`.
+    pub history_placement: IdealPlacement,
 }
 
 impl Plan {
-    pub fn new(arguments: &WaveArguments, client: &Client, seed: u64, rng: &mut impl Rng) -> Self {
-        let policy = PolicyConfig::default();
-        let cohort_idle_time = policy.upload_delay - compute_clock_step(policy.upload_delay);
-        let sizes = draw_sizes(arguments.wave_size.as_u64(), MEAN_FILE_BYTES, rng);
-        let create_group = |(index, sizes): (usize, &[usize])| {
-            FileGroup::new(
-                client,
-                seed,
-                format!("cohort-{index}"),
-                sizes.to_vec(),
-                cohort_idle_time,
-            )
+    pub fn new(
+        arguments: &WaveArguments,
+        config: &Config,
+        client: &Client,
+        seed: u64,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let (kind, due_bytes) = (arguments.kind, arguments.wave_size.as_u64());
+        let other_bytes = arguments.compute_stored_bytes() - due_bytes;
+        let lead_time = arguments.get_warmup() + arguments.quiet;
+        let layout = WaveLayout {
+            kind,
+            due_bytes,
+            retained_bytes: other_bytes,
+            lead_time,
+            config,
+            namespace_prefix: String::new(),
         };
-        let cohort: Vec<_> = sizes.chunks(GROUP_FILE_COUNT).enumerate().map(create_group).collect();
-
-        // The history fills the cluster up to the share of the wave, in bytes and in objects.
-        let (cohort_bytes, group_count) = (count_bytes(&cohort), arguments.groups.get() as u64);
+        let (files, group_count) =
+            (WaveFiles::new(&layout, client, rng), arguments.groups.get() as u64);
         let turn_object_count = group_count * TURN_GROUP_OBJECT_COUNT;
-        let other_bytes = arguments.compute_stored_bytes().saturating_sub(cohort_bytes);
-        let history_bytes = other_bytes.saturating_sub(group_count * TURN_GROUP_BYTES);
-        let history_bytes = history_bytes.max(cohort_bytes / 10);
-        let file_count = (other_bytes / MEAN_FILE_BYTES).saturating_sub(turn_object_count).max(1);
-        let mean_bytes = (history_bytes / file_count).clamp(MEAN_FILE_BYTES, 3 * MEAN_FILE_BYTES);
-        let history = create_history(client, seed, &draw_sizes(history_bytes, mean_bytes, rng));
-
+        let mut history = Vec::new();
+        if kind == WaveKind::Upload {
+            // The history fills the cluster up to the share of the wave, in bytes and in objects.
+            let history_bytes =
+                other_bytes.saturating_sub(group_count * TURN_GROUP_BYTES).max(due_bytes / 10);
+            let file_count =
+                (other_bytes / MEAN_FILE_BYTES).saturating_sub(turn_object_count).max(1);
+            let mean_bytes =
+                (history_bytes / file_count).clamp(MEAN_FILE_BYTES, 3 * MEAN_FILE_BYTES);
+            history = create_history(client, seed, &draw_sizes(history_bytes, mean_bytes, rng));
+        }
         let probe_files = super::probes::create_files(client, seed, arguments.probes);
-        let ideal_before_wave =
-            IdealPlacement::for_aged_groups(&[&history[..], &probe_files].concat(), &policy);
-        let warm_bytes = ideal_before_wave.warm_bytes + cohort_bytes;
+        let file_counts = [&files.due, &files.retained, &history].map(|groups| count_files(groups));
         Self {
-            object_count: count_files(&cohort) + count_files(&history) + turn_object_count,
-            cohort,
+            object_count: file_counts.iter().sum::<u64>() + turn_object_count,
+            history_placement: IdealPlacement::for_aged_groups(
+                &[&history[..], &probe_files].concat(),
+                &config.policy,
+            ),
+            files,
             history,
             probe_files,
-            ideal_before_wave,
-            ideal_after_wave: IdealPlacement { warm_bytes, ..ideal_before_wave },
         }
     }
 
-    pub fn list_cohort_files(&self) -> Vec<FileReference> {
-        self.cohort.iter().flat_map(|group| list_files(group, MAX_COHORT_READ_BYTES)).collect()
+    /// The files of the wave that turns read. A read would keep a file from cooling, so that wave has none.
+    pub fn list_cohort_files(&self, kind: WaveKind) -> Vec<FileReference> {
+        let groups = self.files.due.iter().filter(|_| kind == WaveKind::Upload);
+        groups.flat_map(|group| list_files(group, MAX_COHORT_READ_BYTES)).collect()
     }
 
     /// At most one file of each group, in random order.
     pub fn list_month_old_files(&self, rng: &mut impl Rng) -> Vec<FileReference> {
-        let groups = self.history.iter().filter(|g| MONTH_OLD_IDLE_TIMES.contains(&g.idle_time));
+        let groups = self
+            .history
+            .iter()
+            .chain(&self.files.retained)
+            .filter(|g| MONTH_OLD_IDLE_TIMES.contains(&g.idle_time));
         let mut files: Vec<_> =
             groups.filter_map(|group| list_files(group, MAX_MONTH_OLD_FILE_BYTES).next()).collect();
         files.shuffle(rng);

@@ -15,6 +15,7 @@ use super::dataset::{FileGroup, MEAN_FILE_BYTES};
 use super::traffic::{Operation, OperationKind, OperationLog};
 use crate::aging::DAY;
 use crate::cluster::{ClientFactory, Cluster};
+use crate::failures::FailureLog;
 use crate::schedule::run_dispatcher;
 use crate::tcp_reference::{ReferenceClient, serve_exchanges};
 use crate::turn::{TiermemStore, Workload};
@@ -129,6 +130,7 @@ impl Probes {
         let intervals = Exp::new(sources.iter().map(|(_, rate)| rate).sum::<f64>())?;
         let (log, tracker) = (Arc::new(OperationLog::default()), TaskTracker::new());
         let (dispatcher_log, dispatcher_tracker) = (log.clone(), tracker.clone());
+        let failed_exchanges = Arc::new(FailureLog::new("failed TCP exchange"));
         run_dispatcher(cancellation, move |timer| {
             let mut time = Instant::now();
             while timer.sleep_until(time) {
@@ -136,10 +138,17 @@ impl Probes {
                 let (kind, _) = *source.expect("TURN_EXCHANGE_RATE is positive");
                 let request = self.create_request(kind, &mut rng);
                 let (log, workload) = (dispatcher_log.clone(), self.workload.clone());
+                let failed_exchanges = failed_exchanges.clone();
                 dispatcher_tracker.spawn(async move {
                     match request.await {
                         Some(Ok(end_time)) => log.record_operation(kind, time, end_time),
-                        Some(Err(error)) => workload.errors.record_failure(format!("{error:#}")),
+                        Some(Err(error)) if matches!(kind, OperationKind::TcpExchange(_)) => {
+                            failed_exchanges.record_failure(format!("{error:#}"));
+                        }
+                        Some(Err(error)) => {
+                            workload.errors.record_failure(format!("{error:#}"));
+                            log.record_operation(OperationKind::Failure, time, Instant::now());
+                        }
                         None => {}
                     }
                 });

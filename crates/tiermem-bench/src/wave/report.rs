@@ -13,6 +13,7 @@ use super::probes::Subject;
 use super::traffic::{Operation, OperationKind};
 use crate::host::Hardware;
 use crate::latency::{LatencyHistogram, LatencySummary};
+use crate::profile::WaveSummary;
 
 const WINDOW: Duration = Duration::from_secs(10);
 const TIMELINE_STEP: Duration = Duration::from_secs(2);
@@ -222,7 +223,7 @@ pub struct WaveReport {
     pub demotion_objects_per_second: f64,
     pub cost_ratio: f64,
     pub three_copy_cost_ratio: f64,
-    pub history_three_copy_cost_ratio: f64,
+    pub history_three_copy_cost_ratio: Option<f64>,
     pub gates_passed: bool,
     pub errors: u64,
     pub wrong_answers: u64,
@@ -236,6 +237,8 @@ pub struct WaveReport {
     pub wave: PeriodReport,
     pub quiet_after: PeriodReport,
     pub window_p99_ratios: Vec<f64>,
+    pub returning_reads: Option<LatencySummary>,
+    pub summary: WaveSummary,
     pub node_failure: Option<FailureReport>,
     pub final_bytes: Sample,
     pub hardware: Hardware,
@@ -245,6 +248,7 @@ pub struct WaveReport {
 impl fmt::Display for WaveReport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let convert_to_gb = |bytes: u64| bytes as f64 / 1e9;
+        write!(formatter, "{}", self.summary)?;
         writeln!(
             formatter,
             "wave: {:.2} GB, {:.0}% of the bytes and {:.0}% of the objects; {:.0} turns/s; \
@@ -292,18 +296,21 @@ impl fmt::Display for WaveReport {
         self.wave.archive.iter().try_for_each(|counters| writeln!(formatter, "{counters}"))?;
         writeln!(
             formatter,
-            "gates {}: {:.0} MB/s, {:.0} objects/s, cost ratio {:.3} after {:.0} s of reclamation",
+            "gates {}: migrated {:.0} MB/s, {:.0} objects/s, cost ratio {:.3} after {:.0} s of reclamation",
             if self.gates_passed { "passed" } else { "FAILED" },
             self.demotion_bytes_per_second / 1e6,
             self.demotion_objects_per_second,
             self.cost_ratio,
             self.reclamation_s
         )?;
-        writeln!(
-            formatter,
-            "three NVMe copies cost {:.1}x as much for the year of history, {:.1}x for all data",
-            self.history_three_copy_cost_ratio, self.three_copy_cost_ratio
-        )?;
+        write!(formatter, "three NVMe copies cost {:.1}x as much", self.three_copy_cost_ratio)?;
+        match self.history_three_copy_cost_ratio {
+            Some(ratio) => writeln!(formatter, ", and {ratio:.1}x for the year of history")?,
+            None => writeln!(formatter)?,
+        }
+        if let Some(LatencySummary { p50_ms, p99_ms, .. }) = self.returning_reads {
+            writeln!(formatter, "reads of cooling groups: p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms")?;
+        }
         let Sample { dram_bytes, segment_bytes, pack_bytes, index_bytes, log_bytes, .. } =
             self.final_bytes;
         let [dram, segments, packs, index, logs] =

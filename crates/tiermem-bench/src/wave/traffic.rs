@@ -28,6 +28,8 @@ pub enum OperationKind {
     Recall,
     Commit,
     MonthOldRead,
+    /// The read of a group that is cooling, or has just become cold.
+    ReturningRead,
     Probe(Subject),
     TcpExchange(Subject),
     /// A read that the generator sends to the disk of the nodes.
