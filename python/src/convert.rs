@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
-use tiermem_client::api::{ExplainResponse, ReadResponse, StatResponse, Target, target};
+use tiermem_client::api::{ExplainResponse, ReadResponse, StatResponse, Target, Trace, target};
 use tiermem_client::{Bytes, Error, Object, format_request_id};
 
 /// Creates the exception that `tiermem._errors` defines for `error`.
@@ -41,7 +41,7 @@ impl<'py> IntoPyObject<'py> for Data {
 
 pub type ObjectTuple = (String, i32, u64, u64, BTreeMap<String, String>, Data, u64, u64);
 type RangeTuple = (Vec<ObjectTuple>, String);
-type TraceTuple = (String, u64, u64, u64, Vec<Data>, u64);
+type TraceTuple = (String, u64, u64, u64, Vec<Data>, u64, u64);
 type SnapshotTuple = (u64, i32, Vec<ObjectTuple>, Vec<RangeTuple>, Vec<TraceTuple>);
 
 pub fn export_object(object: Object) -> ObjectTuple {
@@ -53,8 +53,10 @@ pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {
     let export_objects = |objects: Vec<Object>| objects.into_iter().map(export_object).collect();
     let ranges = response.ranges.into_iter().map(|r| (export_objects(r.objects), r.next_cursor));
     let traces = response.traces.into_iter().map(|trace| {
+        let Trace { name, version, length, first_offset, start_offset, created_version, .. } =
+            trace;
         let records = trace.records.into_iter().map(Data).collect();
-        (trace.name, trace.version, trace.length, trace.first_offset, records, trace.start_offset)
+        (name, version, length, first_offset, records, start_offset, created_version)
     });
     let objects = export_objects(response.objects);
     (response.version, response.tier, objects, ranges.collect(), traces.collect())

@@ -124,6 +124,7 @@ def test_commit_and_read_cover_every_field(urls, group):
     assert snapshot["objects"] == [expected | {"metadata": {"k": "ü"}}]
     traces = [(t["start_offset"], t["first_offset"], t["records"]) for t in snapshot["traces"]]
     assert traces == [(2, 4, records[4:]), (1, 2, records[2:4])]
+    assert [trace["created_version"] for trace in snapshot["traces"]] == [version] * 2
     [page] = snapshot["ranges"]
     assert [(item["name"], item["data"]) for item in page["objects"]] == [("draft/1", "")]
     read = {"ranges": [{"reverse": True, "cursor": page["next_cursor"]}]}

@@ -28,3 +28,15 @@ def test_explain_lists_the_part_that_a_pin_has_moved(group: tiermem.Group) -> No
     state, video = group.explain().parts
     assert (state.tier, state.reason, state.size) == ("nvme", "recently_written", 10)
     assert video == tiermem.Part("archive", "pinned", 1000, None)
+
+
+def test_created_version_reveals_a_replaced_trace(group: tiermem.Group) -> None:
+    def read_created_version() -> int:
+        return group.read(traces={"log": tiermem.TraceRead(offset=1)}).traces["log"].created_version
+
+    expected = group.commit(appends={"log": [b"a", b"b"]}).version
+    group.commit(appends={"log": [b"c"]}, trim_to_last={"log": 1})
+    assert read_created_version() == expected
+    group.commit(deletes=["log"])
+    expected = group.commit(appends={"log": [b"d", b"e"]}).version
+    assert read_created_version() == expected

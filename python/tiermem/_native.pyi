@@ -23,8 +23,8 @@ TraceRead: TypeAlias = tuple[str, int | None, int, int | None]
 """name, last, offset, limit"""
 Object: TypeAlias = tuple[str, int, int, int, dict[str, str], bytes, int, int]
 """name, kind, version, size, metadata, data, trace_length, trace_start_offset"""
-Trace: TypeAlias = tuple[str, int, int, int, list[bytes], int]
-"""name, version, length, first_offset, records, start_offset"""
+Trace: TypeAlias = tuple[str, int, int, int, list[bytes], int, int]
+"""name, version, length, first_offset, records, start_offset, created_version"""
 Snapshot: TypeAlias = tuple[int, int, list[Object], list[tuple[list[Object], str]], list[Trace]]
 """version, tier, objects, ranges (objects, next_cursor), traces"""
 SearchHit: TypeAlias = tuple[str, int, Object, float | None, str, str, int]

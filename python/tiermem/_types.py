@@ -155,6 +155,8 @@ class Trace:
         length: The record count of the whole trace, trimmed records included.
         first_offset: The offset of `records[0]`.
         start_offset: The offset of the oldest record that has not been trimmed.
+        created_version: The group version that created the trace. The offsets of two reads belong
+            to the same trace only if it is equal.
     """
 
     name: str
@@ -163,6 +165,7 @@ class Trace:
     first_offset: int
     records: list[bytes]
     start_offset: int = 0
+    created_version: int = 0
 
 
 @dataclass(slots=True)

@@ -140,6 +140,8 @@ export interface RangePage {
 export interface Trace {
   name: string;
   version: number;
+  /** The group version that created the trace. Offsets of two reads belong together only if it is equal. */
+  createdVersion: number;
   /** The record count of the whole trace, trimmed records included. */
   length: number;
   /** The offset of `records[0]`. */

@@ -39,6 +39,7 @@ test("a read returns all parts of a commit at its version", async () => {
     photo: { kind: "blob", size: 3, data: Buffer.of(2), metadata: { a: "b" } },
   });
   expect(snapshot.traces.log).toMatchObject({ length: 13, firstOffset: 11, startOffset: 10 });
+  expect(snapshot.traces.log?.createdVersion).toBe(result.version);
   expect(snapshot.traces.log?.records.map(String)).toEqual(["", "ccc"]);
   await expect(group.get("log")).rejects.toThrow(InvalidArgumentError);
 });

@@ -82,6 +82,7 @@ impl From<api::RangeResult> for RangePage {
 pub struct Trace {
     pub name: String,
     pub version: f64,
+    pub created_version: f64,
     pub length: f64,
     pub first_offset: f64,
     pub start_offset: f64,
@@ -95,6 +96,7 @@ impl From<api::Trace> for Trace {
         Self {
             name: trace.name,
             version: trace.version as f64,
+            created_version: trace.created_version as f64,
             length: trace.length as f64,
             first_offset: trace.first_offset as f64,
             start_offset: trace.start_offset as f64,

@@ -106,6 +106,8 @@ struct ObjectPage {
 struct Trace {
     name: String,
     version: u64,
+    /// The group version that created the trace. Offsets of two reads belong together only if it is equal.
+    created_version: u64,
     /// The offset of the next append.
     length: u64,
     /// The offset of the oldest record that has not been trimmed.
@@ -189,7 +191,8 @@ impl From<api::Object> for Object {
 impl From<api::Trace> for Trace {
     fn from(trace: api::Trace) -> Self {
         let api::Trace { name, version, length, start_offset, first_offset, records, .. } = trace;
-        let records = records.into_iter().map(Base64).collect();
-        Self { name, version, length, start_offset, first_offset, records }
+        let (created_version, records) =
+            (trace.created_version, records.into_iter().map(Base64).collect());
+        Self { name, version, created_version, length, start_offset, first_offset, records }
     }
 }
