@@ -4,8 +4,8 @@ A session is one group, and an item is one object named by its index. A trace wo
 the SDK pops items. An append is conditional on the group version that it read, so the order of
 items is the order of commits and depends on no clock.
 
-Another program may have written to the group. An object whose name is no index is ignored. One
-whose data is no item is skipped by reads, and deleted by the pop that reaches it.
+Another program may have written to the group. A trace, or an object whose name is no index, is
+foreign. A value whose data is no item is skipped by reads, and deleted by the pop that reaches it.
 """
 
 from __future__ import annotations
@@ -23,13 +23,13 @@ from ._adapter import (
     Backoff,
     add_format_version,
     has_format_version,
-    has_overrides,
     read_ranges,
     strip_format_version,
 )
 from ._errors import ConflictError
 from ._group import GroupBase
 from ._operation import Operation
+from ._own_objects import delete_objects, read_inventory, select_own_ranges
 from ._types import NameRange, Object, ObjectRead, RangeRead
 
 _FORMAT_VERSION = 1
@@ -63,12 +63,14 @@ class Tail(NamedTuple):
 
     Attributes:
         is_complete: No item precedes `items`.
+        scanned: All objects from the first of `objects` on, foreign ones included.
     """
 
     version: int
     objects: list[StoredItem]
     items: list[Any]
     is_complete: bool
+    scanned: list[Object]
 
     def compute_id(self) -> int:
         """Identify the history by its newest item. Items are replaced only from the end."""
@@ -79,9 +81,13 @@ def encode_items(items: Iterable[object]) -> list[bytes]:
     return [add_format_version(json.dumps(item).encode(), _FORMAT_VERSION) for item in items]
 
 
+def _is_own_object(stored: Object) -> bool:
+    return stored.kind != "trace" and _INDEX_PATTERN.fullmatch(stored.name) is not None
+
+
 def _decode_item(stored: Object) -> Any:
     """Return `None` for an object that is no item. An item of a later format raises an error."""
-    if _INDEX_PATTERN.fullmatch(stored.name) and has_format_version(stored):
+    if _is_own_object(stored) and has_format_version(stored):
         data = strip_format_version(stored, _FORMAT_VERSION)
         with suppress(ValueError, RecursionError):
             return json.loads(data)
@@ -116,15 +122,18 @@ def _try_read_tail(group: GroupBase, item_count: int | None) -> Operation[Tail |
     snapshot = yield from _group.read(group, ranges=[selection])
     version = snapshot.version
     items: list[tuple[StoredItem, Any]] = []
+    scanned: list[Object] = []
     while True:
         (page,) = snapshot.ranges
+        scanned += page.objects
         for stored in page.objects:
             if (item := _decode_item(stored)) is not None:
                 items.append((StoredItem(stored.version, stored.name), item))
         if not page.next_cursor or (item_count and len(items) >= item_count):
             pairs = items[:item_count][::-1]
             is_complete = not page.next_cursor and len(pairs) == len(items)
-            return Tail(version, [s for s, _ in pairs], [item for _, item in pairs], is_complete)
+            objects, values = [s for s, _ in pairs], [item for _, item in pairs]
+            return Tail(version, objects, values, is_complete, scanned[::-1])
         oldest = page.objects[-1]
         limit = min(2 * selection.limit, MAX_COUNT)
         selection = replace(selection, cursor=page.next_cursor, limit=limit)
@@ -212,8 +221,10 @@ def replace_suffix(
     if start >= len(tail.objects):
         return 0
     first_name = tail.objects[start].name
-    ranges = [NameRange(start=first_name, end=_ITEM_RANGE.end)]
+    replaced = [stored for stored in tail.scanned if stored.name >= first_name]
+    ranges = select_own_ranges(replaced, _is_own_object, _ITEM_RANGE.end)
     if is_expired and (name := (yield from _find_last_expired(group, first_name, is_expired))):
+        # `_find_last_expired` ends at the first foreign object.
         ranges.append(NameRange(start=_ITEM_RANGE.start, end=f"{name}\0"))
     puts = _assign_names(values, int(first_name))
     try:
@@ -253,7 +264,8 @@ def replace_all(group: GroupBase, values: list[bytes], if_version: int | None) -
         with suppress(ConflictError):
             return (yield from replace_all(group, values, version))
         yield from backoff.wait()
-    ranges = [NameRange(start=_ITEM_RANGE.start, end=_ITEM_RANGE.end)]
+    _, objects = yield from read_inventory(group, replace(_ITEM_RANGE, limit=MAX_COUNT))
+    ranges = select_own_ranges(objects, _is_own_object, _ITEM_RANGE.end)
     puts = _assign_names(values, 0)
     result = yield from _group.commit(group, puts, delete_ranges=ranges, if_version=if_version)
     return result.version
@@ -288,17 +300,9 @@ def _read_added_values(
 
 
 def clear_items(group: GroupBase) -> Operation[None]:
-    """Delete the items conditionally, so that a delayed commit cannot delete later ones.
+    """Delete the items conditionally, so that a delayed commit cannot delete later ones."""
 
-    An absent session also gets the commit, which makes a delayed first append fail.
-    """
-    keeps_group, backoff = (yield from has_overrides(group)), Backoff(group)
-    ranges = [NameRange()] if keeps_group else []
-    while True:
-        version = (yield from _group.stat(group)).version
-        with suppress(ConflictError):
-            yield from _group.commit(
-                group, delete_ranges=ranges, delete_group=not keeps_group, if_version=version
-            )
-            return
-        yield from backoff.wait()
+    def is_item(stored: Object) -> bool:
+        return _is_own_object(stored) and stored.name < _ITEM_RANGE.end
+
+    return delete_objects(group, is_item, keeps_overrides=True)

@@ -15,7 +15,6 @@ import hashlib
 import json
 import weakref
 from collections.abc import Mapping
-from contextlib import suppress
 from typing import Any
 from urllib.parse import quote
 
@@ -50,6 +49,7 @@ from ._client import AsyncClient, Client
 from ._errors import ConflictError, InvalidArgumentError, OutcomeUnknownError, TiermemError
 from ._group import GroupBase
 from ._operation import Operation, run_async
+from ._own_objects import ForeignObjectError, delete_objects
 from ._types import Object, ObjectRead, Put, TraceRead
 
 __all__ = ["TiermemSessionStore"]
@@ -124,13 +124,20 @@ class TiermemSessionStore(SessionStore):
     async def list_subkeys(self, key: SessionListSubkeysKey) -> list[str]:
         """List the subpaths of a session, such as those of its subagents."""
         selection = select_prefix(_MAIN_TRANSCRIPT, metadata_only=True)
-        _, (traces,) = await run_async(read_ranges(self._get_group(key), [selection]))
-        return [subpath for trace in traces if (subpath := trace.name[len(_MAIN_TRANSCRIPT) :])]
+        _, (objects,) = await run_async(read_ranges(self._get_group(key), [selection]))
+        names = [stored.name for stored in objects if _is_own_object(stored)]
+        return [subpath for name in names if (subpath := name.removeprefix(_MAIN_TRANSCRIPT))]
 
     async def delete(self, key: SessionKey) -> None:
-        """Delete one subpath, or without one the whole session."""
+        """Delete one subpath, or without one all transcripts and the summary."""
         group, name = self._get_group(key), _format_transcript_name(key)
-        await self._run_mutation(group, _delete_transcript(group, name))
+
+        def is_deleted(stored: Object) -> bool:
+            return _is_own_object(stored) and name in (_MAIN_TRANSCRIPT, stored.name)
+
+        keeps_overrides = name != _MAIN_TRANSCRIPT
+        deletion = delete_objects(group, is_deleted, keeps_overrides=keeps_overrides)
+        await self._run_mutation(group, deletion)
 
     def _get_group(self, key: Mapping[str, Any]) -> GroupBase:
         if not isinstance(key, Mapping):
@@ -153,6 +160,9 @@ class TiermemSessionStore(SessionStore):
         while True:
             selections = [ObjectRead(name, metadata_only=True), ObjectRead(_SUMMARY)]
             objects = (yield from _group.read(group, selections)).objects
+            for stored in objects.values():
+                if name in (_MAIN_TRANSCRIPT, stored.name) and not _is_own_object(stored):
+                    raise ForeignObjectError.create(stored)
             offset = objects[name].trace_length if name in objects else 0
             # At an unchanged offset, both commits have one condition, so only one is applied.
             if retried_digest == digest and offset > retried_offset:
@@ -183,7 +193,10 @@ class TiermemSessionStore(SessionStore):
         prefix = _format_group_prefix(project_key)
         names = await run_async(self._namespace.list_groups(prefix))
         addresses = [(self._namespace.name, name) for name in names]
-        selections = [ObjectRead(_SUMMARY, metadata_only=metadata_only)]
+        selections = [
+            ObjectRead(_SUMMARY, metadata_only=metadata_only),
+            ObjectRead(_MAIN_TRANSCRIPT, metadata_only=True),
+        ]
         snapshots = []
         for batch in split_list(addresses, _READS_PER_CALL):
             reads = _client.read_many(self._client, batch, selections, touch=False)
@@ -191,8 +204,14 @@ class TiermemSessionStore(SessionStore):
         return [
             (name.removeprefix(prefix), snapshot.objects[_SUMMARY])
             for name, snapshot in zip(names, snapshots, strict=True)
-            if _SUMMARY in snapshot.objects
+            if sum(map(_is_own_object, snapshot.objects.values())) == len(selections)
         ]
+
+
+def _is_own_object(stored: Object) -> bool:
+    if stored.name == _SUMMARY:
+        return "mtime" in stored.metadata
+    return stored.kind == "trace" and stored.name.startswith(_MAIN_TRANSCRIPT)
 
 
 def _format_group_prefix(project_key: object) -> str:
@@ -218,17 +237,3 @@ def _fold_summary(
     mtime = max(int(now * 1000), summary["mtime"] + 1)
     data = add_format_version(json.dumps(summary["data"]).encode(), _FORMAT_VERSION)
     return Put(data, metadata={"mtime": str(mtime)})
-
-
-def _delete_transcript(group: GroupBase, name: str) -> Operation[None]:
-    """An absent session also gets the commit, which makes a delayed first append fail."""
-    backoff = Backoff(group)
-    while True:
-        version = (yield from _group.stat(group)).version
-        deletes = [name] if version and name != _MAIN_TRANSCRIPT else []
-        with suppress(ConflictError):
-            yield from _group.commit(
-                group, deletes=deletes, delete_group=not deletes, if_version=version
-            )
-            return
-        yield from backoff.wait()

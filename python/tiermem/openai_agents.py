@@ -155,7 +155,7 @@ class TiermemSession(SessionABC):
 
     @check_on_call(lambda self: callers.check_deletion_call(self._group, "clear_session"))
     async def clear_session(self) -> None:
-        """Delete all items. The group is deleted too, unless it has a TTL or a target."""
+        """Delete all items. The group goes too, unless it has other objects, a TTL or a target."""
         callers.check_deletion(self._group)
         await self._run_mutation(session_items.clear_items(self._group))
 

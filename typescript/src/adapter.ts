@@ -12,7 +12,7 @@ import {
   UnavailableError,
 } from "./errors.js";
 import type { Group } from "./group.js";
-import type { Overrides, RangeRead, StoredObject } from "./types.js";
+import type { NameRange, Overrides, RangeRead, StoredObject } from "./types.js";
 
 /** The limit for the operations of a commit, the selections of a read and the length of a page. */
 export const MAX_COUNT = 10_000;
@@ -28,9 +28,18 @@ export function checkClient(client: unknown): Client {
   throw createTypeError("client", "a Client of tiermem", client);
 }
 
-export function checkFormat({ name, metadata }: StoredObject): void {
+/** Another program has written an object under a name that the adapter needs. */
+export class ForeignObjectError extends TiermemError {}
+
+/** Whether an adapter of this package, of any release, has written the object. */
+export function hasFormat({ metadata }: StoredObject): boolean {
+  return metadata.format?.startsWith("js-") ?? false;
+}
+
+export function checkFormat(object: StoredObject): void {
+  const { name, metadata } = object;
   if (metadata.format === FORMAT.format) return;
-  throw new TiermemError(
+  throw new (hasFormat(object) ? TiermemError : ForeignObjectError)(
     `object ${JSON.stringify(name)} does not have the format ${FORMAT.format}: it is from a ` +
       "later release, a Python adapter or another program; upgrade tiermem or use another namespace",
   );
@@ -128,17 +137,66 @@ export async function readRange(
 }
 
 /**
- * Deletes `group` at `ifVersion`, or only its objects if that would remove a TTL or a target.
- * Returns the new version.
+ * Describes all objects of `range`, without a touch. They are all of `version` if a later commit
+ * succeeds with it as `ifVersion`.
  */
-export async function clearGroup(group: Group, ifVersion: number): Promise<number> {
-  // An absent group also gets the commit, which makes a delayed first commit fail.
+export async function readInventory(
+  group: Group,
+  range: RangeRead = {},
+): Promise<{ version: number; objects: StoredObject[] }> {
+  const objects: StoredObject[] = [];
+  let version: number | undefined;
+  let cursor: string | undefined;
+  do {
+    const ranges = [{ ...range, cursor, limit: MAX_COUNT, metadataOnly: true }];
+    const snapshot = await group.read([], { ranges, touch: false });
+    version ??= snapshot.version;
+    objects.push(...(snapshot.ranges[0]?.objects ?? []));
+    cursor = snapshot.ranges[0]?.nextCursor;
+  } while (cursor);
+  return { version, objects };
+}
+
+/** Covers exactly the own `objects`, which are all objects of a group. */
+function selectOwnRanges(
+  objects: StoredObject[],
+  isOwn: (object: StoredObject) => boolean,
+): NameRange[] {
+  const ranges: NameRange[] = [];
+  let start: string | undefined;
+  for (const object of objects) {
+    if (isOwn(object)) start ??= object.name;
+    else if (start !== undefined) {
+      ranges.push({ start, end: object.name });
+      start = undefined;
+    }
+  }
+  return start === undefined ? ranges : [...ranges, { start }];
+}
+
+export async function hasOverrides(group: Group): Promise<boolean> {
   const { target, ttlMs } = await group.getOverrides().catch((error): Overrides => {
     if (error instanceof NotFoundError) return {};
     throw error;
   });
-  const { version } = await group.commit(
-    target || ttlMs ? { deleteRanges: [{}], ifVersion } : { deleteGroup: true, ifVersion },
-  );
-  return version;
+  return Boolean(target || ttlMs);
+}
+
+/**
+ * Deletes the own objects that `group` has at `ifVersion`, and returns the new version. The group
+ * is deleted too, unless it has other objects or `keepsGroup` is set. Also without own objects
+ * there is a commit, which makes a delayed first commit fail.
+ */
+export async function deleteOwnObjects(
+  group: Group,
+  ifVersion: number,
+  isOwn: (object: StoredObject) => boolean,
+  keepsGroup: boolean,
+): Promise<number> {
+  const { objects } = await readInventory(group);
+  if (!keepsGroup && objects.every(isOwn))
+    return (await group.commit({ deleteGroup: true, ifVersion })).version;
+  const ranges = selectOwnRanges(objects, isOwn);
+  const deleteRanges = ranges.length > 0 ? ranges : [{ start: "\0", end: "\0" }];
+  return (await group.commit({ deleteRanges, ifVersion })).version;
 }

@@ -2,8 +2,8 @@
 
 The target must be empty, or its fence must prove that it has only data of the same source. Such an
 earlier copy keeps the old checkpoints that the source has pruned. `overwrite` accepts any target,
-and keeps nothing of it. The invariants of `_layout` hold after each commit of a large copy,
-and its fence refuses reads and runs until the last one.
+and keeps only its foreign objects. The invariants of `_layout` hold after each commit of a large
+copy, and its fence refuses reads and runs until the last one.
 """
 
 from __future__ import annotations
@@ -16,7 +16,8 @@ from .._adapter import Backoff, CommitSequence
 from .._errors import ConflictError, NotFoundError
 from .._group import GroupBase
 from .._operation import Operation
-from .._types import Put
+from .._own_objects import read_inventory, select_own_ranges
+from .._types import NameRange, Put
 from . import _layout as layout
 from . import _maintenance as maintenance
 from . import _order as order
@@ -52,7 +53,10 @@ def _run_attempts(
         source = _omit_unreferenced_data(source)
         identity = source.fence.compute_identity(source_group.name)
         version = target.fence.group_version
+        old_ranges: list[NameRange] = []
         if overwrite:
+            _, objects = yield from read_inventory(target_group)
+            old_ranges = select_own_ranges(objects, layout.is_own_object)
             # As after a deletion, the new incarnation stops the runs of the replaced thread.
             target = StoredThread(Fence(None, 0, version), [], [], set(), [], [], [], [], set())
         pruned = _select_pruned_data(source, target)
@@ -64,7 +68,7 @@ def _run_attempts(
         fence = target.fence.create_successor(copy_source=identity)
         fence = fence._replace(copy_id=layout.create_random_id(), is_incomplete=False)
         changes = _plan_copy(source, target, pruned)
-        first_length, deletes_all = maintenance.get_batch_length() - 1, overwrite
+        first_length = maintenance.get_batch_length() - max(len(old_ranges), 1)
         with suppress(ConflictError):
             if len(changes) > first_length:
                 first = [
@@ -72,11 +76,11 @@ def _run_attempts(
                     *changes[:first_length],
                 ]
                 version = yield from maintenance.commit_changes(
-                    target_group, first, version, overwrite
+                    target_group, first, version, old_ranges
                 )
-                changes, deletes_all, sequence.has_committed = changes[first_length:], False, True
+                changes, old_ranges, sequence.has_committed = changes[first_length:], [], True
             changes += fence.encode().items()
-            yield from maintenance.commit_changes(target_group, changes, version, deletes_all)
+            yield from maintenance.commit_changes(target_group, changes, version, old_ranges)
             return
         yield from backoff.wait()
 

@@ -43,14 +43,15 @@ class Fence(NamedTuple):
     is_incomplete: bool = False
 
     @classmethod
-    def decode(cls, group_version: int, objects: Iterable[Object]) -> Fence:
+    def decode(cls, group_version: int, objects: Iterable[Object], *, has_records: bool) -> Fence:
+        """A group with neither a fence nor records has no thread, whatever else it has."""
         for stored in objects:
             if stored.name == layout.FENCE:
                 fields = layout.decode_marker(stored)
                 origin = _IMPORT_KEY in fields, fields.get(_COPY_KEY, "")
                 copy = fields.get(_COPY_ID_KEY, ""), _INCOMPLETE_KEY in fields
                 return cls(fields[_INCARNATION_KEY], stored.version, group_version, *origin, *copy)
-        return cls("" if group_version else None, 0, group_version)
+        return cls("" if has_records else None, 0, group_version)
 
     def create_successor(self, *, is_import: bool = False, copy_source: str = "") -> Fence:
         """Return the content for a rewrite, with a new incarnation if the thread is absent."""

@@ -35,7 +35,9 @@ class HitValues:
             for batch in items.split_batches(objects, lambda stored: stored.size):
                 snapshot = yield from _group.read(group, [stored.name for stored in batch])
                 for stored in snapshot.objects.values():
-                    is_match = self._matches_filter(StoredItem.decode(group_name, stored).value)
+                    is_match = items.is_item(stored) and self._matches_filter(
+                        StoredItem.decode(group_name, stored).value
+                    )
                     key = group_name, stored.name, stored.version
                     self._objects[key] = stored if is_match else None
         if not all(key in self._objects for key in keys):

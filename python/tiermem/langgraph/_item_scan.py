@@ -21,7 +21,8 @@ def scan_group(
     backoff = Backoff(group)
     while True:
         _, (objects,) = yield from read_ranges(group, [select_prefix(items.NAME_PREFIX)])
-        matches = [item for s in objects if is_match(item := StoredItem.decode(group.name, s))]
+        decoded = (StoredItem.decode(group.name, s) for s in objects if items.is_item(s))
+        matches = list(filter(is_match, decoded))
         if not query or (yield from _score_items(group, matches, query)):
             return matches
         yield from backoff.wait()
@@ -31,7 +32,7 @@ def _score_items(group: GroupBase, matches: list[StoredItem], query: bytes) -> O
     """Return `False` if an item has changed before the read of its embeddings."""
     for item in matches:
         if items.has_old_format(item.stored):
-            item.score = items.score_old_item(item.stored, query)
+            item.score = items.score_old_item(item, query)
     embedded = [
         m for m in matches if m.stored.kind == "vector" and not items.has_old_format(m.stored)
     ]
@@ -43,5 +44,5 @@ def _score_items(group: GroupBase, matches: list[StoredItem], query: bytes) -> O
         for item, name, fields in zip(batch, names, results, strict=True):
             if name not in current or current[name].version != item.stored.version:
                 return False
-            item.score = items.score_embeddings(name, fields.embeddings if fields else [], query)
+            item.score = items.score_embeddings(item, fields.embeddings if fields else [], query)
     return True

@@ -3,22 +3,40 @@
 from __future__ import annotations
 
 import logging
+import re
 
 from .. import _group
-from .._adapter import Backoff
+from .._adapter import Backoff, select_prefix
 from .._arguments import convert_put
 from .._errors import ConflictError, LimitExceededError
 from .._group import GroupBase
 from .._operation import Operation
+from .._own_objects import read_inventory
 from .._types import NameRange, Object, Put, RangeRead
 from . import _items as items
+from . import _layout as layout
 
-OLD_INDEX_RANGE = NameRange("x/")
-"""Format 2 kept quantized vectors in these objects."""
-OLD_INDEX_SELECTION = RangeRead(OLD_INDEX_RANGE.prefix, limit=1, metadata_only=True)
-
+_OLD_INDEX_PREFIX = "x/"
+"""Format 2 kept quantized vectors in objects with this prefix."""
+_OLD_INDEX_NAME = re.compile(r"x/(s/\d{2}|p/[\w-]{16})")
+OLD_INDEX_SELECTION = RangeRead(_OLD_INDEX_PREFIX, limit=1, metadata_only=True)
 
 _logger = logging.getLogger("tiermem")
+
+
+def is_old_index_object(stored: Object) -> bool:
+    if stored.name == _OLD_INDEX_PREFIX:
+        return layout.is_marker(stored)
+    return _OLD_INDEX_NAME.fullmatch(stored.name) is not None
+
+
+def select_old_index(group: GroupBase) -> Operation[list[NameRange]]:
+    """Return the ranges that delete the index of format 2."""
+    _, objects = yield from read_inventory(group, select_prefix(_OLD_INDEX_PREFIX))
+    if objects and all(map(is_old_index_object, objects)):
+        return [NameRange(_OLD_INDEX_PREFIX)]
+    names = [stored.name for stored in objects if is_old_index_object(stored)]
+    return [NameRange(start=name, end=f"{name}\0") for name in names]
 
 
 def upgrade_group(group: GroupBase) -> Operation[list[Object]]:
@@ -27,8 +45,8 @@ def upgrade_group(group: GroupBase) -> Operation[list[Object]]:
     Returns:
         The items that keep their format, because their embeddings exceed the limits of an object.
     """
-    if (yield from _group.read(group, ranges=[OLD_INDEX_SELECTION], touch=False)).ranges[0].objects:
-        yield from _group.commit(group, delete_ranges=[OLD_INDEX_RANGE])
+    if old_index := (yield from select_old_index(group)):
+        yield from _group.commit(group, delete_ranges=old_index)
     cursor: str | None = ""
     oversized: list[Object] = []
     while cursor is not None:

@@ -13,7 +13,7 @@ from __future__ import annotations
 import json
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from datetime import datetime, timezone
 from typing import Any, TypeVar
 
@@ -21,11 +21,11 @@ import numpy as np
 import ormsgpack
 from langgraph.store.base import Item, SearchItem
 
-from .. import _group
 from .._adapter import MAX_COUNT, strip_format_version
 from .._errors import InvalidArgumentError
 from .._group import GroupBase
 from .._operation import Operation
+from .._own_objects import ForeignObjectError, read_inventory
 from .._types import Object, Put, RangeRead
 from ._layout import encode_fields
 from .migration._serde import compute_digest
@@ -52,6 +52,23 @@ def format_group_name(labels: Sequence[str]) -> str:
     if isinstance(labels, str):
         raise TypeError(f"namespace is {labels!r}, but must be a tuple such as ({labels!r},)")
     return "".join(f"{label}." for label in labels)
+
+
+def is_group_name(name: str) -> bool:
+    """Return whether `name` can be a result of `format_group_name` for an item."""
+    return name.endswith(".")
+
+
+def is_item(stored: Object) -> bool:
+    """Return whether `stored` is an item of any format. Those of TypeScript name their format."""
+    has_times = "created" in stored.metadata and "updated" in stored.metadata
+    return stored.name.startswith(NAME_PREFIX) and has_times and "format" not in stored.metadata
+
+
+def check_items(objects: Iterable[Object]) -> None:
+    for stored in objects:
+        if not is_item(stored):
+            raise ForeignObjectError.create(stored)
 
 
 def parse_labels(group_name: str) -> tuple[str, ...]:
@@ -173,7 +190,7 @@ def decode_value(data: bytes) -> Any:
 
 
 def has_old_format(stored: Object) -> bool:
-    return stored.data[:1] < bytes([_FORMAT_VERSION])
+    return is_item(stored) and stored.data[:1] < bytes([_FORMAT_VERSION])
 
 
 def upgrade_item(stored: Object) -> Put:
@@ -182,19 +199,19 @@ def upgrade_item(stored: Object) -> Put:
     return encode_item(value_json, vectors, stored.metadata, digest)
 
 
-def score_old_item(stored: Object, query: bytes) -> float | None:
+def score_old_item(item: StoredItem, query: bytes) -> float | None:
     """Return the best cosine similarity of an item of the formats 1 to 3, as the cluster would."""
-    return score_embeddings(stored.name, map(decode_vector, _decode_data(stored.data)[1]), query)
+    return score_embeddings(item, map(decode_vector, _decode_data(item.stored.data)[1]), query)
 
 
-def score_embeddings(name: str, embeddings: Iterable[Any], query: bytes) -> float | None:
-    """Return the best cosine similarity among the unit vectors `embeddings` of the item `name`."""
+def score_embeddings(item: StoredItem, embeddings: Iterable[Any], query: bytes) -> float | None:
+    """Return the best cosine similarity among the unit vectors `embeddings` of `item`."""
     query_vector, scores = decode_vector(query), []
     for embedding in embeddings:
         if len(embedding) != len(query_vector):
             raise InvalidArgumentError(
-                f"the query has {len(query_vector)} dimensions, but the embeddings of "
-                f"{name!r} have {len(embedding)}"
+                f'the embedding of "{item.stored.name}" in group "{item.group_name}" has '
+                f"{len(embedding)} dimensions, but the query has {len(query_vector)}"
             )
         scores.append(float(np.asarray(embedding, _VECTOR_TYPE) @ query_vector))
     return max(filter(math.isfinite, scores), default=None)
@@ -209,14 +226,8 @@ def compute_content_digest(data: bytes, times: Mapping[str, str]) -> str:
 
 def list_descriptions(group: GroupBase) -> Operation[list[Object]]:
     """Describe all items without a touch. The pages may be from different versions."""
-    objects: list[Object] = []
-    selection = RangeRead(NAME_PREFIX, limit=PAGE_LENGTH, metadata_only=True)
-    while True:
-        (page,) = (yield from _group.read(group, ranges=[selection], touch=False)).ranges
-        objects += page.objects
-        if not page.next_cursor:
-            return objects
-        selection = replace(selection, cursor=page.next_cursor)
+    _, objects = yield from read_inventory(group, RangeRead(NAME_PREFIX, limit=PAGE_LENGTH))
+    return list(filter(is_item, objects))
 
 
 @dataclass(slots=True)

@@ -11,6 +11,7 @@
     h/fence                             the incarnation and the copy state; see `_fence`
     h/skew                              in format 2: an ID precedes that of its parent
     d/NAME                              NAME is deleted, and kept only for the objects that need it
+    import                              the state of a migration; see `migration._threads`
 
 SCOPE, CHANNEL and TASK are digests of the checkpoint namespace, the channel name and the task ID.
 Invariants:
@@ -22,6 +23,7 @@ Invariants:
 from __future__ import annotations
 
 import hashlib
+import re
 import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -31,11 +33,14 @@ import ormsgpack
 
 from .._adapter import add_format_version, check_format_version, strip_format_version
 from .._errors import InvalidArgumentError
-from .._types import Object, Put
+from .._own_objects import ForeignObjectError
+from .._types import TAG_PREFIX, Object, Put
 
 RECORDS, WRITES, VALUES, LOGS = "c/", "w/", "v/", "l/"
 TRANSCRIPTS, POINTERS, HIDDEN = "t/", "h/", "d/"
 FENCE, SUBGRAPH_RANK, SKEW_MARKER = "h/fence", "h/subgraph", "h/skew"
+PREFIXES = RECORDS, WRITES, VALUES, LOGS, TRANSCRIPTS, POINTERS, HIDDEN
+IMPORT_MARKER = "import"
 RUN_KEY = "run"
 """The metadata key of a record or of pending writes that holds the digest of the run ID."""
 EPOCH_KEY = "epoch"
@@ -44,6 +49,11 @@ FORMAT_VERSION = 3
 _UNCHANGED_FORMAT_VERSION = 2
 """The version of the objects that format 3 did not change."""
 _FORMAT_KEY = "format"
+_OWN_NAME = re.compile(
+    r"(d/)?[cw]/([0-9a-f]{24})?/|[vt]/([0-9a-f]{24})?/([0-9a-f]{24})?/|l/[\w-]{16}/\+?\d{10}\Z"
+    r"|h/(([0-9a-f]{24})?/|fence|subgraph|skew)\Z"
+)
+_OWN_MARKER_NAME = re.compile(rf"{IMPORT_MARKER}|{re.escape(TAG_PREFIX)}(run/[0-9a-f]{{24}})?")
 
 Serialized: TypeAlias = tuple[str, bytes]
 """The result of `SerializerProtocol.dumps_typed`."""
@@ -62,9 +72,27 @@ def encode_marker(fields: Mapping[str, str], version: int = _UNCHANGED_FORMAT_VE
     return Put(b"", metadata={_FORMAT_KEY: str(version), **fields})
 
 
+def is_marker(stored: Object) -> bool:
+    """Return whether `stored` comes from `encode_marker` of any release."""
+    return not stored.size and stored.metadata.get(_FORMAT_KEY, "").isdecimal()
+
+
 def decode_marker(stored: Object) -> Mapping[str, str]:
-    check_format_version(stored, int(stored.metadata.get(_FORMAT_KEY, 0)), FORMAT_VERSION)
+    if not is_marker(stored):
+        raise ForeignObjectError.create(stored)
+    check_format_version(stored, int(stored.metadata[_FORMAT_KEY]), FORMAT_VERSION)
     return stored.metadata
+
+
+def is_own_object(stored: Object) -> bool:
+    """Return whether `stored` is part of a thread of any format."""
+    if _OWN_NAME.match(stored.name):
+        return stored.kind != "trace"
+    return is_marker(stored) and _OWN_MARKER_NAME.fullmatch(stored.name) is not None
+
+
+def select_own_objects(pages: Iterable[Iterable[Object]]) -> list[list[Object]]:
+    return [list(filter(is_own_object, page)) for page in pages]
 
 
 def compute_digest(text: str) -> str:

@@ -13,6 +13,7 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 from .. import _group
 from .._adapter import Namespace
 from .._operation import Operation
+from .._own_objects import ForeignObjectError
 from .._types import ObjectRead, RangeRead
 from . import _layout as layout
 from ._layout import Rank, Record
@@ -48,7 +49,8 @@ class Listing:
         self._remaining_count = limit
         self._thread_ids = deque([str(fields["thread_id"])]) if "thread_id" in fields else None
         # A listing of all threads is a scan, which must not keep them on the faster tiers.
-        self._touch = self._thread_ids is not None
+        self._is_scan = self._thread_ids is None
+        self._touch = not self._is_scan
         self._needs_latest = "thread_id" in fields and not (self._checkpoint_id or self._before_id)
         self._reader: Reader | None = None
         self._cursor: str | None = None
@@ -70,7 +72,11 @@ class Listing:
             elif self._thread_ids:
                 group = self._namespace.get_group(self._thread_ids.popleft())
                 self._reader = Reader(group, self._serde, touch=self._touch, lineage=self._lineage)
-                yield from self._read_page(self._reader)
+                try:
+                    yield from self._read_page(self._reader)
+                except ForeignObjectError:
+                    if not self._is_scan:
+                        raise
             else:
                 break
         return None
@@ -91,9 +97,9 @@ class Listing:
         objects += [ObjectRead(n, metadata_only=True) for n in (before_name, layout.SKEW_MARKER)]
         hidden = RangeRead(layout.HIDDEN + prefix, limit=1, metadata_only=True)
         snapshot = yield from _group.read(
-            reader.group, objects, ranges=[selection, hidden, greatest], touch=self._touch
+            reader.group, objects, ranges=[selection, hidden, *greatest], touch=self._touch
         )
-        page, hidden_page, greatest_page = snapshot.ranges
+        page, hidden_page, *_, greatest_page = snapshot.ranges
         state = ThreadState.decode(self._checkpoint_ns, snapshot)
         if self._needs_latest:
             state.fence.check_complete(reader.group.name)

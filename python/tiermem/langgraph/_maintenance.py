@@ -24,6 +24,7 @@ from .._errors import (
 )
 from .._group import GroupBase
 from .._operation import Operation
+from .._own_objects import commit_deletion, read_inventory
 from .._types import TAG_PREFIX, NameRange, Object, Put
 from . import _layout as layout
 from . import _order as order
@@ -68,9 +69,11 @@ def read_thread(group: GroupBase, *, is_source: bool) -> Operation[StoredThread]
     ranges = list(map(select_prefix, [*kinds, layout.POINTERS, layout.HIDDEN, tags.RUN_PREFIX]))
     ranges.append(select_prefix(layout.VALUES, metadata_only=not is_source))
     version, pages = yield from read_ranges(group, ranges, touch=is_source)
-    records, writes, chunks, entries, markers, hidden, run_tags, values = pages
+    records, writes, chunks, entries, markers, hidden, run_tags, values = layout.select_own_objects(
+        pages
+    )
     return StoredThread(
-        Fence.decode(version, markers),
+        Fence.decode(version, markers, has_records=bool(records)),
         order.sort_records(list(map(Record.decode, records)), markers),
         pending_writes.decode_batches(writes),
         {stored.name.removeprefix(layout.HIDDEN) for stored in hidden},
@@ -121,21 +124,36 @@ def set_latest_record(group: GroupBase, checkpoint_ns: str, checkpoint_id: str) 
 
 
 def delete_thread(group: GroupBase) -> Operation[None]:
-    """An absent thread also gets the commit, which makes a delayed first commit fail."""
-    backoff = Backoff(group)
+    """Delete all objects of the thread in one commit."""
+    backoff, has_conflicted = Backoff(group), False
     while True:
-        snapshot = yield from _group.read(group, [layout.FENCE], touch=False)
-        fence = snapshot.objects.get(layout.FENCE)
+        inventory = yield from read_inventory(group)
+        fence = Fence.decode(inventory.version, inventory.objects, has_records=False)
         with suppress(ConflictError):
-            conditions = {layout.FENCE: fence.version if fence else 0}
-            yield from _group.commit(
-                group,
-                delete_group=True,
-                if_version=None if snapshot.version else 0,
-                if_object_versions=conditions,
-            )
-            return
+            if has_conflicted and (ranges := _select_thread_ranges(inventory.objects)):
+                # The commits of a run keep the fence, so they cannot precede each such attempt.
+                conditions = {layout.FENCE: fence.object_version}
+                yield from _group.commit(group, delete_ranges=ranges, if_object_versions=conditions)
+                return (yield from _delete_remaining_markers(group))
+            return (yield from commit_deletion(group, inventory, layout.is_own_object))
+        has_conflicted = True
         yield from backoff.wait()
+
+
+def _select_thread_ranges(objects: Sequence[Object]) -> list[NameRange]:
+    """Cover also the objects that a run adds, unless that covers a foreign one of `objects`."""
+    prefixes = *layout.PREFIXES, tags.RUN_PREFIX
+    is_exact = all(layout.is_own_object(s) for s in objects if s.name.startswith(prefixes))
+    has_fence = any(stored.name == layout.FENCE for stored in objects)
+    return [NameRange(prefix) for prefix in prefixes] if is_exact and has_fence else []
+
+
+def _delete_remaining_markers(group: GroupBase) -> Operation[None]:
+    """Remove the markers that `_select_thread_ranges` omits, unless a new thread has started."""
+    with suppress(TiermemError):
+        inventory = yield from read_inventory(group)
+        if all(stored.name != layout.FENCE for stored in inventory.objects):
+            yield from commit_deletion(group, inventory, layout.is_own_object)
 
 
 def delete_runs(
@@ -143,11 +161,18 @@ def delete_runs(
     serde: SerializerProtocol,
     run_digests: Collection[str],
     unattributed_writes: UnattributedWrites,
-) -> Operation[None]:
-    """Delete the checkpoints and the writes of the runs. A thread without any is not touched."""
+) -> Operation[bool]:
+    """Delete the checkpoints and the writes of the runs. A thread without any is not touched.
+
+    Returns:
+        Whether `group` has a thread of this saver.
+    """
     prefixes = layout.RECORDS, layout.WRITES, TAG_PREFIX, layout.FENCE
     ranges = [select_prefix(prefix, metadata_only=True) for prefix in prefixes]
-    _, (records, writes, stored_tags, fences) = yield from read_ranges(group, ranges, touch=False)
+    _, pages = yield from read_ranges(group, ranges, touch=False)
+    records, writes, stored_tags, fences = layout.select_own_objects(pages)
+    if not all(map(layout.is_marker, fences)):
+        return False
     tag_names = {stored.name for stored in stored_tags}
     # An interrupted deletion may have left only values. It deletes the tags last, and it has added
     # a fence to a thread without tags.
@@ -157,6 +182,7 @@ def delete_runs(
         or (fences and tags.MARKER not in tag_names)
     ):
         yield from _delete_checkpoints(group, serde, run_digests, unattributed_writes)
+    return bool(records or writes or fences)
 
 
 def prune_thread(group: GroupBase, serde: SerializerProtocol) -> Operation[None]:
@@ -349,11 +375,14 @@ def get_batch_length() -> int:
 
 
 def commit_changes(
-    group: GroupBase, changes: Sequence[Change], version: int, deletes_all: bool = False
+    group: GroupBase,
+    changes: Sequence[Change],
+    version: int,
+    deleted_ranges: Sequence[NameRange] = (),
 ) -> Operation[int]:
     """Apply `changes` in order, and return the new version. Any other commit is a conflict.
 
-    With `deletes_all`, the first commit deletes all earlier objects, but keeps a TTL or a target.
+    The first commit also deletes `deleted_ranges`, for which `changes` must leave room.
     """
     batch_length = get_batch_length()
     for start in range(0, len(changes), batch_length):
@@ -362,7 +391,7 @@ def commit_changes(
             group,
             {name: put for name, put in batch if put},
             deletes=[name for name, put in batch if not put],
-            delete_ranges=[NameRange()] if deletes_all and not start else [],
+            delete_ranges=() if start else deleted_ranges,
             if_version=version,
         )
         version = result.version

@@ -45,24 +45,25 @@ class ThreadState(NamedTuple):
     max_rank: Rank
 
     @staticmethod
-    def select_objects(checkpoint_ns: str) -> tuple[list[ObjectRead], RangeRead]:
+    def select_objects(checkpoint_ns: str) -> tuple[list[ObjectRead], list[RangeRead]]:
         names = {_format_pointer_name(checkpoint_ns), _format_pointer_name("")}
         names |= {layout.FENCE, layout.SUBGRAPH_RANK}
-        prefix = layout.format_prefix(layout.RECORDS, checkpoint_ns)
-        greatest = RangeRead(prefix, reverse=True, limit=1, metadata_only=True)
+        prefixes = [layout.format_prefix(layout.RECORDS, ns) for ns in sorted({"", checkpoint_ns})]
+        greatest = [RangeRead(p, reverse=True, limit=1, metadata_only=True) for p in prefixes]
         return [ObjectRead(name, metadata_only=True) for name in names], greatest
 
     @classmethod
     def decode(cls, checkpoint_ns: str, snapshot: Snapshot) -> ThreadState:
-        """Decode the result of `select_objects`, whose range is the last of `snapshot`."""
+        """Decode the result of `select_objects`, whose ranges are the last of `snapshot`."""
         stored = snapshot.objects.get(_format_pointer_name(checkpoint_ns))
         rank, latest_id = _decode_rank(stored), None
         for greatest in snapshot.ranges[-1].objects:
             rank = max(rank, Rank.decode(greatest))
             latest_id = _find_latest_id(greatest.name, greatest.version, stored)
         others = [snapshot.objects.get(n) for n in (_format_pointer_name(""), layout.SUBGRAPH_RANK)]
+        has_records = any(page.objects for page in snapshot.ranges[-2 if checkpoint_ns else -1 :])
         return cls(
-            Fence.decode(snapshot.version, snapshot.objects.values()),
+            Fence.decode(snapshot.version, snapshot.objects.values(), has_records=has_records),
             Pointer(rank, stored.version if stored else 0),
             latest_id,
             max(rank, *map(_decode_rank, others)),

@@ -54,14 +54,14 @@ def read_sorted_records(
     ranges = [
         select_prefix(p, metadata_only=True) for p in (layout.POINTERS, layout.HIDDEN + prefix)
     ]
-    version, (markers, hidden, objects) = yield from read_ranges(
-        group, [*ranges, select_prefix(prefix)], touch=touch
-    )
+    version, pages = yield from read_ranges(group, [*ranges, select_prefix(prefix)], touch=touch)
+    markers, hidden, objects = layout.select_own_objects(pages)
+    fence = Fence.decode(version, markers, has_records=bool(objects))
     hidden_names = {stored.name.removeprefix(layout.HIDDEN) for stored in hidden}
     records = order.sort_records(list(map(Record.decode, objects)), markers)
     visible = [record for record in records if record.name not in hidden_names]
     if needs_latest:
-        Fence.decode(version, markers).check_complete(group.name)
+        fence.check_complete(group.name)
         order.check_latest(group.name, visible, markers)
     return visible
 
@@ -125,11 +125,9 @@ class Reader:
             conditions = self.cached.collect_conditions() if self.cached else {}
             objects += [ObjectRead(name, metadata_only=True) for name in (marker, *conditions)]
             snapshot = yield from _group.read(
-                self.group, objects, ranges=[*select_ranges(target_id), greatest], touch=self.touch
+                self.group, objects, ranges=[*select_ranges(target_id), *greatest], touch=self.touch
             )
-            Fence.decode(snapshot.version, snapshot.objects.values()).check_complete(
-                self.group.name
-            )
+            ThreadState.decode(checkpoint_ns, snapshot).fence.check_complete(self.group.name)
             self.logs = {}
             if self.cached and _has_versions(snapshot, conditions):
                 self.logs |= self.cached.logs
@@ -218,7 +216,8 @@ class Reader:
                 )
             if target is None:
                 return {channel: {"writes": []} for channel in channels}
-            self._add_values(item for page in snapshot.ranges[2:-1] for item in page.objects)
+            value_pages = snapshot.ranges[2 : 2 + len(channels)]
+            self._add_values(item for page in value_pages for item in page.objects)
             try:
                 return (yield from self._walk_ancestors(target, channels, snapshot))
             except RecordChangedError:

@@ -94,7 +94,7 @@ def get_delta_channel_history(
 
 
 def delete_thread(self: _SaverOperations, thread_id: str) -> Operation[None]:
-    """Delete the group of the thread."""
+    """Delete the thread, and its group unless that has other objects."""
     yield from maintenance.delete_thread(_get_thread(self, thread_id))
     self._cache.remove_thread(str(thread_id))
 
@@ -124,11 +124,14 @@ def delete_for_runs(
     digests.discard("")  # It would select the checkpoints that have no run ID.
 
     def delete_in_thread(group: GroupBase, is_unmarked: bool) -> Operation[int]:
+        has_thread = True
         try:
-            yield from maintenance.delete_runs(group, self.serde, digests, unattributed_writes)
+            has_thread = yield from maintenance.delete_runs(
+                group, self.serde, digests, unattributed_writes
+            )
         except ConflictError as error:
             conflicts.append(str(error))
-        if is_unmarked:
+        if is_unmarked and has_thread:
             yield from tags.backfill_tags(group, tags.write_run_tags)
         return 1
 
@@ -221,7 +224,7 @@ class TiermemSaver(_SaverOperations, BaseCheckpointSaver[Any]):
 
         Args:
             client: Either kind serves both the blocking and the asynchronous methods.
-            namespace: The tiermem namespace. It must hold nothing but threads.
+            namespace: The tiermem namespace.
             serde: The serializer of values and metadata.
             cache_bytes: The memory for the lists of recent threads. A miss costs a read.
         """

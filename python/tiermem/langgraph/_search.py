@@ -21,7 +21,6 @@ from ._filters import compile_filter
 from ._hit_values import HitValues
 from ._item_scan import scan_group
 from ._items import StoredItem
-from .migration._ledger import GROUP_NAME as LEDGER_GROUP_NAME
 
 # A larger filter could exceed the limits of the cluster, so only the client evaluates it.
 _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT = 24, 900
@@ -42,11 +41,10 @@ class ItemSearch:
     def __init__(self, namespace: Namespace, prefix: str, fields: Mapping[str, Any] | None) -> None:
         self._namespace, self._prefix = namespace, prefix
         self._matches_filter = compile_filter(fields or {})
-        self._has_filter = bool(fields)
         self._conditions: dict[str, Any] = {}
         if fields and items.is_exact_json(fields, _MAX_FILTER_DEPTH, _MAX_FILTER_VALUE_COUNT):
             self._conditions["$or"] = [{items.VALUE_KEY: fields}, {items.VALUE_KEY: None}]
-        self._upgraded_groups = {LEDGER_GROUP_NAME}
+        self._upgraded_groups: set[str] = set()
         self._oversized_items: dict[str, list[Object]] = {}
         self._page_length, self._max_page_length = MAX_COUNT, _MAX_HIT_COUNT
         # Once it is set, the cluster returns the hits without their values.
@@ -65,8 +63,8 @@ class ItemSearch:
             except _OffsetLimitError:
                 break
             except InvalidArgumentError as error:
-                # The item with other dimensions may have expired, or may fail the client's filter.
-                if "dimensions" not in str(error) or (has_current_time and not self._has_filter):
+                # The object with other dimensions may be foreign, expired, or fail the filter.
+                if "dimensions" not in str(error):
                     raise
             if has_current_time:
                 break
@@ -78,7 +76,7 @@ class ItemSearch:
     ) -> Operation[list[StoredItem]]:
         matches: list[StoredItem] = []
         for name in (yield from self._namespace.list_groups(self._prefix)):
-            if name != LEDGER_GROUP_NAME and (query or len(matches) < result_count):
+            if items.is_group_name(name) and (query or len(matches) < result_count):
                 group = self._namespace.get_group(name)
                 matches += yield from scan_group(group, lambda m: self._is_match(m, now), query)
         return heapq.nsmallest(result_count, matches, key=_get_rank)
@@ -121,7 +119,7 @@ class ItemSearch:
             if self._is_match(item := StoredItem.decode(group_name, stored), now)
         ]
         for item in matches:
-            item.score = items.score_old_item(item.stored, query) if query else None
+            item.score = items.score_old_item(item, query) if query else None
         return sorted(matches, key=_get_rank)
 
     def _reread_oversized_items(self) -> Operation[bool]:
@@ -155,10 +153,17 @@ class ItemSearch:
                     self._omit_values()
                 self._page_length = self._max_page_length
             elif not self._hit_values:
-                decoded = [StoredItem.decode(hit[0], create_object(hit[2]), hit[3]) for hit in hits]
+                decoded = [
+                    StoredItem.decode(hit[0], stored, hit[3])
+                    for hit in hits
+                    if items.is_group_name(hit[0])
+                    and items.is_item(stored := create_object(hit[2]))
+                ]
                 return decoded, len(hits) >= hit_count
-            elif (matches := (yield from self._hit_values.read_matches(hits))) is not None:
-                return matches, len(hits) >= hit_count
+            else:
+                own_hits = [hit for hit in hits if items.is_group_name(hit[0])]
+                if (matches := (yield from self._hit_values.read_matches(own_hits))) is not None:
+                    return matches, len(hits) >= hit_count
             yield from backoff.wait()
 
     def _omit_values(self) -> None:
@@ -199,9 +204,10 @@ class ItemSearch:
                     raise
                 self._page_length = self._max_page_length = request["limit"] // 2
                 continue
-            if self._upgraded_groups.issuperset(partial_groups):
+            names = set(filter(items.is_group_name, partial_groups)) - self._upgraded_groups
+            if not names:
                 return hits
-            for name in sorted(set(partial_groups) - self._upgraded_groups):
+            for name in sorted(names):
                 group = self._namespace.get_group(name)
                 if oversized := (yield from item_upgrade.upgrade_group(group)):
                     self._oversized_items[name] = oversized

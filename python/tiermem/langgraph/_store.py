@@ -119,7 +119,7 @@ class TiermemStore(BaseStore):
 
         Args:
             client: Either kind serves both the blocking and the asynchronous methods.
-            namespace: The tiermem namespace. It must hold nothing but this store.
+            namespace: The tiermem namespace.
             index: The embedding model and the fields for semantic search.
             ttl: The defaults for expiry. Reads always omit expired items.
         """
@@ -149,14 +149,18 @@ class TiermemStore(BaseStore):
         now = yield from self._namespace.sample_time_bounds()
         tag_bounds = tags.EXPIRY_PREFIX, tags.format_expiry_tag(now.earliest)
         visit_group = functools.partial(writes.sweep_group, self._namespace, now.earliest)
-        return (yield from tags.visit_groups(self._namespace, [tag_bounds], visit_group))
+        return (
+            yield from tags.visit_groups(
+                self._namespace, [tag_bounds], visit_group, items.is_group_name
+            )
+        )
 
     sweep_ttl = make_blocking(_sweep_ttl)
     asweep_ttl = make_async(_sweep_ttl)
 
     def _build_indexes(self) -> Operation[None]:
         """Upgrade the items of earlier releases now, instead of at their next search."""
-        for group_name in (yield from self._namespace.list_groups()):
+        for group_name in filter(items.is_group_name, (yield from self._namespace.list_groups())):
             group = self._namespace.get_group(group_name)
             idle_seconds = (yield from _group.stat(group)).idle_time.total_seconds()
             yield from upgrade_group(preserve_age(group, idle_time=idle_seconds))
@@ -301,7 +305,9 @@ class TiermemStore(BaseStore):
         name = items.format_item_name(op.key)
 
         def read_item() -> Operation[list[Object]]:
-            return list((yield from _group.read(group, [name])).objects.values())
+            objects = list((yield from _group.read(group, [name])).objects.values())
+            items.check_items(objects)
+            return objects
 
         while stored := (yield from expiry.find_live_item(self._namespace, group.name, read_item)):
             item = StoredItem.decode(group.name, stored)
@@ -338,9 +344,10 @@ class TiermemStore(BaseStore):
         conditions = op.match_conditions or ()
         path = next((c.path for c in conditions if c.match_type == "prefix"), ())
         prefix = items.format_group_name(list(itertools.takewhile(lambda p: p != "*", path)))
+        group_names = filter(items.is_group_name, (yield from self._namespace.list_groups(prefix)))
         candidates = sorted(
             labels
-            for labels in map(items.parse_labels, (yield from self._namespace.list_groups(prefix)))
+            for labels in map(items.parse_labels, group_names)
             if all(matches_condition(labels, condition) for condition in conditions)
         )
         found: dict[tuple[str, ...], None] = {}
@@ -370,6 +377,7 @@ class TiermemStore(BaseStore):
                     next_page = replace(selection, cursor=cursor)
                     snapshot = yield from _group.read(group, ranges=[next_page], touch=False)
                     (page,) = snapshot.ranges
+                    page.objects = list(filter(items.is_item, page.objects))
                     objects += page.objects
                     versions.add(snapshot.version)
                     now = yield from self._namespace.fetch_time_bounds(group_name)
@@ -381,11 +389,14 @@ class TiermemStore(BaseStore):
                 yield from backoff.wait()
 
         snapshot = yield from _group.read(group, ranges=[replace(selection, limit=1)], touch=False)
-        if not expiry.can_any_expire(objects := snapshot.ranges[0].objects):
-            return bool(objects)
-        now = yield from self._namespace.fetch_time_bounds(group_name)
-        if expiry.get_expiry_time(objects[0]) > now.latest:
-            return True
+        if not (objects := snapshot.ranges[0].objects):
+            return False
+        if items.is_item(objects[0]):
+            if not expiry.can_any_expire(objects):
+                return True
+            now = yield from self._namespace.fetch_time_bounds(group_name)
+            if expiry.get_expiry_time(objects[0]) > now.latest:
+                return True
         stored = yield from expiry.find_live_item(self._namespace, group_name, read_all_items)
         return stored is not None
 

@@ -21,12 +21,14 @@ from .._adapter import (
 from .._errors import ConflictError, QuotaExceededError, TierFullError, TiermemError
 from .._group import GroupBase
 from .._operation import Operation, run_concurrently
+from .._own_objects import commit_deletion, read_inventory
 from .._types import Object, ObjectRead, Put, RangeRead
 from . import _expiry as expiry
 from . import _items as items
+from . import _layout as layout
 from . import _tags as tags
 from . import _write_priority as priority
-from ._item_upgrade import OLD_INDEX_RANGE, OLD_INDEX_SELECTION
+from ._item_upgrade import OLD_INDEX_SELECTION, is_old_index_object, select_old_index
 from .migration._ledger import remove_expired_entries
 
 _REFRESH_TOLERANCE_SECONDS = 1.0
@@ -62,6 +64,10 @@ def update_items(
         old_index, first_items, first_tags = (page.objects for page in snapshot.ranges)
         previous, old = old, snapshot.objects
         marker, priority_marker = old.pop(tags.MARKER, None), old.pop(priority.NAME, None)
+        items.check_items(old.values())
+        first_tags = list(filter(tags.is_expiry_tag, first_tags))
+        if priority_marker and not priority.is_marker(priority_marker):
+            precedes_refreshes = has_priority = False
         if precedes_refreshes and priority.has_refresh(previous, old):
             conditions = {marker.name: marker.version} if marker else {}
             yield from priority.request_priority(group, attempt_seconds, conditions)
@@ -79,14 +85,15 @@ def update_items(
             versions[first_tags[0].name], new_tags = first_tags[0].version, []
         if added and not first_items and not marker:
             new_tags.append(tags.MARKER)
+        # The old index would keep the vectors of deleted items.
+        old_ranges = (yield from select_old_index(group)) if old_index else []
         try:
             yield from _group.commit(
                 group,
                 added | tags.encode_tags(new_tags),
                 deletes=[name for name in changes if name not in added]
                 + ([priority.NAME] if has_priority and priority_marker else []),
-                # The old index would keep the vectors of deleted items.
-                delete_ranges=[OLD_INDEX_RANGE] if old_index else [],
+                delete_ranges=old_ranges,
                 if_object_versions=versions,
             )
         except ConflictError:
@@ -122,7 +129,7 @@ def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) 
     again. Each write with a later time ends the retries, so busy writers cannot prolong them.
     """
     group, start_time, are_live = namespace.get_group(group_name), math.inf, True
-    has_waited = False
+    awaited_marker: Object | None = None
     while objects:
         copies: dict[str, tuple[Put, int]] = {}
         for part in split_list(objects, tags.CONCURRENT_CALL_COUNT):
@@ -142,8 +149,8 @@ def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) 
             puts = expiry.restart_ttls({s.name: copies[s.name][0] for s in batch}, now)
             versions = {stored.name: stored.version for stored in batch}
             try:
-                if has_waited:
-                    deletes = [priority.NAME]
+                if awaited_marker:
+                    deletes = [priority.NAME] if priority.is_marker(awaited_marker) else []
                     yield from _group.commit(
                         group, puts, None, deletes, if_object_versions=versions
                     )
@@ -153,8 +160,9 @@ def refresh_items(namespace: Namespace, group_name: str, objects: list[Object]) 
             except ConflictError:
                 # No item may expire because of the wait.
                 max_seconds = (min(map(expiry.get_expiry_time, objects)) - now.latest) / 2
-                if not has_waited and (yield from priority.wait_for_writer(group, max_seconds)):
-                    has_waited = True
+                if not awaited_marker and (
+                    awaited_marker := (yield from priority.wait_for_writer(group, max_seconds))
+                ):
                     batches.append(batch)
                 elif len(batch) > 1:
                     batches += split_list(batch, (len(batch) + 1) // 2)
@@ -186,6 +194,8 @@ def sweep_group(
         deleted_count += len((yield from update_items(group, names, plan_deletions)))
     if not objects:
         yield from _delete_if_empty(group)
+        if is_unmarked:
+            return 0
     if is_unmarked and not deleted_count:
         yield from tags.backfill_tags(group, _reset_tags)
     else:
@@ -237,23 +247,29 @@ def _reset_tags(
             {"expires": s.metadata["expires"]}
             if (s.name, s.version) in checked_versions
             else s.metadata
-            for s in objects
+            for s in filter(items.is_item, objects)
         ]
-        puts = tags.encode_tags([tags.MARKER, *_select_expiry_tags(item_times)])
-        deletes = [
-            stored.name for stored in old_tags[: items.ITEMS_PER_COMMIT] if stored.name not in puts
-        ]
-        if version:
-            yield from _group.commit(group, puts, deletes=deletes, if_version=version)
+        puts = tags.encode_tags(
+            [tags.MARKER, *_select_expiry_tags(item_times)] if item_times else []
+        )
+        deletes = [s.name for s in filter(tags.is_expiry_tag, old_tags) if s.name not in puts]
+        if puts or deletes:
+            yield from _group.commit(
+                group, puts, deletes=deletes[: items.ITEMS_PER_COMMIT], if_version=version
+            )
+
+
+def _is_auxiliary_object(stored: Object) -> bool:
+    """Return whether `stored` is an object of the store that only its items need."""
+    if stored.name == tags.MARKER:
+        return layout.is_marker(stored)
+    return tags.is_expiry_tag(stored) or priority.is_marker(stored) or is_old_index_object(stored)
 
 
 def _delete_if_empty(group: GroupBase) -> Operation[None]:
-    selection = RangeRead(items.NAME_PREFIX, limit=1, metadata_only=True)
-    snapshot = yield from _group.read(group, ranges=[selection], touch=False)
-    if (
-        snapshot.version
-        and not snapshot.ranges[0].objects
-        and not (yield from has_overrides(group))
-    ):
+    """Delete a group that has only auxiliary objects, and neither a TTL nor a target."""
+    inventory = yield from read_inventory(group)
+    is_empty = inventory.version and all(map(_is_auxiliary_object, inventory.objects))
+    if is_empty and not (yield from has_overrides(group)):
         with suppress(ConflictError):
-            yield from _group.commit(group, delete_group=True, if_version=snapshot.version)
+            yield from commit_deletion(group, inventory, _is_auxiliary_object)

@@ -9,6 +9,7 @@ counts as unknown until it has the empty tag, `MARKER`.
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
@@ -17,7 +18,7 @@ from .._adapter import MAX_COUNT, Namespace, preserve_age, read_ranges, select_p
 from .._errors import ConflictError, NotFoundError, QuotaExceededError, TierFullError
 from .._group import GroupBase
 from .._operation import Operation, run_concurrently
-from .._types import TAG_PREFIX, NameRange, ObjectRead, Put
+from .._types import TAG_PREFIX, NameRange, Object, ObjectRead, Put
 from . import _layout as layout
 
 MARKER = TAG_PREFIX
@@ -26,6 +27,8 @@ EXPIRY_PREFIX = f"{TAG_PREFIX}expires/"
 RUN_PREFIX = f"{TAG_PREFIX}run/"
 
 CONCURRENT_CALL_COUNT = 32
+
+_EXPIRY_NAME = re.compile(re.escape(EXPIRY_PREFIX) + r"\d{12}")
 
 
 def encode_tags(names: Iterable[str]) -> dict[str, Put]:
@@ -40,10 +43,15 @@ def format_expiry_tag(time: float) -> str:
     return f"{EXPIRY_PREFIX}{int(min(max(time, 0), 10**12 - 1)):012}"
 
 
+def is_expiry_tag(stored: Object) -> bool:
+    return layout.is_marker(stored) and _EXPIRY_NAME.fullmatch(stored.name) is not None
+
+
 def visit_groups(
     namespace: Namespace,
     bounds: Iterable[tuple[str, str]],
     visit_group: Callable[[GroupBase, bool], Operation[int]],
+    is_own_name: Callable[[str], bool] = bool,
 ) -> Operation[int]:
     """Visit the groups that may have a tag within any inclusive `bounds`, and sum the results.
 
@@ -58,7 +66,7 @@ def visit_groups(
     ]
     for batch in split_list(ranges, CONCURRENT_CALL_COUNT):
         names.update(*(yield from run_concurrently([namespace.list_groups(tags=r) for r in batch])))
-    for group_names in split_list(sorted(names), CONCURRENT_CALL_COUNT):
+    for group_names in split_list(sorted(filter(is_own_name, names)), CONCURRENT_CALL_COUNT):
         visits = [visit_group(namespace.get_group(n), n in unmarked_names) for n in group_names]
         total += sum((yield from run_concurrently(visits)))
     return total
@@ -83,15 +91,17 @@ def plan_thread_tags(group: GroupBase, group_version: int) -> Operation[dict[str
         return {}
     selection = select_prefix(layout.RECORDS, metadata_only=True)
     _, (objects,) = yield from read_ranges(group, [selection], touch=False)
-    names = format_run_tags(stored.metadata.get(layout.RUN_KEY, "") for stored in objects)
+    records = filter(layout.is_own_object, objects)
+    names = format_run_tags(stored.metadata.get(layout.RUN_KEY, "") for stored in records)
     # More tags are left to `write_run_tags`.
     return encode_tags([*names, MARKER]) if len(names) < MAX_COUNT // 2 else {}
 
 
 def write_run_tags(group: GroupBase) -> Operation[None]:
     """Store the tags of all runs of the thread, and then `MARKER`."""
-    version, (objects,) = yield from read_ranges(group, [select_prefix("", metadata_only=True)])
-    if not version:
+    _, (objects,) = yield from read_ranges(group, [select_prefix("", metadata_only=True)])
+    objects = [s for s in objects if layout.is_own_object(s) and not s.name.startswith(TAG_PREFIX)]
+    if not objects:
         return
     tags = format_run_tags(stored.metadata.get(layout.RUN_KEY, "") for stored in objects)
     # Without a condition, these commits would create a thread again that was deleted meanwhile.

@@ -85,14 +85,15 @@ class ThreadAccess:
             lineage, version = self.lineage, state.fence.group_version
             if (
                 lineage
-                and not (version or self.checkpoint_id or self._context.writer.fence)
+                and state.fence.incarnation is None
+                and not (self.checkpoint_id or self._context.writer.fence)
                 and stores_only_on_exit(self._config)
             ):
                 # Without a fence, the run could not tell that its thread has been deleted.
                 fence = state.fence.create_successor()
                 puts = fence.encode() | (yield from tags.plan_thread_tags(self.group, version))
                 try:
-                    commit = yield from _group.commit(self.group, puts, if_version=0)
+                    commit = yield from _group.commit(self.group, puts, if_version=version)
                 except ConflictError:
                     yield from backoff.wait()
                     continue
@@ -172,10 +173,10 @@ class ThreadAccess:
         incarnation = writer.get_required_incarnation()
         objects, greatest = ThreadState.select_objects(self.checkpoint_ns)
         objects += [ObjectRead(name, metadata_only=True) for name in names]
-        snapshot = yield from _group.read(self.group, objects, ranges=[greatest], touch=False)
+        snapshot = yield from _group.read(self.group, objects, ranges=greatest, touch=False)
         state = ThreadState.decode(self.checkpoint_ns, snapshot)
         if incarnation not in (None, state.fence.incarnation) or (
-            must_exist and not snapshot.version
+            must_exist and state.fence.incarnation is None
         ):
             raise ConflictError(
                 f"thread {self.group.name!r} was deleted during this run, "

@@ -26,6 +26,11 @@ _MIN_WAIT_SECONDS, _MAX_WAIT_SECONDS = 1.0, 30.0
 _POLL_SECONDS = 0.05
 
 
+def is_marker(stored: Object) -> bool:
+    """Return whether `stored` comes from `request_priority`. A foreign `NAME` disables priority."""
+    return stored.name == NAME and not stored.size and _WAIT_KEY in stored.metadata
+
+
 def has_refresh(before: Mapping[str, Object], after: Mapping[str, Object]) -> bool:
     """Return whether an item has a new version, but the same update time."""
     return any(
@@ -45,12 +50,14 @@ def request_priority(
         yield from _group.commit(group, {NAME: put}, if_object_versions=versions)
 
 
-def wait_for_writer(group: GroupBase, max_seconds: float) -> Operation[bool]:
-    """Wait until `NAME` is absent, and return whether it existed. A crashed writer leaves it."""
-    start_time, has_existed = time.monotonic(), False
+def wait_for_writer(group: GroupBase, max_seconds: float) -> Operation[Object | None]:
+    """Wait until `NAME` is absent, and return it if it existed. A crashed writer leaves it."""
+    start_time, last_marker = time.monotonic(), None
     while marker := (yield from _group.read(group, [SELECTION])).objects.get(NAME):
-        has_existed = True
+        last_marker = marker
+        if not is_marker(marker):
+            break
         if time.monotonic() - start_time >= min(float(marker.metadata[_WAIT_KEY]), max_seconds):
             break
         yield Delay(_POLL_SECONDS)
-    return has_existed
+    return last_marker

@@ -33,6 +33,14 @@ export const RECORDS = "c/";
 export const WRITES = "w/";
 export const LOGS = "l/";
 
+const OWN_NAME =
+  /^(h\/fence$|[hod]\/([\w-]{22})?\/$|[rcw]\/([\w-]{22})?\/|l\/([\w-]{22})?\/[\w-]{2}$)/;
+
+/** Whether `name` is part of the thread. A group without a fence of this package has no thread. */
+export function isOwnName(name: string): boolean {
+  return OWN_NAME.test(name);
+}
+
 const LENGTH_BYTES = 4;
 /** A scope has at most 4,096 logs, so one page lists them. Paths that collide share a log. */
 const PATH_DIGEST_LENGTH = 2;

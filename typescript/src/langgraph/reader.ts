@@ -236,7 +236,9 @@ export class ThreadReader {
     let cursor: string | undefined;
     for (let limit = FIRST_PAGE_LENGTH; ; limit = Math.min(4 * limit, MAX_COUNT)) {
       const [page] = (await this.#read([], { ranges: [{ ...range, cursor, limit }] })).ranges;
-      for (const { name } of page?.objects ?? []) yield name.slice(layout.RECORDS.length);
+      if (this.#fence.version === 0) return;
+      for (const { name } of page?.objects ?? [])
+        if (layout.isOwnName(name)) yield name.slice(layout.RECORDS.length);
       cursor = page?.nextCursor;
       if (!cursor) return;
     }

@@ -16,7 +16,13 @@ import {
   type SerializerProtocol,
   TASKS,
 } from "@langchain/langgraph-checkpoint";
-import { checkClient, retryConflicts } from "../adapter.js";
+import {
+  checkClient,
+  checkFormat,
+  deleteOwnObjects,
+  ForeignObjectError,
+  retryConflicts,
+} from "../adapter.js";
 import {
   checkInteger,
   checkName,
@@ -28,8 +34,9 @@ import {
 import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
 import type { Group } from "../group.js";
+import type { StoredObject } from "../types.js";
 import { type Scope, ScopeCache } from "./cache.js";
-import { createFence, FENCE, type Part } from "./layout.js";
+import { createFence, FENCE, isOwnName, type Part } from "./layout.js";
 import { resolveParts } from "./logs.js";
 import {
   createMissingCheckpointError,
@@ -42,7 +49,7 @@ import { type Tree, ValueCodec } from "./values.js";
 import { ScopeWriter } from "./writer.js";
 
 export interface TiermemSaverOptions {
-  /** The tiermem namespace, which must hold nothing else. The default is "langgraph-js". */
+  /** The tiermem namespace. The default is "langgraph-js". */
   namespace?: string;
   serde?: SerializerProtocol;
   /** The memory for the values of recent threads. The default is 256 MiB. */
@@ -158,8 +165,9 @@ export class TiermemSaver extends BaseCheckpointSaver {
           if (--remainingCount <= 0) return;
         }
       } catch (error) {
-        // The deletion of one thread does not end a listing of all threads.
-        if (!(error instanceof ConflictError && threadId === undefined)) throw error;
+        // A listing of all threads skips a deleted thread, and one of another saver.
+        const isSkipped = error instanceof ConflictError || error instanceof ForeignObjectError;
+        if (!isSkipped || threadId !== undefined) throw error;
       }
     }
     if (run?.isOwner === false) await this.getTuple(config);
@@ -195,13 +203,17 @@ export class TiermemSaver extends BaseCheckpointSaver {
       await writer.putWrites(id, writes, checkString("taskId", taskId), taskPath);
   }
 
-  /** Deletes a thread. A run that is in progress on it fails with `ConflictError`. */
+  /**
+   * Deletes a thread, and its group unless that has other objects. A run that is in progress on it
+   * fails with `ConflictError`.
+   */
   async deleteThread(threadId: string): Promise<void> {
     const group = this.#getGroup(threadId);
     // With the conditions, a delayed commit deletes no later turn.
     await retryConflicts(group, async (isRetry) => {
       const { version, objects } = await group.read([FENCE], { touch: false });
       const fence = objects[FENCE];
+      if (fence) checkFormat(fence);
       let ifVersion = version;
       if (isRetry && fence) {
         // A new fence stops the runs whose commits would otherwise precede each attempt.
@@ -209,7 +221,8 @@ export class TiermemSaver extends BaseCheckpointSaver {
         const ifObjectVersions = { [FENCE]: fence.version };
         ifVersion = (await group.commit({ puts, ifObjectVersions })).version;
       }
-      await group.commit({ deleteGroup: true, ifVersion });
+      const isOwn = ({ name }: StoredObject) => fence !== undefined && isOwnName(name);
+      await deleteOwnObjects(group, ifVersion, isOwn, false);
     });
     this.#cache.dropData(group.name);
   }

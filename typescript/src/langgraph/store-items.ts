@@ -8,7 +8,7 @@
  */
 
 import { type Item, validateNamespace } from "@langchain/langgraph-checkpoint";
-import { checkFormat } from "../adapter.js";
+import { checkFormat, hasFormat } from "../adapter.js";
 import { checkString, createTypeError, isPlainObject, listOf } from "../arguments.js";
 import { convertJson, parseAttributes } from "../json.js";
 import type { StoredObject } from "../types.js";
@@ -28,6 +28,20 @@ export function formatGroupName(labels: string[]): string {
   return labels.map((label) => `${label}.`).join("");
 }
 
+/** Whether `name` can be a result of `formatGroupName` for an item. */
+export function isGroupName(name: string): boolean {
+  return name.endsWith(".");
+}
+
+/** The items of a session have the same prefix and format, but no times. */
+export function isItem(object: StoredObject): boolean {
+  return hasFormat(object) && object.metadata.created !== undefined;
+}
+
+export function checkItem(object: StoredObject): void {
+  checkFormat(isItem(object) ? object : { ...object, metadata: {} });
+}
+
 export function parseLabels(groupName: string): string[] {
   return groupName.split(".").slice(0, -1);
 }
@@ -43,7 +57,7 @@ export function encodeValue(value: unknown): string {
 }
 
 export function decodeItem(groupName: string, object: StoredObject): Item {
-  checkFormat(object);
+  checkItem(object);
   return {
     namespace: parseLabels(groupName),
     key: object.name.slice(ITEM_PREFIX.length),

@@ -13,10 +13,10 @@ import {
 } from "@langchain/langgraph-checkpoint";
 import {
   checkClient,
-  checkFormat,
-  clearGroup,
   FORMAT,
+  hasOverrides,
   MAX_COUNT,
+  readInventory,
   retryConflicts,
   runInOrder,
 } from "../adapter.js";
@@ -39,7 +39,7 @@ import * as items from "./store-items.js";
 import { searchWithValues } from "./store-search.js";
 
 export interface TiermemStoreOptions {
-  /** The tiermem namespace, which must hold nothing else. The default is "langgraph-js-store". */
+  /** The tiermem namespace. The default is "langgraph-js-store". */
   namespace?: string;
   /** The embedding model and the fields for semantic search. */
   index?: IndexConfig;
@@ -219,7 +219,7 @@ export class TiermemStore extends BaseStore {
       const ifObjectVersions = new Map<string, number>();
       for (const { name, put } of changes) {
         const previous = snapshot.objects[name];
-        if (previous) checkFormat(previous);
+        if (previous) items.checkItem(previous);
         const metadata = { ...FORMAT, created: previous?.metadata.created ?? updated, updated };
         if (put) puts.set(name, { ...put, metadata });
         // The deletion of an absent item makes a delayed first put fail.
@@ -227,8 +227,9 @@ export class TiermemStore extends BaseStore {
         ifObjectVersions.set(name, previous?.version ?? 0);
       }
       const deletedCount = deletes.filter((name) => snapshot.objects[name]).length;
-      if (deletedCount > 0 && snapshot.ranges[0]?.objects.length === deletedCount)
-        await clearGroup(group, snapshot.version);
+      const isEmptied = deletedCount > 0 && snapshot.ranges[0]?.objects.length === deletedCount;
+      if (isEmptied && !(await hasOverrides(group)))
+        await group.commit({ deleteGroup: true, ifVersion: snapshot.version });
       else await group.commit({ puts, deletes, ifObjectVersions });
     });
   }
@@ -263,18 +264,24 @@ export class TiermemStore extends BaseStore {
           `but only ${items.MAX_ATTRIBUTE_BYTES} bytes of a value can be filtered`,
       );
     };
+    // The prefix of the names and the attribute `value` exclude the objects of other programs.
+    const selection = { prefix, namePrefix: items.ITEM_PREFIX };
     if (filter && offset > 0) {
       // A skipped hit that does not match would shift the results.
-      const options = { prefix, filter: filter.undecidable, limit: 1, metadataOnly: true };
+      const options = {
+        ...selection,
+        filter: { value: {}, ...filter.undecidable },
+        limit: 1,
+        metadataOnly: true,
+      };
       (await this.#client.search(this.#namespace, options)).hits.forEach(checkDecidable);
     }
     const hits = await searchWithValues(this.#client, this.#namespace, {
-      prefix,
+      ...selection,
       vector,
-      filter: filter && { $or: [filter.matching, filter.undecidable] },
+      filter: { value: {}, ...(filter && { $or: [filter.matching, filter.undecidable] }) },
       offset,
       limit: Math.min(limit, MAX_COUNT),
-      namePrefix: items.ITEM_PREFIX,
       includeUnranked: true,
     });
     hits.forEach(checkDecidable);
@@ -305,10 +312,17 @@ export class TiermemStore extends BaseStore {
       const addresses = names.map((name) => [this.#namespace, name] as const);
       const ranges = [{ prefix: items.ITEM_PREFIX, limit: 1, metadataOnly: true }];
       const snapshots = await this.#client.readMany(addresses, [], { ranges, touch: false });
-      for (const [index, name] of names.entries())
-        if (snapshots[index]?.ranges[0]?.objects.length) found.add(truncateName(name));
+      for (const [index, name] of names.entries()) {
+        let objects = snapshots[index]?.ranges[0]?.objects ?? [];
+        if (!objects.every(items.isItem)) {
+          const group = this.#client.group(this.#namespace, name);
+          ({ objects } = await readInventory(group, { prefix: items.ITEM_PREFIX }));
+        }
+        if (objects.some(items.isItem)) found.add(truncateName(name));
+      }
     };
     for await (const name of this.#client.listGroups(this.#namespace, { prefix })) {
+      if (!items.isGroupName(name)) continue;
       const labels = items.parseLabels(name);
       if (!matchConditions.every((condition) => matchesCondition(labels, condition))) continue;
       if (!found.has(truncateName(name))) candidates.push(name);

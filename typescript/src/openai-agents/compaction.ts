@@ -5,14 +5,14 @@ import {
   type OpenAIResponsesCompactionResult,
   type Session,
 } from "@openai/agents-core";
-import { readRange } from "../adapter.js";
+import { checkFormat, readRange } from "../adapter.js";
 import { createTypeError } from "../arguments.js";
 import type { Client } from "../client.js";
 import { ConflictError } from "../errors.js";
 import {
   decodeItem,
   encodeItems,
-  ITEM_PREFIX,
+  ITEM_RANGE,
   type ItemVersion,
   planReplacement,
 } from "./history.js";
@@ -101,7 +101,11 @@ export class TiermemCompactionSession extends TiermemSession implements Compacto
     const last = objects.at(-1);
     const isStored = await this.runMutation(async () => {
       // Items are removed only from the end, so all compacted items remain if the last one does.
-      const tail = await readRange(this.group, { prefix: ITEM_PREFIX, start: last?.name });
+      const tail = await readRange(this.group, {
+        ...ITEM_RANGE,
+        ...(last && { start: last.name }),
+      });
+      tail.objects.forEach(checkFormat);
       const first = last && tail.objects.shift();
       if (first?.version !== last?.version) return false;
       const replaced = [...objects.slice(startIndex), ...tail.objects];

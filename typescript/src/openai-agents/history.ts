@@ -8,13 +8,23 @@
 import { randomUUID } from "node:crypto";
 import { types } from "node:util";
 import type { AgentInputItem } from "@openai/agents-core";
-import { checkFormat, computeDigest, FORMAT, readRange } from "../adapter.js";
+import { checkFormat, computeDigest, FORMAT, hasFormat, readRange } from "../adapter.js";
 import { createTypeError, isPlainObject, listOf } from "../arguments.js";
 import type { Group } from "../group.js";
 import type { Put, StoredObject } from "../types.js";
 
-export const ITEM_PREFIX = "i/";
+const ITEM_PREFIX = "i/";
+export const TRANSACTION_PREFIX = "t/";
 const INDEX_LENGTH = 12;
+/** It has all items. A foreign object in it fails the calls that would read or delete it. */
+export const ITEM_RANGE = { start: formatName(0), end: formatName(10 ** 10) };
+
+/** Whether `object` is an item, or the record of a transaction, whose data is a digest. */
+export function isOwnObject(object: StoredObject): boolean {
+  const { name, kind, size } = object;
+  if (/^i\/\d{12}$/.test(name)) return hasFormat(object) && object.metadata.created === undefined;
+  return /^t\/[\w-]{22}$/.test(name) && kind !== "trace" && size === 22;
+}
 
 export type EncodedItem = { data: string | Buffer; metadata: Record<string, string> };
 /** The newest items at one group version, oldest first. */
@@ -61,7 +71,7 @@ export async function readTail(
 ): Promise<Tail> {
   const { version, objects } = await readRange(
     group,
-    { prefix: ITEM_PREFIX, reverse: true, metadataOnly },
+    { ...ITEM_RANGE, reverse: true, metadataOnly },
     itemCount,
   );
   objects.forEach(checkFormat);
@@ -89,7 +99,7 @@ export function planReplacement({ version, objects }: Tail, count: number, items
     puts: new Map<string, Put>(
       items.map(({ data, metadata }, index) => [formatName(start + index), { data, metadata }]),
     ),
-    deleteRanges: count > 0 ? [{ prefix: ITEM_PREFIX, start: formatName(start) }] : [],
+    deleteRanges: count > 0 ? [{ ...ITEM_RANGE, start: formatName(start) }] : [],
     ifVersion: version,
   };
 }

@@ -3,7 +3,14 @@ import type {
   SessionHistoryTransactionArgs,
   SessionHistoryTransactionAwareSession,
 } from "@openai/agents-core";
-import { checkClient, clearGroup, computeDigest, retryConflicts, runInOrder } from "../adapter.js";
+import {
+  checkClient,
+  computeDigest,
+  deleteOwnObjects,
+  hasOverrides,
+  retryConflicts,
+  runInOrder,
+} from "../adapter.js";
 import {
   checkInteger,
   checkName,
@@ -22,9 +29,11 @@ import {
   encodeItems,
   hasSuffix,
   type ItemVersion,
+  isOwnObject,
   planReplacement,
   readTail,
   type Tail,
+  TRANSACTION_PREFIX,
 } from "./history.js";
 import {
   attachView,
@@ -38,11 +47,9 @@ import { captureCallStack, captureRunContexts, getRunContext } from "./run-conte
 import { listUnseenItems, planInsertion, RunViews, type View } from "./run-views.js";
 
 export interface TiermemSessionOptions {
-  /** The tiermem namespace, which must hold nothing else. The default is "openai-agents-js". */
+  /** The tiermem namespace. The default is "openai-agents-js". */
   namespace?: string;
 }
-
-const TRANSACTION_PREFIX = "t/";
 
 const checkOptions = objectOf({ namespace: optional(checkName, "openai-agents-js") });
 
@@ -120,8 +127,9 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
   }
 
   /**
-   * Deletes all items. The group is deleted too, unless it has a TTL or a target. It throws
-   * `ConflictError` if the call may belong to a compaction that would lose another writer's change.
+   * Deletes all items. The group is deleted too, unless it has other objects, a TTL or a target. It
+   * throws `ConflictError` if the call may belong to a compaction that would lose another writer's
+   * change.
    */
   async clearSession(): Promise<void> {
     const [stack, run] = [captureCallStack(), this.#guard.getRun()];
@@ -132,8 +140,11 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
           ? await readTail(this.group)
           : { version: (await this.group.stat()).version, objects: [] };
       const action = this.#guard.decideClear(stack, run, tail);
-      if (action === "delete")
-        this.#guard.recordClear(stack, run, tail, await clearGroup(this.group, tail.version));
+      if (action === "delete") {
+        const keepsGroup = await hasOverrides(this.group);
+        const version = await deleteOwnObjects(this.group, tail.version, isOwnObject, keepsGroup);
+        this.#guard.recordClear(stack, run, tail, version);
+      }
       return action;
     });
     if (action === "refuse") this.#refuseDeletion("clearSession");
@@ -147,6 +158,8 @@ export class TiermemSession implements SessionHistoryTransactionAwareSession {
       Infinity,
       encodeItems("items", items),
     );
+    // The read refuses a foreign object among the items, which the commit would delete.
+    await readTail(this.group, Infinity, true);
     return (await this.commitItems(commit)).version;
   }
 

@@ -193,6 +193,7 @@ def _import_page(
     entry_names = {name: format_entry_name(group.name, name) for name in puts}
     old_entries = ledger.read_entries(entry_names.values())
     found = run_blocking(_group.read(group, puts)).objects
+    items.check_items(found.values())
     # `now` must not precede the time of any sweep that has affected `found`.
     now = _sample_time_bounds(ledger)
     changes: dict[str, Put | None] = {}
@@ -341,7 +342,7 @@ def list_unrecorded_items(source: Source, ledger: Ledger) -> dict[str, str]:
     """
     names, descriptions = ledger.read_entries().keys() | _list_source_names(source), {}
     now = _sample_time_bounds(ledger)
-    for group_name in ledger.client.list_groups(ledger.namespace):
+    for group_name in filter(items.is_group_name, ledger.client.list_groups(ledger.namespace)):
         group = ledger.client.group(ledger.namespace, group_name)
         if keys := [
             stored.name.removeprefix(items.NAME_PREFIX)

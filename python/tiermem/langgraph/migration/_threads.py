@@ -23,7 +23,13 @@ from ..._client import Client
 from ..._errors import ConflictError, TiermemError
 from ..._group import GroupBase
 from ..._operation import run_blocking, run_concurrently
-from ..._types import TAG_PREFIX, NameRange, Object
+from ..._own_objects import (
+    ForeignObjectError,
+    commit_deletion,
+    read_inventory,
+    select_own_ranges,
+)
+from ..._types import TAG_PREFIX, Object
 from .. import _layout as layout
 from .. import _tags as tags
 from .._fence import Fence
@@ -35,7 +41,7 @@ from ._ledger import GROUP_NAME, Entry, Ledger, describe_restore_conflict, forma
 from ._serde import compute_digest, create_plain_serializer, restore_floats
 from ._source import Source, decode_time
 
-_MARKER_NAME, _DIGEST_KEY = "import", "source"
+_MARKER_NAME, _DIGEST_KEY = layout.IMPORT_MARKER, "source"
 _SQLITE_ROW_COLUMNS = {
     "checkpoints": "checkpoint_id, parent_checkpoint_id, type, "
     "sha256(CAST(checkpoint AS BLOB)), sha256(CAST(metadata AS BLOB))",
@@ -80,10 +86,14 @@ def _read_import_state(
     of an export has made them equal. Then it has changed if `has_own_data` returns true.
     """
     snapshot = run_blocking(_group.read(group, [_MARKER_NAME, layout.FENCE], touch=False))
-    fence = Fence.decode(snapshot.version, snapshot.objects.values())
     marker = snapshot.objects.get(_MARKER_NAME)
-    if marker and not fence.object_version:
-        objects = _list_objects(group, "")
+    if marker and not layout.is_marker(marker):
+        raise ForeignObjectError.create(marker)
+    is_unfenced = snapshot.version and layout.FENCE not in snapshot.objects
+    objects = _list_objects(group, "") if is_unfenced else []
+    has_records = any(not stored.name.startswith(TAG_PREFIX) for stored in objects)
+    fence = Fence.decode(snapshot.version, snapshot.objects.values(), has_records=has_records)
+    if marker and is_unfenced:
         is_changed = any(stored.name.startswith(layout.POINTERS) for stored in objects)
         versions = [s.version for s in objects if not s.name.startswith((TAG_PREFIX, marker.name))]
         last_version = max(versions, default=0)
@@ -97,7 +107,7 @@ def _read_import_state(
 
 def _list_objects(group: GroupBase, prefix: str) -> list[Object]:
     ranges = [select_prefix(prefix, metadata_only=True)]
-    return run_blocking(read_ranges(group, ranges, touch=False))[1][0]
+    return layout.select_own_objects(run_blocking(read_ranges(group, ranges, touch=False))[1])[0]
 
 
 def plan_thread_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[[], bool]]:
@@ -110,11 +120,13 @@ def plan_thread_deletions(source: Source, ledger: Ledger) -> dict[str, Callable[
         ledger.check_same_source(entry)
         group = ledger.client.group(ledger.namespace, thread_id)
         fence, _ = _read_import_state(group, has_own_data=lambda: True)
-        if not fence.is_import:
-            raise ConflictError("it was deleted in the source, but has changed in tiermem")
-        group.commit(delete_group=True, if_version=fence.group_version)
+        if fence.incarnation is not None:
+            if not fence.is_import:
+                raise ConflictError("it was deleted in the source, but has changed in tiermem")
+            inventory = run_blocking(read_inventory(group))._replace(version=fence.group_version)
+            run_blocking(commit_deletion(group, inventory, layout.is_own_object))
         ledger.write_entries({format_entry_name(thread_id): None})
-        return True
+        return fence.incarnation is not None
 
     deletions: dict[str, Callable[[], bool]] = {}
     for thread_id in ledger.client.list_groups(ledger.namespace) if missing else ():
@@ -137,7 +149,11 @@ def list_unrecorded_threads(source: Source, ledger: Ledger) -> dict[str, str]:
     for batch in split_list(groups, tags.CONCURRENT_CALL_COUNT):
         reads = [_group.read(group, [_MARKER_NAME], touch=False) for group in batch]
         snapshots = run_blocking(run_concurrently(reads))
-        thread_ids += [group.name for group, s in zip(batch, snapshots, strict=True) if s.objects]
+        thread_ids += [
+            group.name
+            for group, snapshot in zip(batch, snapshots, strict=True)
+            if any(map(layout.is_marker, snapshot.objects.values()))
+        ]
     # An accepted loss can revert the deletion of a thread, but not that of its entry.
     if ledger.read_unrecorded_state() == "none" and any(map(ledger.has_dropped_writes, thread_ids)):
         ledger.mark_unrecorded()
@@ -188,7 +204,7 @@ class ThreadImport:
         fence, marker = _read_import_state(self._group, self._has_own_data)
         if old_entry and not marker and self._ledger.may_have_lost_copy(name, self._thread_id):
             raise ConflictError(describe_restore_conflict("its copy"))
-        if old_entry and not fence.group_version:
+        if old_entry and fence.incarnation is None:
             if not old_entry.content:
                 raise ConflictError(
                     "it was deleted in tiermem before its copy was complete; delete it in the "
@@ -223,7 +239,7 @@ class ThreadImport:
                 )
                 return False
             is_replaceable = old_entry is not None and self._ledger.is_same_source(old_entry)
-        if fence.group_version and not is_replaceable:
+        if fence.incarnation is not None and not is_replaceable:
             if old_entry and not marker and old_entry.content in (digest, key_digest):
                 return False
             if old_entry:
@@ -329,7 +345,8 @@ class ThreadImport:
         )
         puts = fence.create_successor(is_import=True).encode()
         puts |= {_MARKER_NAME: layout.encode_marker({})} | tags.encode_tags([tags.MARKER])
-        ranges = [NameRange()] * is_replacement
+        objects = run_blocking(read_inventory(target)).objects if is_replacement else []
+        ranges = select_own_ranges(objects, layout.is_own_object)
         run_blocking(
             _group.commit(target, puts, delete_ranges=ranges, if_version=fence.group_version)
         )
