@@ -1,6 +1,7 @@
 //! Finds the backups from which a cluster is restored.
 
 mod dropped_splits;
+mod revocations;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,6 +14,7 @@ use tiermem_storage::StorageError;
 use tiermem_storage::pack::PackStore;
 
 use self::dropped_splits::DroppedSplits;
+use self::revocations::apply_later_revocations;
 use super::{DamagedRows, RestoreOptions, convert_error};
 use crate::format::{ControlManifest, Manifest, is_manifest, read_manifest};
 use crate::listing::list_objects;
@@ -335,6 +337,8 @@ pub(super) async fn select_backups(
             (state, candidates) = (splits.merged, merged_candidates);
         }
     }
+
+    apply_later_revocations(packs, &maps, (map_number, &mut state), options).await?;
 
     let (mut manifests, mut missing_shards, mut backup_time_us) = (BTreeMap::new(), Vec::new(), 0);
     for (id, shard) in state.data_shards() {

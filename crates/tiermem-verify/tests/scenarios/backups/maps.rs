@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use object_store::ObjectStoreExt;
-use tiermem_control::AccessCommand;
+use tiermem_control::{AccessCommand, TokenRecord};
 use tiermem_proto::ErrorKind;
 
 use super::*;
@@ -75,6 +75,48 @@ fn restore_at_a_time_has_the_map_of_that_time_or_is_refused() -> Result<()> {
         target.power_off_all();
         sleep_seconds(120).await;
         expect_refusal(&create_isolated_nodes(scenario), request, "no backup from before").await
+    })
+}
+
+/// BACKUP-72.
+#[test]
+fn restore_to_an_earlier_time_revives_no_revoked_token() -> Result<()> {
+    run_script_with_options(create_options(900, 3600), async |scenario| {
+        let (cluster, service) = (&scenario.cluster, get_leader_service(&scenario.cluster, 0)?);
+        let create_token = |hash_byte| {
+            let (tenant, label, creation_time_us, limits) = Default::default();
+            let secret_hash = [hash_byte; 32];
+            let token = TokenRecord { tenant, secret_hash, label, creation_time_us, limits };
+            service.change_access(AccessCommand::CreateToken(token))
+        };
+        create_token(1).await?;
+        create_token(2).await?;
+        cluster.create_backup().await?;
+        sleep_seconds(5).await;
+        let request = api::RestoreRequest { max_time_us: cluster.get_unix_time_us(), ..CLONE };
+        sleep_seconds(5).await;
+        service.change_access(AccessCommand::RevokeToken(1)).await?;
+        create_token(3).await?;
+        back_up_new_tenant(cluster, "later", 15).await?;
+        cluster.create_backup().await?;
+
+        let target = create_isolated_nodes(scenario);
+        target.restore(request.clone()).await?;
+        let access = get_leader_service(&target, 0)?.get_map()?.access;
+        ensure!(access.tokens.keys().eq([&2]) && access.last_token_id == 3, "access={access:?}");
+        target.power_off_all();
+
+        back_up_new_tenant(cluster, "last", 15).await?;
+        let target = create_isolated_nodes(scenario);
+        let mut paths = target.archive.list_objects().into_iter().map(|object| object.location);
+        let newest = paths.rfind(|path| path.as_ref().contains("/shard-0/")).context("no map")?;
+        target.archive.objects().put(&newest, "damaged".into()).await?;
+        expect_refusal(&target, request.clone(), "may revoke tokens").await?;
+        target.restore(api::RestoreRequest { accept_data_loss: true, ..request }).await?;
+        let access = get_leader_service(&target, 0)?.get_map()?.access;
+        ensure!(access.tokens.keys().eq([&2]), "access={access:?}");
+        target.power_off_all();
+        Ok(())
     })
 }
 
