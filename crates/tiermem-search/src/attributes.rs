@@ -1,12 +1,14 @@
 //! A binary form of JSON that a filter reads without parsing or allocation.
 //!
-//! A value is a tag byte and a body. Strings, arrays and objects have the length of their body
-//! before it. The form is canonical, so equal values have equal bytes: keys are sorted, and a float
+//! A value is a tag byte and a body. A body of variable size has its length before it.
+//! The form is canonical, so equal values have equal bytes: keys are sorted, and a float
 //! with an integer value is stored as that integer.
 
 use std::cmp::Ordering;
 
-use serde_json::{Map, Number, Value};
+use serde_json::Number;
+
+use crate::json::{Fields, Json, LargeIntegers, parse_object};
 
 const NULL: u8 = 0;
 const FALSE: u8 = 1;
@@ -17,32 +19,36 @@ const FLOAT: u8 = 5;
 const STRING: u8 = 6;
 const ARRAY: u8 = 7;
 const OBJECT: u8 = 8;
-/// The tag and the length of a string, an array or an object.
+/// Its body is the nearest float, and then the literal.
+const LARGE_INTEGER: u8 = 9;
+/// The tag and the length of a body of variable size.
 const HEADER_BYTES: usize = 5;
 
 /// Parses a JSON object. The empty text is the empty object.
-pub fn parse_attributes(json: &str) -> serde_json::Result<Value> {
-    Ok(Value::Object(if json.is_empty() { Map::new() } else { crate::json::parse_object(json)? }))
+pub fn parse_attributes(json: &str, large_integers: LargeIntegers) -> serde_json::Result<Json> {
+    let fields = if json.is_empty() { Fields::new() } else { parse_object(json, large_integers)? };
+    Ok(Json::Object(fields))
 }
 
-pub fn encode_value(value: &Value) -> Vec<u8> {
+pub fn encode_value(value: &Json) -> Vec<u8> {
     let mut output = Vec::new();
     append_value(value, &mut output);
     output
 }
 
-fn append_value(value: &Value, output: &mut Vec<u8>) {
+fn append_value(value: &Json, output: &mut Vec<u8>) {
     match value {
-        Value::Null => output.push(NULL),
-        Value::Bool(value) => output.push(if *value { TRUE } else { FALSE }),
-        Value::Number(number) => append_number(number, output),
-        Value::String(text) => append_body(STRING, output, |body| body.extend(text.as_bytes())),
-        Value::Array(items) => append_body(ARRAY, output, |body| {
+        Json::Null => output.push(NULL),
+        Json::Bool(value) => output.push(if *value { TRUE } else { FALSE }),
+        Json::Number(number) => append_number(number, output),
+        Json::LargeInteger(nearest, literal) => append_body(LARGE_INTEGER, output, |body| {
+            body.extend(nearest.to_le_bytes().iter().chain(literal.as_bytes()));
+        }),
+        Json::String(text) => append_body(STRING, output, |body| body.extend(text.as_bytes())),
+        Json::Array(items) => append_body(ARRAY, output, |body| {
             items.iter().for_each(|item| append_value(item, body));
         }),
-        Value::Object(fields) => append_body(OBJECT, output, |body| {
-            let mut fields = Vec::from_iter(fields);
-            fields.sort_unstable_by_key(|(key, _)| *key);
+        Json::Object(fields) => append_body(OBJECT, output, |body| {
             for (key, value) in fields {
                 append_body(STRING, body, |body| body.extend(key.as_bytes()));
                 append_value(value, body);
@@ -117,23 +123,41 @@ impl<'a> Encoded<'a> {
         }
     }
 
-    /// The nearest float, and the integer part, which orders the integers that round to one float.
-    fn get_number(self) -> Option<(f64, i128)> {
-        let bytes = *self.0.get(1..)?.first_chunk()?;
+    /// The nearest float of a number, and its value if it is an integer of 64 bits.
+    fn get_number(self) -> Option<(f64, Option<i128>)> {
+        let bytes = *self.get_body(LARGE_INTEGER).or(self.0.get(1..))?.first_chunk()?;
         let integer: i128 = match self.0[0] {
             UNSIGNED => u64::from_le_bytes(bytes).into(),
             NEGATIVE => i64::from_le_bytes(bytes).into(),
-            FLOAT => return Some((f64::from_le_bytes(bytes), f64::from_le_bytes(bytes) as i128)),
+            FLOAT | LARGE_INTEGER => return Some((f64::from_le_bytes(bytes), None)),
             _ => return None,
         };
-        Some((integer as f64, integer))
+        Some((integer as f64, Some(integer)))
+    }
+
+    /// The exact decimal literal of a number with an integer value.
+    fn format_integer(self) -> Option<Vec<u8>> {
+        Some(match (self.get_body(LARGE_INTEGER), self.get_number()?) {
+            (Some(body), _) => body.get(size_of::<f64>()..)?.to_vec(),
+            (_, (_, Some(integer))) => integer.to_string().into_bytes(),
+            (_, (float, None)) => format!("{float:.0}").into_bytes(),
+        })
     }
 
     /// Orders two numbers or two strings. Other values have no order.
     pub fn compare(self, other: Encoded<'_>) -> Option<Ordering> {
-        match self.get_string() {
-            Some(text) => Some(text.cmp(other.get_string()?)),
-            None => self.get_number()?.partial_cmp(&other.get_number()?),
+        if let Some(text) = self.get_string() {
+            return Some(text.cmp(other.get_string()?));
+        }
+        match (self.get_number()?, other.get_number()?) {
+            ((_, Some(left)), (_, Some(right))) => Some(left.cmp(&right)),
+            ((left, _), (right, _)) if left != right || self == other => left.partial_cmp(&right),
+            // Different numbers with one nearest float are integers of one sign.
+            ((nearest, _), _) => {
+                let (left, right) = (self.format_integer()?, other.format_integer()?);
+                let by_magnitude = (left.len(), &left).cmp(&(right.len(), &right));
+                Some(if nearest < 0.0 { by_magnitude.reverse() } else { by_magnitude })
+            }
         }
     }
 }

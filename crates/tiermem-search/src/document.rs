@@ -6,7 +6,8 @@ use tiermem_proto::search_limits::MAX_WRITE_TIME_US;
 use tiermem_proto::{Error, Result, api};
 use tiermem_shard::search::{DocumentShape, NewDocument};
 
-use crate::attributes;
+use crate::attributes::parse_attributes;
+use crate::json::LargeIntegers;
 
 /// The result of [`encode_document`].
 pub struct EncodedDocument {
@@ -36,13 +37,13 @@ pub fn encode_document(
     name: &str,
     fields: &api::SearchFields,
 ) -> Result<(EncodedDocument, String)> {
-    let mut attributes =
-        attributes::parse_attributes(&fields.attributes_json).map_err(|error| {
+    let attributes = parse_attributes(&fields.attributes_json, LargeIntegers::Rounded)
+        .and_then(|attributes| serde_json::to_string(&attributes))
+        .map_err(|error| {
             Error::invalid_argument(format!(
                 "the attributes of {name:?} are no JSON object: {error}"
             ))
         })?;
-    attributes.sort_all_objects();
     let stored = api::SearchFields {
         name: name.to_owned(),
         allow_mixed_dimensions: false,
@@ -54,7 +55,7 @@ pub fn encode_document(
         DocumentShape { size: data.len() as u32, dimension_count, has_disputed_time: false };
     let document = NewDocument { shape, allows_mixed_dimensions: fields.allow_mixed_dimensions };
     let has_write_time = fields.write_time_us != 0;
-    Ok((EncodedDocument { data, document, has_write_time }, attributes.to_string()))
+    Ok((EncodedDocument { data, document, has_write_time }, attributes))
 }
 
 /// A `SearchFields` message whose embeddings remain slices of the stored bytes.

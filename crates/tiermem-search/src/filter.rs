@@ -3,12 +3,12 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use serde_json::{Map, Value};
 use tiermem_proto::limits::check_limit;
 use tiermem_proto::search_limits::{MAX_FILTER_CONDITION_COUNT, MAX_FILTER_DEPTH};
 use tiermem_proto::{Error, Result};
 
 use crate::attributes::{Encoded, encode_value};
+use crate::json::{Fields, Json, LargeIntegers, parse_object};
 
 const OPERATOR_NAMES: &str =
     "$eq, $ne, $gt, $gte, $lt, $lte, $in, $nin, $contains, $exists, $and, $or and $not";
@@ -31,11 +31,16 @@ pub enum Filter {
 }
 
 impl Filter {
-    pub fn parse(json: &str) -> Result<Self> {
-        let fields = crate::json::parse_object(json).map_err(|error| {
+    /// Also returns the precision of the attributes with which the filter has exact results.
+    pub fn parse(json: &str) -> Result<(Self, LargeIntegers)> {
+        let fields = parse_object(json, LargeIntegers::Exact).map_err(|error| {
             Error::invalid_argument(format!("the filter is no JSON object: {error}"))
         })?;
-        Compiler::default().compile_fields(&fields, 1)
+        let precision = match fields.values().any(Json::has_large_number) {
+            true => LargeIntegers::Exact,
+            false => LargeIntegers::Rounded,
+        };
+        Ok((Compiler::default().compile_fields(&fields, 1)?, precision))
     }
 
     /// The most times that [`Self::matches`] reads each byte of a value.
@@ -92,7 +97,7 @@ impl Compiler {
         check_limit(quantity, self.condition_count, MAX_FILTER_CONDITION_COUNT)
     }
 
-    fn compile_fields(&mut self, fields: &Map<String, Value>, depth: u64) -> Result<Filter> {
+    fn compile_fields(&mut self, fields: &Fields, depth: u64) -> Result<Filter> {
         self.count_conditions(fields.len(), depth)?;
         let mut filters = Vec::new();
         for (key, value) in fields {
@@ -108,10 +113,10 @@ impl Compiler {
         })
     }
 
-    fn compile_pattern(&mut self, pattern: &Value, depth: u64) -> Result<Filter> {
+    fn compile_pattern(&mut self, pattern: &Json, depth: u64) -> Result<Filter> {
         match pattern {
-            Value::Object(fields) => self.compile_fields(fields, depth),
-            Value::Array(items) => {
+            Json::Object(fields) => self.compile_fields(fields, depth),
+            Json::Array(items) => {
                 self.count_conditions(items.len(), depth)?;
                 let filters = items.iter().map(|item| self.compile_pattern(item, depth + 1));
                 filters.collect::<Result<_>>().map(Filter::Items)
@@ -120,7 +125,7 @@ impl Compiler {
         }
     }
 
-    fn compile_operator(&mut self, name: &str, operand: &Value, depth: u64) -> Result<Filter> {
+    fn compile_operator(&mut self, name: &str, operand: &Json, depth: u64) -> Result<Filter> {
         let create_error = |expected: &str| {
             Error::invalid_argument(format!("the filter operator {name} needs {expected}"))
         };
@@ -133,23 +138,27 @@ impl Compiler {
             "$lte" => Filter::Compares(encode_value(operand), Ordering::is_le),
             "$contains" => Filter::Contains(encode_value(operand)),
             "$exists" => {
-                Filter::Exists(operand.as_bool().ok_or_else(|| create_error("true or false"))?)
+                let Json::Bool(exists) = operand else { return Err(create_error("true or false")) };
+                Filter::Exists(*exists)
             }
             "$in" | "$nin" => {
-                let items = operand.as_array().ok_or_else(|| create_error("a list of values"))?;
+                let Json::Array(items) = operand else {
+                    return Err(create_error("a list of values"));
+                };
                 let filter = Filter::In(items.iter().map(encode_value).collect());
                 if name == "$in" { filter } else { Filter::Not(filter.into()) }
             }
             "$not" => {
-                let fields = operand.as_object().ok_or_else(|| create_error("a filter"))?;
+                let Json::Object(fields) = operand else { return Err(create_error("a filter")) };
                 Filter::Not(self.compile_fields(fields, depth)?.into())
             }
             "$and" | "$or" => {
                 let create_error = || create_error("a list of filters");
-                let compile = |item: &Value| {
-                    self.compile_fields(item.as_object().ok_or_else(create_error)?, depth)
+                let compile = |item: &Json| match item {
+                    Json::Object(fields) => self.compile_fields(fields, depth),
+                    _ => Err(create_error()),
                 };
-                let items = operand.as_array().ok_or_else(create_error)?;
+                let Json::Array(items) = operand else { return Err(create_error()) };
                 let filters = items.iter().map(compile).collect::<Result<_>>()?;
                 if name == "$and" { Filter::All(filters) } else { Filter::Any(filters) }
             }
@@ -168,6 +177,49 @@ mod tests {
     use tiermem_proto::ErrorKind::{InvalidArgument, LimitExceeded};
 
     use super::*;
+    use crate::attributes::parse_attributes;
+
+    fn is_match(filter_json: &str, attributes_json: &str, precision: LargeIntegers) -> bool {
+        let attributes = encode_value(&parse_attributes(attributes_json, precision).unwrap());
+        Filter::parse(filter_json).unwrap().0.matches(Some(Encoded(&attributes)))
+    }
+
+    /// SEARCH-48.
+    #[test]
+    fn numbers_of_any_size_are_compared_exactly() {
+        let ascending: &[&[&str]] = &[
+            &["-100000000000000000001"],
+            &["-100000000000000000000", "-1e20"],
+            &["-99999999999999999999"],
+            &["-9223372036854775809"],
+            &["-9223372036854775808", "-9223372036854775808.0"],
+            &["-9223372036854775807"],
+            &["0", "-0", "0.0"],
+            &["0.5"],
+            &["18446744073709551615"],
+            &["18446744073709551616", "18446744073709551616.0"],
+            &["18446744073709551617"],
+            &["99999999999999999999"],
+            &["100000000000000000000", "1e20"],
+            &["340282366920938463463374607431768211454"],
+            &["340282366920938463463374607431768211455"],
+        ];
+        let ranked = ascending.iter().enumerate();
+        let numbers = Vec::from_iter(ranked.flat_map(|(i, all)| all.iter().map(move |n| (i, n))));
+        for ((rank, value), (operand_rank, operand)) in
+            numbers.iter().flat_map(|left| numbers.iter().map(move |right| (left, right)))
+        {
+            let order = rank.cmp(operand_rank);
+            for (name, expected) in [("$eq", order.is_eq()), ("$lt", order.is_lt())] {
+                let filter = format!(r#"{{"n": {{"{name}": {operand}}}}}"#);
+                let attributes = format!(r#"{{"z": [1, "2"], "n": {value}}}"#);
+                for precision in [LargeIntegers::Exact, Filter::parse(&filter).unwrap().1] {
+                    let actual = is_match(&filter, &attributes, precision);
+                    assert_eq!(actual, expected, "{filter} on {attributes}, {precision:?}");
+                }
+            }
+        }
+    }
 
     #[test]
     fn each_operator_selects_the_expected_values() {
@@ -204,8 +256,9 @@ mod tests {
             (json!({"$and": [{"rank": {"$gte": 1}}, {"$not": {"rank": 1}}]}), "b"),
         ];
         for (json, expected) in cases {
-            let filter = Filter::parse(&json.to_string()).unwrap();
-            let matches = |value| filter.matches(Some(Encoded(&encode_value(value))));
+            let matches = |value: &serde_json::Value| {
+                is_match(&json.to_string(), &value.to_string(), LargeIntegers::Exact)
+            };
             let actual: String = values.iter().filter(|(_, v)| matches(v)).map(|v| v.0).collect();
             assert_eq!(actual, expected, "filter: {json}");
         }

@@ -11,6 +11,7 @@ mod document;
 mod filter;
 mod json;
 mod kernels;
+mod korean;
 mod layout;
 mod page;
 mod query;
@@ -25,7 +26,7 @@ mod vector;
 
 pub use document::{Document, EncodedDocument, decode_document, encode_document};
 pub use layout::{Layout, PagePlan, PageSpan, plan_stored_page};
-pub use page::{PageBuilder, has_current_format, has_documents};
+pub use page::{PageBuilder, PageFormat, has_documents};
 pub use query::{Query, check_response_size, create_term_mismatch_error};
 pub use ranking::{DocumentKey, Ranked};
 pub use scan::{BASE_CANDIDATE_BYTES, GroupScope, PageInput, SCAN_STEP_COST, Scan, count_terms};

@@ -1,7 +1,7 @@
 //! The format of a page: columns of bytes with one row for each document, which a search reads in
 //! place. Integers are little-endian. The checksum of its payload protects a stored page.
 
-use std::cmp::Ordering;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -11,14 +11,12 @@ use tiermem_shard::Slot;
 
 use crate::attributes::{self, Encoded};
 use crate::document::decode_document;
+use crate::json::LargeIntegers;
+use crate::korean::WordForms;
 use crate::layout::PageSpan;
 use crate::tokens::NormalizedText;
 use crate::vector::{QuantizedVector, VectorBlock};
 
-/// A page of another version is ignored, and built again from its documents.
-const FORMAT_VERSION: u8 = 4;
-/// This version has other terms, and misreads one reserved key in attributes. It serves the other searches.
-const PREVIOUS_FORMAT_VERSION: u8 = 3;
 /// Row numbers have 16 bits. A larger page would take longer to build again after an overwrite.
 pub const MAX_ROW_COUNT: usize = 4096;
 /// The version and ordinal of the slot, the token count and the write time.
@@ -27,6 +25,26 @@ const ROW_BYTES: usize = 24;
 const DISPUTED_TIME_FLAG: u32 = 1 << 31;
 /// The row and the frequency of the term.
 const POSTING_BYTES: usize = 4;
+
+/// The first byte of a page. A page of another version is ignored, and built again from its documents.
+/// Each version serves all searches that the earlier ones serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PageFormat {
+    /// It has other terms, and misreads one reserved key in attributes, so it serves no text or filter.
+    V3 = 3,
+    /// It rounds integers beyond 64 bits, so it serves no filter with a number of that size.
+    V4 = 4,
+    /// It serves all searches.
+    V5 = 5,
+}
+
+impl PageFormat {
+    /// The format of the page `data`, if this build reads it.
+    pub fn decode(data: &[u8]) -> Option<Self> {
+        let formats = [Self::V3, Self::V4, Self::V5];
+        formats.into_iter().find(|format| data.first() == Some(&(*format as u8)))
+    }
+}
 
 /// A list of byte strings.
 #[derive(Default, Serialize, Deserialize)]
@@ -54,18 +72,14 @@ impl<'a> Strings<&'a [u8]> {
     }
 }
 
-/// A binary search among `count` sorted items. `compare` orders an item relative to the expected one.
-fn find_sorted(count: usize, compare: impl Fn(usize) -> Ordering) -> Option<usize> {
+/// A binary search for the first of `count` indexes for which `precedes` is false.
+fn find_partition_point(count: usize, precedes: impl Fn(usize) -> bool) -> usize {
     let (mut low, mut high) = (0, count);
     while low < high {
         let middle = usize::midpoint(low, high);
-        match compare(middle) {
-            Ordering::Less => low = middle + 1,
-            Ordering::Equal => return Some(middle),
-            Ordering::Greater => high = middle,
-        }
+        (low, high) = if precedes(middle) { (middle + 1, high) } else { (low, middle) };
     }
-    None
+    low
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -84,9 +98,7 @@ pub struct Page<Column> {
 
 impl<'a> Page<&'a [u8]> {
     pub fn open(data: &'a [u8]) -> Result<Self> {
-        let columns =
-            data.strip_prefix(&[FORMAT_VERSION]).or(data.strip_prefix(&[PREVIOUS_FORMAT_VERSION]));
-        let page = columns.and_then(|columns| postcard::from_bytes(columns).ok());
+        let page = PageFormat::decode(data).and_then(|_| postcard::from_bytes(&data[1..]).ok());
         page.ok_or_else(|| Error::internal("an index page has an unknown format"))
     }
 
@@ -129,30 +141,63 @@ impl<'a> Page<&'a [u8]> {
     }
 
     pub fn find_row(&self, slot: Slot) -> Option<usize> {
-        find_sorted(self.get_row_count(), |row| self.get_slot(row).cmp(&slot))
+        let row = find_partition_point(self.get_row_count(), |row| self.get_slot(row) < slot);
+        (row < self.get_row_count() && self.get_slot(row) == slot).then_some(row)
     }
 
-    /// The rows that have `term`, with its frequency in each.
-    pub fn list_postings(
-        &self,
-        term: &str,
-    ) -> impl ExactSizeIterator<Item = (usize, u16)> + use<'a> {
+    /// The indexes and the texts of the terms that start with `prefix`, from `start` on.
+    fn list_terms(&self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = (usize, &'a [u8])> {
         let term_count = self.terms.ends.len() / size_of::<u32>();
         // Terms differ within a few bytes, so a loop is faster than a call of `memcmp`.
-        let index =
-            find_sorted(term_count, |index| self.terms.get(index).iter().cmp(term.as_bytes()));
-        let postings = index.map_or(&[][..], |index| self.postings.get(index));
-        postings
-            .as_chunks::<POSTING_BYTES>()
-            .0
-            .iter()
-            .map(|&[a, b, c, d]| (u16::from_le_bytes([a, b]).into(), u16::from_le_bytes([c, d])))
+        let first =
+            find_partition_point(term_count, |index| self.terms.get(index).iter().lt(start));
+        let terms = (first..term_count).map(|index| (index, self.terms.get(index)));
+        terms.take_while(move |(_, term)| term.starts_with(prefix))
+    }
+
+    /// The rows that have a form of `word`, with the frequency of all its forms in each.
+    pub fn list_postings(
+        &self,
+        word: &WordForms,
+    ) -> impl ExactSizeIterator<Item = (usize, u16)> + use<'a> {
+        let mut term_indexes = Vec::new();
+        for stem in word.list_stems() {
+            let prefix = stem.get_bytes();
+            let Some((index, first)) = self.list_terms(prefix, prefix).next() else { continue };
+            term_indexes.extend((first == prefix).then_some(index));
+            let inflected = self.list_terms(prefix, stem.get_first_inflected_term());
+            let forms = inflected.filter(|(_, term)| stem.accepts_suffix(&term[prefix.len()..]));
+            term_indexes.extend(forms.map(|(index, _)| index));
+        }
+        term_indexes.sort_unstable();
+        term_indexes.dedup();
+        let get_postings = |index: &usize| self.postings.get(*index).as_chunks::<POSTING_BYTES>().0;
+        let postings = match &term_indexes[..] {
+            [index] => Cow::Borrowed(get_postings(index)),
+            indexes => Cow::Owned(merge_postings(indexes.iter().flat_map(get_postings))),
+        };
+        (0..postings.len()).map(move |index| {
+            let (row, frequency) = decode_posting(&postings[index]);
+            (row.into(), frequency)
+        })
     }
 }
 
-/// Whether the page `data` can serve a search with text or a filter.
-pub fn has_current_format(data: &[u8]) -> bool {
-    data.first() == Some(&FORMAT_VERSION)
+fn decode_posting(&[a, b, c, d]: &[u8; POSTING_BYTES]) -> (u16, u16) {
+    (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]))
+}
+
+/// Returns one posting for each row of `postings`, with the sum of its frequencies.
+fn merge_postings<'a>(
+    postings: impl Iterator<Item = &'a [u8; POSTING_BYTES]>,
+) -> Vec<[u8; POSTING_BYTES]> {
+    let mut frequencies = BTreeMap::<u16, u16>::new();
+    for (row, frequency) in postings.map(decode_posting) {
+        let sum = frequencies.entry(row).or_default();
+        *sum = sum.saturating_add(frequency);
+    }
+    let encode = |(row, frequency)| (u32::from(frequency) << 16 | u32::from(row)).to_le_bytes();
+    frequencies.into_iter().map(encode).collect()
 }
 
 /// Whether `data`, which was stored or built for `span` at any time, is a page with all its documents.
@@ -178,15 +223,23 @@ struct Row {
 }
 
 /// The analyzed documents of one page.
-pub struct PageBuilder(Vec<Row>);
+pub struct PageBuilder {
+    rows: Vec<Row>,
+    format: PageFormat,
+}
 
 impl PageBuilder {
     /// Analyzes the stored search fields of at most `MAX_ROW_COUNT` documents, in slot order.
-    pub fn new(documents: &[(Slot, Bytes)]) -> Result<Self> {
+    pub fn new(documents: &[(Slot, Bytes)], format: PageFormat) -> Result<Self> {
+        let precision = match format {
+            PageFormat::V3 => panic!("no page of format 3 is written"),
+            PageFormat::V4 => LargeIntegers::Rounded,
+            PageFormat::V5 => LargeIntegers::Exact,
+        };
         assert!(documents.len() <= MAX_ROW_COUNT, "a page has {} documents", documents.len());
         let analyze = |(slot, data): &(Slot, Bytes)| {
             let fields = decode_document(data)?;
-            let attributes = attributes::parse_attributes(&fields.attributes_json)
+            let attributes = attributes::parse_attributes(&fields.attributes_json, precision)
                 .map_err(|error| Error::internal(format!("invalid stored attributes: {error}")))?;
             let (mut token_count, mut terms, mut frequencies) = (0, Strings::default(), Vec::new());
             for (term, frequency) in NormalizedText::new(&fields.text).count_document_tokens() {
@@ -207,20 +260,20 @@ impl PageBuilder {
                 name: fields.name,
             })
         };
-        documents.iter().map(analyze).collect::<Result<_>>().map(Self)
+        Ok(Self { rows: documents.iter().map(analyze).collect::<Result<_>>()?, format })
     }
 
     /// Encodes all documents.
     pub fn build(&self) -> Bytes {
-        encode_rows(&self.0)
+        encode_rows(&self.rows, self.format)
     }
 
     /// Encodes the first documents within `max_bytes`, and returns their count. It is 0 only if the
     /// first document alone exceeds `max_bytes`.
     pub fn build_prefix(&self, max_bytes: usize) -> (Bytes, usize) {
-        let mut row_count = self.0.len();
+        let mut row_count = self.rows.len();
         loop {
-            let data = encode_rows(&self.0[..row_count]);
+            let data = encode_rows(&self.rows[..row_count], self.format);
             if data.len() <= max_bytes || row_count == 0 {
                 return (data, row_count);
             }
@@ -230,7 +283,7 @@ impl PageBuilder {
     }
 }
 
-fn encode_rows(rows: &[Row]) -> Bytes {
+fn encode_rows(rows: &[Row], format: PageFormat) -> Bytes {
     let mut page = Page::<Vec<u8>>::default();
     let mut postings = Vec::with_capacity(rows.iter().map(|row| row.frequencies.len()).sum());
     let mut vectors = BTreeMap::<usize, Vec<_>>::new();
@@ -258,5 +311,5 @@ fn encode_rows(rows: &[Row]) -> Bytes {
         page.postings.push(&Vec::from_iter(fields.flat_map(u16::to_le_bytes)));
     }
     page.vector_blocks = vectors.values().map(|vectors| VectorBlock::build(vectors)).collect();
-    codec::encode(&(FORMAT_VERSION, page)).into()
+    codec::encode(&(format as u8, page)).into()
 }

@@ -8,20 +8,23 @@ use tiermem_proto::{Error, Result, api};
 use tiermem_shard::write_times::{Correction, find_correction};
 
 use crate::filter::Filter;
-use crate::page::Page;
+use crate::json::LargeIntegers;
+use crate::korean::WordForms;
+use crate::page::{Page, PageFormat};
+use crate::ranking::FUSION_DEPTH;
 use crate::scan::GroupScope;
 use crate::tokens::{NormalizedText, sort_as_version_6};
 use crate::vector::VectorQuery;
-
-/// Each ranking of a hybrid search has at least this many documents.
-const MIN_FUSION_DEPTH: usize = 100;
 
 /// What a search selects, and how it ranks.
 pub struct Query {
     pub(crate) vector: Option<VectorQuery>,
     /// The distinct tokens of the text, if the request has text.
     pub(crate) terms: Option<Vec<String>>,
+    /// One for each of `terms`.
+    pub(crate) word_forms: Vec<WordForms>,
     pub(crate) filter: Option<Filter>,
+    min_page_format: PageFormat,
     name_prefix: String,
     write_times_us: Option<Range<u64>>,
     /// Whether documents without a score are hits.
@@ -47,11 +50,20 @@ impl Query {
         }
         let (start_us, end_us) = (request.written_after_us, request.written_before_us);
         let limit = if request.limit == 0 { DEFAULT_HIT_COUNT } else { request.limit };
+        let (filter, precision) =
+            (!filter_json.is_empty()).then(|| Filter::parse(filter_json)).transpose()?.unzip();
+        let min_page_format = match precision {
+            Some(LargeIntegers::Exact) => PageFormat::V5,
+            None if text.is_none() => PageFormat::V3,
+            _ => PageFormat::V4,
+        };
         Ok(Self {
             vector: (!vector.is_empty())
                 .then(|| VectorQuery::new(vector, request.metric(), request.approximate)),
+            word_forms: terms.iter().map(|term| WordForms::new(term)).collect(),
             terms: text.is_some().then_some(terms),
-            filter: (!filter_json.is_empty()).then(|| Filter::parse(filter_json)).transpose()?,
+            filter,
+            min_page_format,
             name_prefix: request.name_prefix.clone(),
             write_times_us: start_us
                 .or(end_us)
@@ -81,6 +93,11 @@ impl Query {
         self.terms.is_some()
     }
 
+    /// The oldest format whose pages give exact results.
+    pub fn get_min_page_format(&self) -> PageFormat {
+        self.min_page_format
+    }
+
     /// The statistics of no documents.
     pub fn create_statistics(&self) -> api::TextStatistics {
         let term_object_counts = vec![0; self.terms.as_ref().map_or(0, Vec::len)];
@@ -95,7 +112,7 @@ impl Query {
     /// The number of documents that each ranking needs.
     pub fn get_depth(&self) -> usize {
         let is_hybrid = self.vector.is_some() && self.has_text();
-        self.hit_indexes.end.max(if is_hybrid { MIN_FUSION_DEPTH } else { 0 })
+        self.hit_indexes.end.max(if is_hybrid { FUSION_DEPTH } else { 0 })
     }
 
     /// Whether the write time of `row` is selected, or `None` if that depends on the result of a dispute.

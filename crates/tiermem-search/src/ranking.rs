@@ -9,6 +9,9 @@ use crate::query::Query;
 
 /// The constant of reciprocal rank fusion.
 const FUSION_RANK_OFFSET: f64 = 60.0;
+/// A hybrid search adds the ranks up to this one. A document without such a rank has only its better one.
+/// The score of a hit thus depends on no rank beyond its own position, so all pages follow one order.
+pub const FUSION_DEPTH: usize = 100;
 
 /// Identifies a document within one search.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +99,8 @@ impl Query {
     /// the best [`Self::get_depth`] of each ranking.
     pub fn select_hits<T>(&self, mut items: Vec<Ranked<T>>) -> Vec<Ranked<T>> {
         let is_hybrid = self.vector.is_some() && self.has_text();
+        let compute_fusion_score = |rank: usize| (FUSION_RANK_OFFSET + rank as f64).recip();
+        let min_fused_score = compute_fusion_score(FUSION_DEPTH);
         for get_score in [|item: &Ranked<T>| item.vector_score, |item: &Ranked<T>| item.text_score]
         {
             let scores = items.iter().map(get_score).enumerate();
@@ -103,9 +108,14 @@ impl Query {
                 Vec::from_iter(scores.filter_map(|(index, s)| Some((Descending(s?), index))));
             ranking.sort_unstable();
             for ((score, index), rank) in ranking.into_iter().zip(1..=self.get_depth()) {
-                let score =
-                    if is_hybrid { (FUSION_RANK_OFFSET + rank as f64).recip() } else { score.0 };
-                *items[index].score.get_or_insert(0.0) += score;
+                let score = if is_hybrid { compute_fusion_score(rank) } else { score.0 };
+                let total = &mut items[index].score;
+                *total = Some(match *total {
+                    Some(first) if rank <= FUSION_DEPTH && first >= min_fused_score => {
+                        first + score
+                    }
+                    first => first.map_or(score, |first| first.max(score)),
+                });
             }
         }
         items.retain(|item| item.score.is_some() || self.includes_unranked);

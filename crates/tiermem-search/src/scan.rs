@@ -19,6 +19,7 @@ use tiermem_shard::{GroupRecord, Slot};
 use crate::document::decode_document;
 use crate::filter::Filter;
 use crate::kernels::find_scores_from;
+use crate::korean::WordForms;
 use crate::page::Page;
 use crate::query::Query;
 use crate::ranking::{DocumentKey, Ranked, TopList};
@@ -215,8 +216,8 @@ pub fn count_terms(
             statistics.object_count -= u64::from(token_count > 0);
             statistics.token_count -= u64::from(token_count);
         }
-        for (term, count) in query.terms.iter().flatten().zip(&mut statistics.term_object_counts) {
-            let postings = open.page.list_postings(term);
+        for (word, count) in query.word_forms.iter().zip(&mut statistics.term_object_counts) {
+            let postings = open.page.list_postings(word);
             *count += match open.dead_rows.is_empty() {
                 true => postings.len(),
                 false => postings.filter(|(row, _)| open.is_live(*row)).count(),
@@ -287,8 +288,8 @@ impl Scan {
         for input in inputs {
             let open = OpenPage::new(input)?;
             open.check_write_times(&query)?;
-            if let Some(terms) = &query.terms {
-                self.add_texts(&open, terms);
+            if query.has_text() {
+                self.add_texts(&open, &query.word_forms);
             }
             if query.includes_unranked {
                 self.add_names(&open);
@@ -385,13 +386,13 @@ impl Scan {
         }
     }
 
-    fn add_texts(&mut self, open: &OpenPage<'_>, terms: &[String]) {
+    fn add_texts(&mut self, open: &OpenPage<'_>, words: &[WordForms]) {
         let mut scores = vec![0.0; open.page.get_row_count()];
         let token_counts = (0..scores.len()).map(|row| open.page.get_token_count(row).into());
         let saturations =
             Vec::from_iter(token_counts.map(|n| self.weights.compute_half_saturation(n)));
-        for (term_index, term) in terms.iter().enumerate() {
-            for (row, frequency) in open.page.list_postings(term) {
+        for (term_index, word) in words.iter().enumerate() {
+            for (row, frequency) in open.page.list_postings(word) {
                 scores[row] +=
                     self.weights.score_term(term_index, frequency.into(), saturations[row]);
             }

@@ -33,7 +33,11 @@ impl Fixture {
         });
         let pages = documents.chunks(page_length).map(|chunk| {
             let removed = removed.iter().map(|index| documents[*index].0).collect();
-            PageInput::new(group.clone(), PageBuilder::new(chunk).unwrap().build(), removed)
+            PageInput::new(
+                group.clone(),
+                PageBuilder::new(chunk, PageFormat::V5).unwrap().build(),
+                removed,
+            )
         });
         Self { pages: pages.collect(), documents }
     }
@@ -280,6 +284,21 @@ fn text_search_finds_exactly_the_words_of_a_text() {
         ("さくら", "くるま", false),
         ("あのくるまです", "くるま", true),
         ("काम", "कम", false),
+        // SEARCH-50.
+        ("리스본에서 휴가를 보냈다", "리스본", true),
+        ("리스본에서 휴가를 보냈다", "휴가는", true),
+        ("고양이는 세 살이다", "고양이", true),
+        ("여권 만료일", "여권이", true),
+        ("학교에서부터는", "학교가", true),
+        ("여행했습니다", "여행", true),
+        ("집에서는", "집", true),
+        ("코드는 Python으로 작성한다", "python", true),
+        ("I write Python", "python으로", true),
+        ("2024년에", "2024", true),
+        ("pythonic python3", "python", false),
+        ("집중", "집", false),
+        ("고양시", "고양이", false),
+        ("사는", "사과", false),
     ];
     let is_wrong = |(text, query, is_hit): &(&str, &str, bool)| {
         let request = SearchRequest { text: Some((*query).into()), ..Default::default() };
@@ -289,9 +308,41 @@ fn text_search_finds_exactly_the_words_of_a_text() {
 }
 
 #[test]
+fn forms_of_one_word_count_as_one_term() {
+    let search = |texts: [&str; 3], query: &str| {
+        let fixture = Fixture::new(&texts.map(|text| create_fields([], text)), 2, &[]);
+        fixture.search(SearchRequest { text: Some(query.into()), ..Default::default() }).0
+    };
+    let expected = search(["trip trip", "trip home", "home"], "trip");
+    assert_eq!(search(["여행은 여행을", "여행 집", "집"], "여행이"), expected);
+}
+
+/// SEARCH-49.
+#[test]
+fn pages_of_a_hybrid_search_follow_one_order() {
+    let mut random = SmallRng::seed_from_u64(5);
+    let fields = Vec::from_iter((0..500).map(|_| {
+        let text = ["trip ", "note "].map(|word| word.repeat(random.random_range(0..9))).concat();
+        create_fields([Vec::from_iter((0..4).map(|_| random.random_range(-1.0..1.0)))], &text)
+    }));
+    let fixture = Fixture::new(&fields, 128, &[]);
+    let search = |offset, limit| {
+        let (vector, text) = (vec![1.0; 4], Some("trip".into()));
+        fixture.search(SearchRequest { vector, text, offset, limit, ..Default::default() }).0
+    };
+    let expected = search(0, 1000);
+    assert_eq!(BTreeSet::from_iter(expected.iter().map(|hit| hit.0)).len(), fields.len());
+    for limit in [7, 50, 130] {
+        let pages = (0..500).step_by(limit as usize).flat_map(|offset| search(offset, limit));
+        assert_eq!(Vec::from_iter(pages), expected, "limit={limit}");
+    }
+}
+
+#[test]
 fn page_prefix_fits_its_limit() {
     let fields = vec![create_fields([vec![1.0; 100]], "text"); 50];
-    let builder = PageBuilder::new(&Fixture::new(&fields, 50, &[]).documents).unwrap();
+    let builder =
+        PageBuilder::new(&Fixture::new(&fields, 50, &[]).documents, PageFormat::V5).unwrap();
     for (max_bytes, expected) in [(100, 0..=0), (4000, 17..=20), (1 << 20, 50..=50)] {
         let (data, row_count) = builder.build_prefix(max_bytes);
         assert!(data.len() <= max_bytes && expected.contains(&row_count), "{row_count} rows");

@@ -1,4 +1,4 @@
-//! Splits texts into tokens. A change of the tokens needs a new `page::FORMAT_VERSION`.
+//! Splits texts into tokens. A change of the tokens needs a new `PageFormat`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

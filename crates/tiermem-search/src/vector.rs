@@ -2,7 +2,7 @@
 //!
 //! A vector is stored as its norm and its rotated direction. The rotation keeps all angles, and
 //! spreads a large component over all dimensions, which both quantizations need. A change of the
-//! rotation or of a stored field needs a new `page::FORMAT_VERSION`.
+//! rotation or of a stored field needs a new `PageFormat`.
 
 use std::f64::consts::PI;
 

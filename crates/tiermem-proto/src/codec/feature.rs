@@ -216,4 +216,7 @@ impl Feature {
 impl Feature {
     /// Shard: the IDs of new packs and backup objects name their archive service.
     pub const PACK_SERVICES: Self = Self(ClusterVersion::V8);
+
+    /// Shard: the leader stores index pages of format 5, which have all digits of an integer.
+    pub const SEARCH_PAGE_FORMAT_5: Self = Self(ClusterVersion::V8);
 }

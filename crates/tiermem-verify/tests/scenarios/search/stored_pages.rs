@@ -136,6 +136,49 @@ fn archived_page_of_format_3_serves_only_searches_without_text() -> Result<()> {
     })
 }
 
+/// SEARCH-48.
+#[test]
+fn page_with_rounded_integers_serves_no_large_filter_and_is_replaced_at_version_8() -> Result<()> {
+    let options = ClusterOptions { initial_version: ClusterVersion::V7, ..ClusterOptions::new(0) };
+    run_script_once(options, async |scenario| {
+        let leader = scenario.find_leader()?;
+        let (client, service) = (scenario.connect_directly(leader)?, scenario.get_service(leader)?);
+        let format_owner = |index| format!(r#"{{"owner":{}}}"#, (1_u128 << 100) + index);
+        let mut request = build_commit(&create_model(100));
+        for (put, index) in request.puts.iter_mut().zip(0..) {
+            put.search.get_or_insert_default().attributes_json = format_owner(index);
+        }
+        client.commit(request).await?;
+        let group = GroupKey::new(DEFAULT_TENANT, NAMESPACE, GROUP);
+        let count_hits = async |filter_json| {
+            let (namespace, no_touch) = (NAMESPACE.into(), true);
+            let request =
+                api::SearchRequest { namespace, filter_json, no_touch, ..Default::default() };
+            anyhow::Ok(client.search(request).await?.hits.len())
+        };
+        let read_format = async || {
+            sleep_seconds(5).await;
+            let [page] = &list_pages(scenario)[..] else {
+                anyhow::bail!("the page count is not 1")
+            };
+            let priority = tiermem_storage::scheduler::Priority::Foreground;
+            let store = &service.get_node()?.store;
+            Ok(store.fetch_payloads(&[(&group, page)], priority).await.remove(0)?[0])
+        };
+        ensure!(read_format().await? == 4);
+        ensure!(count_hits(format_owner(7)).await? == 1 && read_format().await? == 4);
+        service.finalize_upgrade().await?;
+        sleep_seconds(5).await;
+        ensure!(
+            count_hits(r#"{"owner":{"$gt":1}}"#.into()).await? == 10 && read_format().await? == 4
+        );
+        for _ in 0..2 {
+            ensure!(count_hits(format_owner(7)).await? == 1 && read_format().await? == 5);
+        }
+        Ok(())
+    })
+}
+
 /// SEARCH-29.
 #[test]
 fn text_search_replaces_an_archived_page_of_format_3_without_a_promotion() -> Result<()> {

@@ -15,7 +15,7 @@ use tiermem_migration::Leadership;
 use tiermem_proto::{AgingTime, PayloadId, Result};
 use tiermem_replica::AttachedCopies;
 use tiermem_search::{
-    GroupScope, Layout, PageBuilder, PageInput, PageSpan, has_current_format, has_documents,
+    GroupScope, Layout, PageBuilder, PageFormat, PageInput, PageSpan, has_documents,
 };
 use tiermem_shard::query::{self, Slice};
 use tiermem_shard::search::scan_documents;
@@ -126,8 +126,7 @@ pub(super) struct SearchedGroup {
     pub record: GroupRecord,
     layout: Arc<Layout>,
     cache: Arc<GroupCache>,
-    /// Whether the search has text or a filter.
-    needs_current_format: bool,
+    min_page_format: PageFormat,
     /// Those of the shard at about the time of `rows`.
     pub attached_copies: Arc<AttachedCopies>,
 }
@@ -147,7 +146,7 @@ impl SearchedGroup {
         mut rows: Keyspace,
         mut record: GroupRecord,
         attached_copies: Arc<AttachedCopies>,
-        needs_current_format: bool,
+        min_page_format: PageFormat,
     ) -> Result<Option<Self>> {
         let (Reader { node, shard, group, .. }, cache) =
             (&reader, GroupCache::find_or_create(&reader));
@@ -172,15 +171,7 @@ impl SearchedGroup {
             let update = move || cache.update_layout(&mut latest, (&state.0, &state.1, &state.2));
             run_step(node, reader.flow, update).await?
         };
-        Ok(Some(Self {
-            reader,
-            rows,
-            record,
-            layout,
-            cache,
-            needs_current_format,
-            attached_copies,
-        }))
+        Ok(Some(Self { reader, rows, record, layout, cache, min_page_format, attached_copies }))
     }
 
     pub fn create_scope(&self, index: usize) -> Arc<GroupScope> {
@@ -199,7 +190,7 @@ impl SearchedGroup {
     }
 
     fn is_page_usable(&self, data: &[u8], span: &PageSpan) -> bool {
-        has_documents(data, span) && (!self.needs_current_format || has_current_format(data))
+        has_documents(data, span) && PageFormat::decode(data) >= Some(self.min_page_format)
     }
 
     pub fn get_cached_page(&self, scope: &Arc<GroupScope>, span: &PageSpan) -> Option<PageInput> {
@@ -238,9 +229,13 @@ impl SearchedGroup {
             return Ok(None);
         };
         let is_archived = is_archived || self.record.placement.tier == DurableTier::Archive;
-        if !has_documents(&data, span) || !has_current_format(&data) && !is_archived {
+        // Format 4 serves nearly all searches, so only one that it cannot serve replaces it.
+        let required_format =
+            self.min_page_format.clamp(PageFormat::V4, source.select_page_format());
+        let is_outdated = PageFormat::decode(&data) < Some(required_format);
+        if !has_documents(&data, span) || is_outdated && !is_archived {
             node.page_writer.replace_page(&source, slot);
-        } else if !self.is_page_usable(&data, span) {
+        } else if is_outdated && !self.is_page_usable(&data, span) {
             node.page_writer.schedule_archived_page(&source, slot);
         }
         if !self.is_page_usable(&data, span) {
@@ -271,7 +266,7 @@ impl SearchedGroup {
         else {
             return Ok(None);
         };
-        let build = move || Ok(PageBuilder::new(&documents)?.build());
+        let build = move || Ok(PageBuilder::new(&documents, PageFormat::V5)?.build());
         let page = self.cache_page(scope, span, build).await?;
         drop(lock);
         memory.grow_buffer((page.data.len() as u64).saturating_sub(estimated_bytes)).await?;

@@ -335,7 +335,7 @@ impl Search<'_> {
         let touch_time = (!self.request.no_touch).then(|| self.node.member.get_access_time());
         let (node, shard, flow, rows) =
             (self.node.clone(), self.shard.clone(), self.flow, rows.clone());
-        let needs_current_format = self.query.has_text() || !self.request.filter_json.is_empty();
+        let min_page_format = self.query.get_min_page_format();
         let open = move |(group, record)| {
             let reader =
                 Reader { node: node.clone(), shard: shard.clone(), group, touch_time, flow };
@@ -344,7 +344,7 @@ impl Search<'_> {
                 rows.clone(),
                 record,
                 attached_copies.clone(),
-                needs_current_format,
+                min_page_format,
             )
         };
         let groups = stream::iter(records).map(open).buffered(CONCURRENCY);

@@ -18,7 +18,7 @@ use tiermem_proto::fault::reach_failpoint;
 use tiermem_proto::limits::MAX_PAYLOAD_BYTES;
 use tiermem_proto::{GroupKey, Result};
 use tiermem_replica::Shard;
-use tiermem_search::{PageBuilder, PagePlan, plan_stored_page};
+use tiermem_search::{PageBuilder, PageFormat, PagePlan, plan_stored_page};
 use tiermem_shard::search::{NewPage, PageWrite, StoredPage, list_stored_pages};
 use tiermem_shard::{Command, DurableTier, GroupRecord, NewPayload, Slot, query};
 use tiermem_storage::Payload;
@@ -200,6 +200,14 @@ impl Reader {
         version.is_ok_and(|version| version.supports(Feature::SEARCH_PAGE_FORMAT_4))
     }
 
+    /// The newest format that the shard may store.
+    pub(super) fn select_page_format(&self) -> PageFormat {
+        match self.node.member.check_index(self.shard.get_cluster_version()) {
+            Ok(version) if version.supports(Feature::SEARCH_PAGE_FORMAT_5) => PageFormat::V5,
+            _ => PageFormat::V4,
+        }
+    }
+
     /// An entry with pages would fence the migration, so frequent ones would starve it.
     fn is_migrating(&self) -> Result<bool> {
         Ok(self.node.migrator.get_leadership(&self.shard)?.is_migrating(&self.group))
@@ -290,10 +298,12 @@ impl Reader {
         let list = move || reader.list_documents(&step_rows, page.slots);
         let slices = run_step(&self.node, self.flow, list).await?;
         let mut documents = self.fetch_documents(rows, record, slices).await?.unwrap_or_default();
+        let format = self.select_page_format();
         let build = move || {
             let mut pages = Vec::new();
             while !documents.is_empty() {
-                let (data, count) = PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
+                let (data, count) =
+                    PageBuilder::new(&documents, format)?.build_prefix(MAX_PAYLOAD_BYTES);
                 let slots = Vec::from_iter(documents.drain(..count.max(1)).map(|(slot, _)| slot));
                 pages.extend((count > 0).then_some((data, slots)));
             }
@@ -371,13 +381,15 @@ impl Reader {
         let cold_index = slices.iter().rposition(|slice| is_only_in_archive(&slice.payload));
         slices.drain(..cold_index.map_or(0, |index| index + 1));
         let mut documents = self.fetch_documents(rows, record, slices).await?.unwrap_or_default();
+        let format = self.select_page_format();
         let build = move || {
             let (mut data, mut count) =
-                PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
+                PageBuilder::new(&documents, format)?.build_prefix(MAX_PAYLOAD_BYTES);
             let merged_count = documents.partition_point(|(slot, _)| *slot < first_new_slot);
             if merged_count >= count.max(1) {
                 documents.drain(..merged_count);
-                (data, count) = PageBuilder::new(&documents)?.build_prefix(MAX_PAYLOAD_BYTES);
+                (data, count) =
+                    PageBuilder::new(&documents, format)?.build_prefix(MAX_PAYLOAD_BYTES);
             }
             let next = documents.get(count.max(1)).map(|(slot, _)| *slot);
             Ok((data, documents[..count].iter().map(|(slot, _)| *slot).collect(), next.or(end)))
