@@ -55,6 +55,18 @@ async def find_names(server: mcp.Client, tool_name: str, **arguments: Any) -> li
     ]
 
 
+async def read_pages(server: mcp.Client, tool_name: str, **arguments: Any) -> list[Any]:
+    """Return all pages of a result, and check the size of each."""
+    key, pages = "cursor" if tool_name == "list_memories" else "offset", []
+    while True:
+        result: Any = await server.call_tool(tool_name, arguments)
+        assert len(result.content[0].text.encode()) < 42_000
+        pages.append(result.structured_content)
+        if (position := pages[-1][f"next_{key}"]) is None:
+            return pages
+        arguments[key] = position
+
+
 @pytest.mark.parametrize("mode", ["auto", "legacy"])
 async def test_tools_are_listed_while_the_cluster_is_down(mode: str) -> None:
     endpoint = f"127.0.0.1:{find_base_port()}"
@@ -76,7 +88,8 @@ async def test_memories_are_saved_found_and_deleted(server: mcp.Client) -> None:
     long_text = "Lisbon " + "é" * 5000
     await call_tool(server, "save_memory", name="notes", text=long_text, embedding=[0, 1])
     memory = await call_tool(server, "read_memory", name="trip")
-    assert memory == trip | {"version": saved["version"], "saved_at": memory["saved_at"]}
+    state = {"version": saved["version"], "saved_at": memory["saved_at"]}
+    assert memory == trip | state | {"has_embedding": True, "next_offset": None}
     assert await find_names(server, "search_memories", query="may") == ["trip"]
     assert await find_names(server, "search_memories", filter={"rank": {"$gt": 1}}) == ["trip"]
     (hit,) = (await call_tool(server, "search_memories", vector=[0, 1], limit=1))["memories"]
@@ -134,7 +147,7 @@ async def test_cancelled_change_spares_a_later_save(
             with pytest.raises(mcp.MCPError):
                 await server.call_tool(tool_name, arguments, read_timeout_seconds=0.3)
             await server.list_tools()  # Its reply follows the cancellation.
-            group.commit({"a": b"later"})
+            group.commit({"a": tiermem.Put(b"later", text="later")})
             is_released.set()
             for index in range(10):
                 await call_tool(server, "save_memory", text=f"other {index}")
@@ -167,8 +180,7 @@ async def test_bad_input_changes_nothing(
     server: mcp.Client, client: tiermem.Client, namespace: str
 ) -> None:
     group = client.group(namespace, "memories")
-    puts = {"binary": b"\xff", "large": b"a" * (2 << 20)}
-    version = group.commit(puts=puts, appends={"log": [b"record"]}).version
+    version = (await call_tool(server, "save_memory", name="note", text="é"))["version"]
     cases: list[tuple[str, Any, str]] = [
         ("save_memory", {}, "text"),
         ("save_memory", {"text": ""}, "text is empty"),
@@ -178,15 +190,106 @@ async def test_bad_input_changes_nothing(
         ("search_memories", {"limit": 0}, "limit is 0"),
         ("search_memories", {"filter": {"a": {"$like": 1}}}, "$like"),
         ("read_memory", {"name": "absent"}, "does not exist"),
-        ("read_memory", {"name": "binary"}, "UTF-8"),
-        ("read_memory", {"name": "large"}, "2097152 bytes"),
-        ("read_memory", {"name": "log"}, "trace"),
-        ("delete_memory", {"name": "log"}, "trace"),
-        ("delete_memory", {"name": "binary", "if_version": 0}, "if_version is 0"),
+        ("read_memory", {"name": "note", "offset": 1}, "offset is 1"),
+        ("read_memory", {"name": "note", "if_version": 1 << 50}, "if_version is"),
+        ("save_memory", {"name": "absent", "attributes": {"a": 1}}, "text is empty"),
+        ("search_memories", {"limit": "many"}, "limit: invalid type"),
+        ("delete_memory", {"name": "note", "if_version": 0}, "if_version is 0"),
     ]
     for tool_name, arguments, expected in cases:
         assert expected in await get_error(server, tool_name, **arguments)
     assert group.stat().version == version
+
+
+async def test_tools_leave_foreign_objects_alone(
+    server: mcp.Client, client: tiermem.Client, namespace: str
+) -> None:
+    group = client.group(namespace, "memories")
+    puts: dict[str, Any] = {"binary": b"\xff", "large": b"a" * (2 << 20), "plain": b"tea"}
+    puts["metadata"] = tiermem.Put(b"tea", text="tea", metadata={"owner": "app"})
+    puts |= {f"fact-{index}": tiermem.Put(b"{...}", text="tea") for index in range(8)}
+    group.commit(puts=puts, appends={"log": [b"record"]})
+    for name in ("a", "g", "z"):
+        version = (await call_tool(server, "save_memory", name=name, text="green tea"))["version"]
+    for name in [*puts, "log"]:
+        for tool_name in ("read_memory", "delete_memory", "save_memory"):
+            text = {"text": "new"} if tool_name == "save_memory" else {}
+            assert "another program" in await get_error(server, tool_name, name=name, **text)
+    assert group.stat().version == version
+    calls: dict[str, Any] = {"list_memories": {}, "search_memories": {"query": "tea"}}
+    for limit in (1, 2, 50):
+        for tool_name, arguments in calls.items():
+            pages = await read_pages(server, tool_name, limit=limit, **arguments)
+            assert [entry["name"] for page in pages for entry in page["memories"]] == [*"agz"]
+            assert len(pages[0]["memories"]) == min(limit, 3)
+
+
+async def test_update_keeps_what_it_omits(server: mcp.Client) -> None:
+    await call_tool(server, "save_memory", name="seat", text="aisle", embedding=[0.6, 0.8])
+    changes: list[Any] = [{"text": "aisle", "attributes": {"a": 1}}, {"attributes": {"a": 2}}]
+    for change in changes:
+        assert "warning" not in await call_tool(server, "save_memory", name="seat", **change)
+        (hit,) = (await call_tool(server, "search_memories", vector=[0.6, 0.8]))["memories"]
+        assert (hit["text"], hit["attributes"]) == ("aisle", change["attributes"])
+    result = await call_tool(server, "save_memory", name="seat", text="window")
+    assert "embedding" in result["warning"]
+    memory = await call_tool(server, "read_memory", name="seat")
+    assert (memory["attributes"], memory["has_embedding"]) == ({"a": 2}, False)
+    await call_tool(server, "save_memory", name="seat", attributes={})
+    assert (await call_tool(server, "read_memory", name="seat"))["attributes"] == {}
+
+
+@pytest.mark.parametrize("placeholder", [None, "", []])
+async def test_placeholder_counts_as_an_absent_argument(
+    server: mcp.Client, placeholder: Any
+) -> None:
+    tools: Any = {tool.name: tool for tool in (await server.list_tools()).tools}
+
+    async def call_with_placeholders(tool_name: str, **arguments: Any) -> Any:
+        unused = dict.fromkeys(tools[tool_name].input_schema["properties"], placeholder)
+        return await call_tool(server, tool_name, **unused | arguments)
+
+    name = (await call_with_placeholders("save_memory", text="null"))["name"]
+    assert (await call_with_placeholders("read_memory", name=name))["text"] == "null"
+    for tool_name in ("search_memories", "list_memories"):
+        assert len((await call_with_placeholders(tool_name))["memories"]) == 1
+    assert await call_with_placeholders("delete_memory", name=name) == {"deleted": True}
+
+
+async def test_quoted_arguments_are_decoded(server: mcp.Client) -> None:
+    attributes = json.dumps({"owner": 2**100 + 1}, indent=1)
+    saved = {"name": "7", "text": "[]", "embedding": "[1, 0]", "if_version": "0"}
+    await call_tool(server, "save_memory", attributes=attributes, **saved)
+    query = {"vector": "[1, 0]", "limit": "5", "offset": 0.0}
+    assert await find_names(server, "search_memories", filter=attributes, **query) == ["7"]
+    assert await find_names(server, "search_memories", filter={"owner": 2**100 + 2}) == []
+
+
+async def test_large_results_have_pages_that_a_host_accepts(
+    server: mcp.Client, client: tiermem.Client, namespace: str
+) -> None:
+    text, attributes = 'Minutes é\x01"' * 20_000, {"page": 'ferry "é" ' * 9000}
+    await call_tool(server, "save_memory", name="minutes", text=text, attributes=attributes)
+    parts = await read_pages(server, "read_memory", name="minutes")
+    assert "".join(part["text"] for part in parts) == text
+    assert json.loads("".join(part.get("attributes_part", "") for part in parts)) == attributes
+    names, text = [f"{index:01000}" for index in range(60)], "ferry " * 500
+    put = tiermem.Put(text.encode(), text=text, attributes=attributes)
+    client.group(namespace, "memories").commit(dict.fromkeys(names, put))
+    calls: dict[str, Any] = {
+        "search_memories": {"query": "ferry", "limit": 50},
+        "list_memories": {"prefix": "0"},
+    }
+    for tool_name, arguments in calls.items():
+        pages = await read_pages(server, tool_name, **arguments)
+        assert [entry["name"] for page in pages for entry in page["memories"]] == names
+
+
+async def test_schemas_have_no_number_formats_and_no_nullable_arguments(server: mcp.Client) -> None:
+    tools: Any = (await server.list_tools()).tools
+    for tool in tools:
+        assert '"format"' not in json.dumps([tool.input_schema, tool.output_schema])
+        assert all(isinstance(p["type"], str) for p in tool.input_schema["properties"].values())
 
 
 async def test_token_of_another_namespace_is_refused(

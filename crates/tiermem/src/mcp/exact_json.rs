@@ -1,47 +1,15 @@
-//! Passes attributes and filters around the SDK, which rounds an integer beyond 64 bits.
+//! Passes results around the SDK, which rounds an integer beyond 64 bits.
 
 use std::collections::BTreeMap;
 
 use rmcp::ErrorData;
 use rmcp::handler::server::tool::IntoCallToolResult;
 use rmcp::model::{
-    CallToolResponse, CallToolResult, ClientJsonRpcMessage, ClientRequest, ContentBlock,
-    ServerJsonRpcMessage, ServerResult,
+    CallToolResponse, CallToolResult, ContentBlock, ServerJsonRpcMessage, ServerResult,
 };
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Result, json};
-use tiermem_server::Attributes;
-
-/// The arguments of a tool call that have the JSON of a user. It is an extension of the request.
-#[derive(Clone, Default, Deserialize)]
-pub struct ExactArguments {
-    pub attributes: Option<Attributes>,
-    pub filter: Option<Attributes>,
-}
-
-#[derive(Deserialize)]
-struct ToolCall {
-    params: ToolParameters,
-}
-
-#[derive(Deserialize)]
-struct ToolParameters {
-    arguments: Option<ExactArguments>,
-}
-
-/// Gives a tool call the [`ExactArguments`] in its `line`, or the cause why it has none.
-pub fn attach_arguments(message: &mut ClientJsonRpcMessage, line: &[u8]) {
-    if let ClientJsonRpcMessage::Request(envelope) = message
-        && let ClientRequest::CallToolRequest(request) = &mut envelope.request
-    {
-        let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
-        let arguments = serde_json::from_slice::<ToolCall>(line)
-            .map(|call| call.params.arguments.unwrap_or_default())
-            .map_err(|error| error.to_string());
-        request.extensions.insert(arguments);
-    }
-}
 
 /// The result of a tool. The SDK derives the output schema from a type with this name.
 pub struct Json<T>(pub T);

@@ -11,7 +11,7 @@ use rmcp::transport::async_rw::{
 use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use tokio_util::codec::Decoder;
 
-use super::exact_json::attach_arguments;
+use super::arguments::attach_arguments;
 
 /// The meaning of one line.
 pub enum InputLine {

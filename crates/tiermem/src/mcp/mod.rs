@@ -1,8 +1,11 @@
-//! `mcp`: a Model Context Protocol server, whose memories are the objects of one group.
+//! `mcp`: a Model Context Protocol server, whose memories are objects of one group.
 
+mod arguments;
 mod exact_json;
 mod input;
+mod memories;
 mod messages;
+mod schemas;
 mod tools;
 mod transport;
 
