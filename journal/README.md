@@ -211,6 +211,7 @@ requirements, and a *model tester* is a language model that tested code which it
 
 - [Design review](design/design-review.md)
 - [An adapter owns objects, not groups](design/own-objects.md)
+- [The block size of the index](design/index-block-size.md)
 - [Splitting the node into crates](design/crate-split.md)
 - [Review of the caveats](design/caveat-review.md)
 - [Contradictions between the brief and the documents](design/contradictions.md)

@@ -27,3 +27,8 @@ Short IDs for groups would need a new format, and would leave the names of objec
 Those blocks were only a fifth to a third of the growth of the resident size, and the rest was not traced. The limit leaves room for it.
 
 A leader checks only its own index. A follower with less memory, or one that gets further shards through a repair or a restore, can exceed its limit.
+
+## Final fix
+
+That limit grew with the machine, so a node with the default settings still passed 2 GiB. [Larger blocks for long keys](../design/index-block-size.md) remove the cause, and replace the restriction of SERVER-26 to SERVER-29.
+The tests are `tables_keep_few_bytes_of_long_keys_in_memory` and `test_long_names_are_accepted_within_the_memory_limit`.

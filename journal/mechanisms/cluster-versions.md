@@ -5,6 +5,7 @@ These are the rows, commands and messages that each [cluster version](../../docs
 | New in version 8 | Content |
 |---|---|
 | Archive services | The [service ID in the name of a pack](../../docs/internals/formats.md#packs), and the objects `service-ids/ID` |
+| Search pages | Index pages of format 5, which have all digits of an integer beyond 64 bits. At version 7, this build stores format 4. |
 
 | New in version 7 | Content |
 |---|---|

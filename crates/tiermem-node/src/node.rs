@@ -35,8 +35,6 @@ pub struct Node {
     pub page_writer: PageWriter,
     pub(crate) unconfirmed_commits: UnconfirmedCommits,
     /// `None` if the memory is not limited.
-    pub(crate) memory_budget_bytes: Option<u64>,
-    pub(crate) long_key_usage: crate::data::LongKeyUsage,
     pub(crate) archive_fetches: ArchiveFetches,
     pub(crate) declarations: RunningDeclarations,
     pub(crate) failure_detector: FailureDetector,
@@ -63,8 +61,7 @@ impl Node {
         segments.scheduler().apply_config(&config.scheduler);
         let dram = DramTier::new(config.dram.capacity.as_u64());
         let dram = Arc::new(dram.with_probation(config.damping.dram_probation));
-        let memory_budget_bytes = options.memory_budget_bytes;
-        let admission = Admission::new(memory_budget_bytes);
+        let admission = Admission::new(options.memory_budget_bytes);
         let member = Member::new(options, environment, record, segments.clone())?;
         let replicas = ReplicaHost::new(member.clone(), dram.clone(), segments.clone());
         let store = PayloadStore::new(replicas.clone(), dram, segments, admission);
@@ -78,8 +75,6 @@ impl Node {
             tenant_usage: TenantUsage::default(),
             page_writer: PageWriter::default(),
             unconfirmed_commits: UnconfirmedCommits::default(),
-            memory_budget_bytes,
-            long_key_usage: Default::default(),
             archive_fetches: ArchiveFetches::default(),
             declarations: RunningDeclarations::default(),
             failure_detector: FailureDetector::default(),

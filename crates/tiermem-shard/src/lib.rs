@@ -31,7 +31,6 @@ mod file_cache;
 mod files;
 mod future_times;
 mod garbage;
-mod key_growth;
 mod keys;
 mod migration;
 mod overrides;

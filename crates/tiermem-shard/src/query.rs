@@ -7,7 +7,6 @@ use tiermem_proto::{
 use tiermem_storage::Result;
 use tiermem_storage::index::{IndexRead, Rows};
 
-pub use crate::key_growth::measure_key_growth;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 pub use crate::range_scan::needs_long_scan;
 pub use crate::read::{ReadPlan, ReadPlanner, Slice, plan_read};

@@ -78,9 +78,6 @@ pub(crate) async fn set_overrides(
             let check = address.check_version(&shard.take_snapshot().rows, request.if_version);
             node.member.check_index(check)??;
         }
-        if sets_value && request.group.is_none() {
-            super::long_names::check_namespace(node, &shard, tenant, &prefix)?;
-        }
         if let Some(quota) = CommitQuota::find(node, tenant)
             && sets_value
             && request.group.is_none()

@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 
 use super::changes::Change;
 use super::dirty_keys::KeyList;
+use super::lsm_block_size::adapt_block_size;
 use super::lsm_disposal::ReplacedTables;
 use super::lsm_files::{ErrorReporter, delete_unreferenced_tables, open_tree};
 use super::pacing::{Pacer, StepCounter};
@@ -63,7 +64,8 @@ enum FlushRequest {
 }
 
 struct Shared {
-    tree: Tree,
+    /// Locked only to clone it, or to change its block size.
+    tree: Mutex<Tree>,
     errors: Arc<ErrorReporter>,
     pacer: Arc<Pacer>,
     /// Held to write a batch, to take a snapshot or to replace the view; never across I/O.
@@ -88,7 +90,7 @@ impl LsmIndex {
         let sequence = tree.get_highest_persisted_seqno().unwrap_or(0) + 1;
         let buffer = WriteBuffer::new(TableSet::capture(&tree), sequence, errors.clone());
         let shared = Arc::new(Shared {
-            tree,
+            tree: Mutex::new(tree),
             errors,
             pacer,
             buffer: Mutex::new(buffer),
@@ -203,7 +205,7 @@ impl Index for LsmIndex {
     }
 
     async fn scrub(&self, scheduler: &Scheduler) -> Result<u64> {
-        lsm_scrub::scrub_tree(&self.shared.tree, scheduler).await
+        lsm_scrub::scrub_tree(|| self.shared.get_tree(), scheduler).await
     }
 
     async fn purge(&self) -> Result<()> {
@@ -213,7 +215,8 @@ impl Index for LsmIndex {
         // Each flush wakes the compaction thread.
         self.flush().await?;
         let closed = |_| StorageError::Unavailable("the index was closed during a purge".into());
-        lsm_purge::wait_for_deletion(&self.shared.tree, result.await.map_err(closed)??).await?;
+        let paths = result.await.map_err(closed)??;
+        lsm_purge::wait_for_deletion(&self.shared.get_tree(), paths).await?;
         let shared = self.shared.clone();
         run_blocking(move || {
             shared.get_view().rows.purge_rows(|| shared.buffer.lock().list_read_points());
@@ -225,10 +228,6 @@ impl Index for LsmIndex {
     fn disk_bytes(&self) -> u64 {
         self.shared.get_view().tables.compute_disk_bytes()
     }
-
-    fn compute_pinned_bytes(&self) -> u64 {
-        self.shared.get_view().tables.compute_pinned_bytes()
-    }
 }
 
 impl Shared {
@@ -236,12 +235,16 @@ impl Shared {
         self.buffer.lock().get_view().clone()
     }
 
+    fn get_tree(&self) -> Tree {
+        self.tree.lock().clone()
+    }
+
     fn replace_view(&self, change: impl FnOnce(&mut View)) {
         self.buffer.lock().replace_view(change);
     }
 
     fn capture_tables(&self) -> TableSet {
-        let tables = TableSet::capture(&self.tree);
+        let tables = TableSet::capture(&self.get_tree());
         let has_excess_runs = tables.count_runs() > MAX_PACED_RUN_COUNT;
         self.pacer.has_excess_runs.store(has_excess_runs, Ordering::Relaxed);
         tables
@@ -315,10 +318,10 @@ impl Shared {
         let rows = sealed.view.rows.export_rows(KeyList::merge(keys.iter()), sealed.sequence);
         let mut steps = StepCounter::new(self.pacer.clone());
         let rows = rows.inspect(|row| steps.count_row(row.key.user_key.len() + row.value.len()));
-        let (tables, _) = self.tree.flush_to_tables(rows.map(Ok))?.unwrap_or_default();
+        let (tables, _) = self.get_tree().flush_to_tables(rows.map(Ok))?.unwrap_or_default();
         let _publication = self.publication.lock();
         if !tables.is_empty() {
-            self.tree.register_tables(&tables, None, None, &[], SeqNo::MAX)?;
+            self.get_tree().register_tables(&tables, None, None, &[], SeqNo::MAX)?;
         }
         let tables = self.capture_tables();
         self.buffer.lock().finish_flush(tables);
@@ -355,7 +358,7 @@ impl Shared {
         if replies.is_empty() {
             return;
         }
-        let result = self.write_tables(|| lsm_purge::rewrite_tables(&self.tree));
+        let result = self.write_tables(|| lsm_purge::rewrite_tables(&self.get_tree()));
         let _publication = self.publication.lock();
         let tables = Arc::new(self.capture_tables());
         self.replace_view(|view| view.tables = tables);
@@ -364,16 +367,16 @@ impl Shared {
 
     /// Runs at most one compaction, and returns whether the version has changed.
     fn compact_once(&self, replaced_tables: &mut ReplacedTables) -> lsm_tree::Result<bool> {
-        let previous_version = self.tree.current_version();
+        let previous_version = self.get_tree().current_version();
         let strategy = Leveled::default()
             .with_table_target_size(TABLE_BYTES)
             .with_l0_threshold(FLUSHED_TABLE_COUNT);
-        self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;
+        self.get_tree().compact(Arc::new(strategy), SeqNo::MAX)?;
         let _publication = self.publication.lock();
-        if self.tree.current_version().id() == previous_version.id() {
+        if self.get_tree().current_version().id() == previous_version.id() {
             return Ok(false);
         }
-        replaced_tables.add_tables(previous_version.iter_tables(), &self.tree);
+        replaced_tables.add_tables(previous_version.iter_tables(), &self.get_tree());
         let tables = Arc::new(self.capture_tables());
         self.replace_view(|view| view.tables = tables);
         Ok(true)
@@ -381,6 +384,8 @@ impl Shared {
 
     /// Runs `operation`, and deletes its partial output if the device is full.
     fn write_tables<T>(&self, operation: impl FnOnce() -> lsm_tree::Result<T>) -> Result<T> {
+        let key_bytes = self.get_view().tables.compute_index_bytes_per_block();
+        adapt_block_size(&mut self.tree.lock(), key_bytes);
         let result = {
             let _shared = self.table_files.read();
             operation().map_err(|error| self.errors.report(error))
@@ -388,7 +393,7 @@ impl Shared {
         if let Err(error @ StorageError::Full(_)) = &result {
             tracing::warn!(%error, "cannot write index tables");
             let _exclusive = self.table_files.write();
-            if let Err(error) = delete_unreferenced_tables(&self.tree) {
+            if let Err(error) = delete_unreferenced_tables(&self.get_tree()) {
                 tracing::warn!(%error, "cannot delete partial index tables");
             }
         }
@@ -399,6 +404,24 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// SERVER-22.
+    #[tokio::test]
+    async fn tables_keep_few_bytes_of_long_keys_in_memory() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = LsmIndex::open(directory.path(), &Tasks::default()).unwrap();
+        let (row_count, format_key) = (4000, |number: u64| format!("{number:03000}"));
+        for numbers in [0..10, 10..row_count] {
+            index.write(numbers.map(|n| (format_key(n).into(), Some("value".into()))).collect());
+            index.purge().await.unwrap();
+        }
+        let version = index.shared.get_tree().current_version();
+        let sizes = version.iter_tables().map(|table| table.pinned_block_index_size() as u64);
+        let pinned_bytes: u64 = sizes.sum();
+        assert!(pinned_bytes < 100 * row_count, "pinned_bytes={pinned_bytes}");
+        let rows = index.snapshot();
+        assert_eq!(rows.get(format_key(77).as_bytes()).unwrap().unwrap(), "value");
+    }
 
     #[tokio::test]
     async fn purge_frees_deleted_keys_and_overwritten_values_in_memory() {

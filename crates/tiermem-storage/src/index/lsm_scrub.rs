@@ -9,13 +9,14 @@ use crate::scheduler::Scheduler;
 use crate::scrub::read_file;
 use crate::{Result, StorageError};
 
-/// Reads the manifest and every table of `tree`, and returns the bytes read.
-pub(super) async fn scrub_tree(tree: &Tree, scheduler: &Scheduler) -> Result<u64> {
-    let listed_tree = tree.clone();
+/// Reads the manifest and every table of the tree, and returns the bytes read. It keeps no result of
+/// `get_tree` while it reads a table.
+pub(super) async fn scrub_tree(get_tree: impl Fn() -> Tree, scheduler: &Scheduler) -> Result<u64> {
+    let listed_tree = get_tree();
     let mut total_bytes = 0;
     for id in run_blocking(move || list_verified_tables(&listed_tree)).await? {
         // Only one table is pinned at a time, so a slow scrub retains no obsolete files.
-        let tree = tree.clone();
+        let tree = get_tree();
         let find_table =
             move || Ok(tree.current_version().iter_tables().find(|t| t.id() == id).cloned());
         if let Some(table) = run_blocking(find_table).await? {

@@ -4,6 +4,7 @@ mod changes;
 mod dirty_keys;
 mod keyspace;
 mod lsm;
+mod lsm_block_size;
 mod lsm_disposal;
 mod lsm_files;
 mod lsm_purge;
@@ -117,11 +118,6 @@ pub trait Index: Send + Sync {
 
     /// The size of the index files.
     fn disk_bytes(&self) -> u64;
-
-    /// The memory that the files take outside of any cache: their block indexes and filters.
-    fn compute_pinned_bytes(&self) -> u64 {
-        0
-    }
 }
 
 /// Computes the smallest key that is greater than every key with `prefix`.

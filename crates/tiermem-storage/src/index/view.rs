@@ -40,12 +40,12 @@ impl TableSet {
         self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
     }
 
-    /// The total size of the blocks that the tables keep in memory.
-    pub fn compute_pinned_bytes(&self) -> u64 {
-        let tables = self.runs.iter().flatten();
-        tables
-            .map(|table| (table.pinned_block_index_size() + table.pinned_filter_size()) as u64)
-            .sum()
+    /// The memory of the tables' indexes for each of their data blocks.
+    pub fn compute_index_bytes_per_block(&self) -> u64 {
+        let tables = || self.runs.iter().flatten();
+        let index_bytes: usize = tables().map(Table::pinned_block_index_size).sum();
+        let block_count: u64 = tables().map(|table| table.metadata.data_block_count).sum();
+        index_bytes as u64 / block_count.max(1)
     }
 
     fn get(&self, key: &[u8], sequence: SeqNo) -> lsm_tree::Result<Option<InternalValue>> {

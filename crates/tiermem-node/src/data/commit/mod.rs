@@ -171,7 +171,7 @@ impl PendingCommit {
         reach_failpoint(node_id, "Commit.before_copies").await;
         let reservations = match staging_error {
             Some(error) => Err(error),
-            None => self.write_remaining_payloads(order).await,
+            None => self.write_remaining_payloads().await,
         };
         let _reservations = match reservations {
             Ok(reservations) => reservations,
@@ -222,17 +222,7 @@ impl PendingCommit {
         result.inspect(|_| self.permit.finish_call())
     }
 
-    async fn write_remaining_payloads(
-        &mut self,
-        order: Option<&ValueOrder>,
-    ) -> Result<Reservations> {
-        let CommitTarget { node, shard, group, .. } = &self.target;
-        super::long_names::check_commit(node, shard, group, &self.header, || {
-            let values = self.values.as_slice().iter();
-            let mut counts = Vec::from_iter(values.map(|value| value.record_sizes.len() as u64));
-            order.inspect(|order| order.sort_values(&mut counts));
-            counts.split_off(self.header.puts.len())
-        })?;
+    async fn write_remaining_payloads(&mut self) -> Result<Reservations> {
         if self.values.has_deferred_documents() {
             self.stage_full_batches(1).await?;
             self.staging.complete_batches(0, &mut self.values).await?;
