@@ -140,6 +140,7 @@ requirements, and a *model tester* is a language model that tested code which it
 - [Cluster time](design/cluster-time.md)
 - [The cluster time as an interval](design/time-bounds.md)
 - [A TTL starts with a later log entry](design/ttl-stamps.md)
+- [The TTL of an object](design/object-ttls.md)
 - [Erasure](design/erasure.md)
 - [The duration of an erasure](design/erasure-duration.md)
 

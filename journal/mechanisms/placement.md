@@ -70,6 +70,8 @@ has not answered after 2 s plus 10 ms for each MB.
 
 ## TTL stamps
 
+The [TTL of an object](../design/object-ttls.md) uses the same stamps. Its expiry entry names no object, and deletes the first due ones of an index.
+
 A commit or a change of the TTL only marks the group as *unstamped*, and such a group does not expire. Up to five times a second, the leader reads the clocks of a quorum
 and commits that time, the *stamp*, as the start for all groups that were marked before.
 

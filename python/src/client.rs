@@ -33,8 +33,15 @@ use crate::transfer::{Download, Upload};
 type Address = (String, String);
 type OverrideAddress = (String, Option<String>, Option<String>);
 type NameRangeTuple = (String, String, String);
-type PutTuple<'py> =
-    (String, Bound<'py, PyAny>, i32, BTreeMap<String, String>, bool, Option<SearchFieldsTuple>);
+type PutTuple<'py> = (
+    String,
+    Bound<'py, PyAny>,
+    i32,
+    BTreeMap<String, String>,
+    bool,
+    Option<SearchFieldsTuple>,
+    Option<u64>,
+);
 type ObjectReadTuple = (String, u64, Option<u64>, bool);
 type RangeReadTuple = (NameRangeTuple, bool, u32, String, bool);
 type TraceReadTuple = (String, Option<u64>, u64, Option<u64>);
@@ -48,6 +55,7 @@ struct CommitArguments<'py> {
     initial_offsets: Vec<(String, u64)>,
     trim_before: Vec<(String, u64)>,
     trim_to_last: Vec<(String, u64)>,
+    ttls_us: Vec<(String, Option<u64>)>,
     deletes: Vec<String>,
     delete_ranges: Vec<NameRangeTuple>,
     delete_group: bool,
@@ -76,6 +84,9 @@ impl CommitArguments<'_> {
         }
         for (name, record_count) in self.trim_to_last {
             commit = commit.trim_to_last(name, record_count);
+        }
+        for (name, ttl_us) in self.ttls_us {
+            commit = commit.set_ttl(name, ttl_us.map(Duration::from_micros));
         }
         commit = self.deletes.into_iter().fold(commit, CommitBuilder::delete);
         for range in self.delete_ranges {
@@ -108,7 +119,7 @@ impl CommitArguments<'_> {
 }
 
 fn import_put(
-    (name, value, kind, metadata, if_absent, fields): PutTuple<'_>,
+    (name, value, kind, metadata, if_absent, fields, ttl_us): PutTuple<'_>,
 ) -> PyResult<(String, Put)> {
     let kind = Kind::try_from(kind).map_err(|error| PyValueError::new_err(error.to_string()))?;
     let put = match value.cast::<Upload>() {
@@ -117,6 +128,7 @@ fn import_put(
     };
     let put = metadata.into_iter().fold(put.kind(kind), |put, (key, text)| put.metadata(key, text));
     let put = fields.into_iter().map(import_fields).fold(put, Put::search_fields);
+    let put = ttl_us.into_iter().map(Duration::from_micros).fold(put, Put::ttl);
     Ok((name, if if_absent { put.if_absent() } else { put }))
 }
 

@@ -39,14 +39,16 @@ impl<'py> IntoPyObject<'py> for Data {
     }
 }
 
-pub type ObjectTuple = (String, i32, u64, u64, BTreeMap<String, String>, Data, u64, u64);
+pub type ObjectTuple =
+    (String, i32, u64, u64, BTreeMap<String, String>, Data, u64, u64, Option<(u64, u64)>);
 type RangeTuple = (Vec<ObjectTuple>, String);
 type TraceTuple = (String, u64, u64, u64, Vec<Data>, u64, u64);
 type SnapshotTuple = (u64, i32, Vec<ObjectTuple>, Vec<RangeTuple>, Vec<TraceTuple>);
 
 pub fn export_object(object: Object) -> ObjectTuple {
     let Object { name, kind, version, size, metadata, data, trace_length, .. } = object;
-    (name, kind, version, size, metadata, Data(data), trace_length, object.trace_start_offset)
+    let ttl = (object.ttl_us != 0).then_some((object.ttl_us, object.expiry_time_us));
+    (name, kind, version, size, metadata, Data(data), trace_length, object.trace_start_offset, ttl)
 }
 
 pub fn export_snapshot(response: ReadResponse) -> SnapshotTuple {

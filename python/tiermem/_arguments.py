@@ -89,7 +89,7 @@ def convert_put(
 ) -> _native.Put:
     """Convert one entry of `puts`. A file is added to `uploads`."""
     if isinstance(value, bytes):
-        return (name, value, 0, {}, False, None)
+        return (name, value, 0, {}, False, None, None)
     parameter = f"puts[{name!r}]"
     data: Any = value.data if isinstance(value, Put) else value
     options = value if isinstance(value, Put) else Put(b"")
@@ -109,7 +109,8 @@ def convert_put(
     if isinstance(source, _native.Upload):
         uploads.append((source, data))
     fields = _convert_search_fields(parameter, options)
-    return (name, source, KINDS.index(kind), metadata, bool(options.if_absent), fields)
+    ttl_us = convert_positive_duration(f"the ttl of {parameter}", options.ttl)
+    return (name, source, KINDS.index(kind), metadata, bool(options.if_absent), fields, ttl_us)
 
 
 def _convert_search_fields(parameter: str, put: Put) -> _native.SearchFields | None:
@@ -248,6 +249,14 @@ def convert_microseconds(parameter: str, value: object, time_type: type) -> int 
     if not 0 <= seconds < MAX_INTEGER // 10**6:
         raise InvalidArgumentError(f"{parameter} is {value!r}, which is negative or too large")
     return int(seconds * 10**6 + 0.5)
+
+
+def convert_positive_duration(parameter: str, value: object) -> int | None:
+    """Convert seconds or a `timedelta` to microseconds."""
+    microseconds = convert_microseconds(parameter, value, timedelta)
+    if microseconds == 0:
+        raise InvalidArgumentError(f"{parameter} is {value!r}, but must be at least 1 microsecond")
+    return microseconds
 
 
 def convert_timeout(timeout: object) -> timedelta:

@@ -94,11 +94,12 @@ def commit(
     trim_before: Mapping[str, int] | None = None,
     trim_to_last: Mapping[str, int] | None = None,
     initial_offsets: Mapping[str, int] | None = None,
+    ttls: Mapping[str, timedelta | float | None] | None = None,
     last_access_time: datetime | float | None = None,
     idle_time: timedelta | float | None = None,
     request_id: str | None = None,
 ) -> Operation[CommitResult]:
-    """Apply all operations atomically. The order is conditions, deletes, puts, appends, trims.
+    """Apply all operations atomically: conditions, deletes, puts, appends, trims, then TTLs.
 
     Args:
         puts: Values by object name. Binary files are streamed in bounded memory, in this order.
@@ -112,6 +113,8 @@ def commit(
         trim_before: By trace name, the offset below which records are removed.
         trim_to_last: By trace name, the count of newest records that are not removed.
         initial_offsets: By trace name, the offset of the first record if `appends` creates it.
+        ttls: By the name of a value or a trace, the TTL to restart it with, or `None` to remove its
+            TTL. The object keeps its data and its version. An absent one is left absent.
         last_access_time: Import the data with this last-access time (a number is Unix time).
         idle_time: Import the data with this time since its last access (a number is seconds).
         request_id: Retry the commit that raised an `OutcomeUnknownError` with this ID.
@@ -137,6 +140,10 @@ def commit(
         "initial_offsets": arguments.convert_integers("initial_offsets", initial_offsets),
         "trim_before": arguments.convert_integers("trim_before", trim_before),
         "trim_to_last": arguments.convert_integers("trim_to_last", trim_to_last),
+        "ttls_us": [
+            (name, arguments.convert_positive_duration(f"ttls[{name!r}]", ttl))
+            for name, ttl in arguments.check_mapping("ttls", ttls)
+        ],
         "deletes": [
             arguments.check_string("an item of deletes", name)
             for name in arguments.check_list("deletes", arguments.sort_if_set(deletes))
@@ -230,8 +237,11 @@ def create_snapshot(result: _native.Snapshot) -> Snapshot:
 
 
 def create_object(fields: _native.Object) -> Object:
-    name, kind, version, size, metadata, data, trace_length, start_offset = fields
-    return Object(name, KINDS[kind], version, size, metadata, data, trace_length, start_offset)
+    name, kind, version, size, metadata, data, trace_length, start_offset, ttl = fields
+    result = Object(name, KINDS[kind], version, size, metadata, data, trace_length, start_offset)
+    if ttl is not None:
+        result.ttl, result.expiry_time = _overrides.convert_ttl(ttl)
+    return result
 
 
 def get(self: GroupBase, name: str, *, touch: bool = True) -> Operation[bytes | None]:

@@ -13,16 +13,20 @@ NameRange: TypeAlias = tuple[str, str, str]
 """prefix, start, end"""
 SearchFields: TypeAlias = tuple[list[list[float]], str, str, bool]
 """embeddings, text, attributes_json, allow_mixed_dimensions"""
-Put: TypeAlias = tuple[str, bytes | Upload, int, dict[str, str], bool, SearchFields | None]
-"""name, value, kind, metadata, if_absent, search fields"""
+Put: TypeAlias = tuple[
+    str, bytes | Upload, int, dict[str, str], bool, SearchFields | None, int | None
+]
+"""name, value, kind, metadata, if_absent, search fields, ttl_us"""
 ObjectRead: TypeAlias = tuple[str, int, int | None, bool]
 """name, offset, length, metadata_only"""
 RangeRead: TypeAlias = tuple[NameRange, bool, int, str, bool]
 """range, reverse, limit, cursor, metadata_only"""
 TraceRead: TypeAlias = tuple[str, int | None, int, int | None]
 """name, last, offset, limit"""
-Object: TypeAlias = tuple[str, int, int, int, dict[str, str], bytes, int, int]
-"""name, kind, version, size, metadata, data, trace_length, trace_start_offset"""
+Ttl: TypeAlias = tuple[int, int]
+"""ttl_us, expiry_time_us"""
+Object: TypeAlias = tuple[str, int, int, int, dict[str, str], bytes, int, int, Ttl | None]
+"""name, kind, version, size, metadata, data, trace_length, trace_start_offset, TTL"""
 Trace: TypeAlias = tuple[str, int, int, int, list[bytes], int, int]
 """name, version, length, first_offset, records, start_offset, created_version"""
 Snapshot: TypeAlias = tuple[int, int, list[Object], list[tuple[list[Object], str]], list[Trace]]
@@ -58,6 +62,7 @@ class CommitArguments(TypedDict):
     initial_offsets: list[tuple[str, int]]
     trim_before: list[tuple[str, int]]
     trim_to_last: list[tuple[str, int]]
+    ttls_us: list[tuple[str, int | None]]
     deletes: list[str]
     delete_ranges: list[NameRange]
     delete_group: bool

@@ -3,29 +3,27 @@
 from __future__ import annotations
 
 import math
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
 
 from . import _native
-from ._arguments import MAX_INTEGER, convert_microseconds, convert_tier
-from ._errors import InvalidArgumentError
+from ._arguments import MAX_INTEGER, convert_positive_duration, convert_tier
 from ._operation import Operation, run_call
 from ._types import TIERS, Overrides, Tier
 
 _NEVER_US = MAX_INTEGER
 
 
-def _convert_positive_duration(parameter: str, value: object) -> int:
-    """Return microseconds, or 0 for `None`."""
-    microseconds = convert_microseconds(parameter, value, timedelta)
-    if microseconds == 0:
-        raise InvalidArgumentError(f"{parameter} is {value!r}, but must be at least 1 microsecond")
-    return microseconds or 0
-
-
 def create_duration(microseconds: int | None) -> timedelta | None:
     if microseconds is None:
         return None
     return timedelta.max if microseconds == _NEVER_US else timedelta(microseconds=microseconds)
+
+
+def convert_ttl(ttl: _native.Ttl) -> tuple[timedelta, datetime]:
+    """Return the TTL of an object and its end."""
+    ttl_us, expiry_time_us = ttl
+    expiry_time = datetime.fromtimestamp(expiry_time_us / 10**6, timezone.utc)
+    return timedelta(microseconds=ttl_us), expiry_time
 
 
 def create_target(fields: _native.Target) -> Tier | timedelta | None:
@@ -39,7 +37,7 @@ def set_target(
     if isinstance(target, str):
         fields = (0, convert_tier(target))
     else:
-        fields = (_convert_positive_duration("target", target), 0)
+        fields = (convert_positive_duration("target", target) or 0, 0)
     yield client.set_overrides(address, fields, None)
 
 
@@ -47,7 +45,7 @@ def set_ttl(
     client: _native.Client, address: _native.OverrideAddress, ttl: object
 ) -> Operation[None]:
     is_endless = ttl in (math.inf, timedelta.max)
-    ttl_us = _NEVER_US if is_endless else _convert_positive_duration("ttl", ttl)
+    ttl_us = _NEVER_US if is_endless else (convert_positive_duration("ttl", ttl) or 0)
     yield client.set_overrides(address, None, ttl_us)
 
 

@@ -11,6 +11,7 @@ from . import _arguments as arguments
 from . import _native
 from ._errors import InvalidArgumentError, LimitExceededError
 from ._operation import Operation, run_call
+from ._overrides import convert_ttl
 from ._types import KINDS, METRICS, Metric, SearchHit, SearchResult, Vector
 
 _MAX_UINT32 = 2**32 - 1
@@ -72,8 +73,11 @@ def run_search(client: _native.Client, request: _native.SearchArguments) -> Oper
 
 def _create_hit(fields: _native.SearchHit) -> SearchHit:
     group, group_version, stored, score, text, attributes_json, write_time_us = fields
-    name, kind, version, size, metadata, data, _, _ = stored
+    name, kind, version, size, metadata, data, _, _, ttl = stored
     attributes = json.loads(attributes_json) if attributes_json else {}
     write_time = datetime.fromtimestamp(write_time_us / 10**6, timezone.utc)
     description = KINDS[kind], version, size, metadata, write_time
-    return SearchHit(name, score, data, attributes, text, group, group_version, *description)
+    hit = SearchHit(name, score, data, attributes, text, group, group_version, *description)
+    if ttl is not None:
+        hit.ttl, hit.expiry_time = convert_ttl(ttl)
+    return hit

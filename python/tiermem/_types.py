@@ -42,6 +42,8 @@ class Put:
         kind: By default "state" for bytes and "blob" for a file.
         metadata: At most 4 KiB of keys and values.
         if_absent: Skip this put, without a conflict, if the object exists.
+        ttl: Delete the object this long after the commit (a number is seconds). A put without a
+            TTL removes an earlier one.
         embedding: The vector by which a search finds the object, or a list of such vectors.
         text: The text by which a search finds the object.
         attributes: The JSON values that the filter of a search matches.
@@ -53,6 +55,7 @@ class Put:
     _: KW_ONLY
     metadata: Mapping[str, str] | None = None
     if_absent: bool = False
+    ttl: timedelta | float | None = None
     embedding: Vector | Iterable[Vector] | None = field(default=None, repr=False)
     text: str | None = field(default=None, repr=False)
     attributes: Mapping[str, Any] | None = field(default=None, repr=False)
@@ -127,6 +130,8 @@ class Object:
         data: The selected bytes.
         trace_length: `Trace.length` of a trace.
         trace_start_offset: `Trace.start_offset` of a trace.
+        ttl: The TTL of the object itself, if it has one.
+        expiry_time: When that TTL ends, in UTC. It is an estimate just after the commit.
     """
 
     name: str
@@ -137,6 +142,8 @@ class Object:
     data: bytes
     trace_length: int
     trace_start_offset: int = 0
+    ttl: timedelta | None = None
+    expiry_time: datetime | None = None
 
 
 @dataclass(slots=True)
@@ -202,6 +209,7 @@ class SearchHit:
         score: Higher is better; `None` if the search has neither a vector nor text.
         group_version: The version of `group` that was searched.
         version: The group version that last changed the object.
+        ttl: As in `Object`, like `expiry_time`.
     """
 
     name: str
@@ -216,6 +224,8 @@ class SearchHit:
     size: int
     metadata: dict[str, str]
     write_time: datetime
+    ttl: timedelta | None = None
+    expiry_time: datetime | None = None
 
 
 @dataclass(slots=True)

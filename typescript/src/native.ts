@@ -13,7 +13,7 @@ type WithTierNumber<Base> = Replace<Base, { tier: number }>;
 
 export type StoredObject = Replace<
   types.StoredObject,
-  { kind: number; metadata: [string, string][] }
+  { kind: number; metadata: [string, string][]; expiryTime?: number }
 >;
 export type Trace = Omit<types.Trace, "records"> & { data: Buffer; recordSizes: Uint32Array };
 

@@ -39,6 +39,7 @@ const checkPut = objectOf({
   kind: optional(indexIn(KINDS.filter((kind) => kind !== "trace"))),
   metadata: optional(entriesOf(checkString), []),
   ifAbsent: checkFlag,
+  ttlMs: optional(convertPositiveDuration),
   embedding: optional((name, value) =>
     Array.isArray(value) && typeof value[0] === "object"
       ? listOf(convertVector)(name, value)
@@ -67,6 +68,10 @@ const checkCommit = objectOf({
   initialOffsets: checkIntegersByName,
   trimBefore: checkIntegersByName,
   trimToLast: checkIntegersByName,
+  ttlsMs: optional(
+    entriesOf((name, value) => (value === null ? null : convertPositiveDuration(name, value))),
+    [],
+  ),
   deletes: optional(listOf(checkString), []),
   deleteRanges: optional(listOf(checkDeletedRange), []),
   deleteGroup: checkFlag,
@@ -98,6 +103,7 @@ function convertPut([name, put]: [string, ReturnType<typeof checkPut>]) {
     kind: put.kind ?? KINDS.indexOf(source ? "blob" : "state"),
     metadata,
     ifAbsent,
+    ttlUs: put.ttlMs,
     searchFields,
   };
 }
@@ -110,11 +116,11 @@ export function validateObject(address: Address, name: string, put: unknown = { 
 
 export function convertCommit(value: unknown) {
   const commit = checkCommit("commit", value);
-  const { lastAccessTime: lastAccessTimeUs, idleTimeMs: idleTimeUs } = commit;
+  const { lastAccessTime: lastAccessTimeUs, idleTimeMs: idleTimeUs, ttlsMs: ttlsUs } = commit;
   if (lastAccessTimeUs !== undefined && idleTimeUs !== undefined) {
     throw new InvalidArgumentError("commit has both lastAccessTime and idleTimeMs");
   }
-  return { ...commit, puts: commit.puts.map(convertPut), lastAccessTimeUs, idleTimeUs };
+  return { ...commit, puts: commit.puts.map(convertPut), lastAccessTimeUs, idleTimeUs, ttlsUs };
 }
 
 const checkObjectRead = objectOf({

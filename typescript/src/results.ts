@@ -43,7 +43,8 @@ export function createOffsets(entries: [string, number][]): Record<string, numbe
 
 export function createObject(object: native.StoredObject): types.StoredObject {
   const kind = KINDS[object.kind] as types.Kind;
-  const result = { ...object, kind, metadata: createRecord(object.metadata) };
+  const result = { ...object, kind, metadata: createRecord(object.metadata) } as types.StoredObject;
+  if (object.expiryTime !== undefined) result.expiryTime = new Date(object.expiryTime);
   guardOffset(result, "traceLength", object.name);
   guardOffset(result, "traceStartOffset", object.name);
   return result;

@@ -30,6 +30,8 @@ export interface Put {
   metadata?: ByName<string>;
   /** Skips this put, without a conflict, if the object exists. */
   ifAbsent?: boolean;
+  /** Deletes the object this long after the commit. A put without a TTL removes an earlier one. */
+  ttlMs?: number;
   /** The vector by which a search finds the object, or a list of such vectors. */
   embedding?: Vector | readonly Vector[];
   /** The text by which a search finds the object. */
@@ -47,7 +49,7 @@ export interface NameRange {
   end?: string;
 }
 
-/** A commit evaluates its conditions, then deletes, puts, appends and trims. */
+/** A commit evaluates its conditions, then deletes, puts, appends, trims and TTLs. */
 export interface Commit {
   puts?: ByName<Data | DataStream | Put>;
   /** The records to append to each trace. */
@@ -58,6 +60,11 @@ export interface Commit {
   trimBefore?: ByName<number>;
   /** Removes all but this many of the newest records. */
   trimToLast?: ByName<number>;
+  /**
+   * Restarts the TTL of a value or a trace, or removes it with `null`. The object keeps its data and
+   * its version. An absent one is left absent.
+   */
+  ttlsMs?: ByName<number | null>;
   deletes?: readonly string[];
   deleteRanges?: readonly NameRange[];
   /** Deletes the group first. Puts and appends create it again. */
@@ -129,6 +136,10 @@ export interface StoredObject {
   data: Buffer;
   traceLength: number;
   traceStartOffset: number;
+  /** The TTL of the object itself, if it has one. */
+  ttlMs?: number;
+  /** When that TTL ends. It is an estimate just after the commit. */
+  expiryTime?: Date;
 }
 
 export interface RangePage {

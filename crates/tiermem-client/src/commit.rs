@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use tiermem_proto::round_up_to_microseconds;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout_at};
 
@@ -102,6 +103,12 @@ impl Put {
         self
     }
 
+    /// Deletes the object once `ttl` has passed since the commit. A put without a TTL removes an earlier one.
+    pub fn ttl(mut self, ttl: Duration) -> Self {
+        self.message.ttl_us = Some(round_up_to_microseconds(ttl));
+        self
+    }
+
     /// Skips this put, without a conflict, if the object exists.
     pub fn if_absent(mut self) -> Self {
         self.message.if_absent = true;
@@ -172,6 +179,21 @@ impl CommitBuilder {
     /// As [`Self::trim_before`], for all but the newest `record_count` records.
     pub fn trim_to_last(self, name: impl Into<String>, record_count: u64) -> Self {
         self.add_trim(name.into(), Bound::KeepLast(record_count))
+    }
+
+    /// Restarts the TTL of a value or a trace, or removes it with `None`, after the other operations of
+    /// this commit. The object keeps its data and its version. An absent one is left absent.
+    pub fn set_ttl(mut self, name: impl Into<String>, ttl: Option<Duration>) -> Self {
+        let change = api::TtlChange { ttl_us: ttl.map(round_up_to_microseconds) };
+        self.request.ttls.insert(name.into(), change);
+        self
+    }
+
+    /// Starts the TTLs that this commit sets only after the next commit of the group without this option.
+    /// No expiry then changes the version of a new group between the commits of its import.
+    pub fn defer_ttls(mut self) -> Self {
+        self.request.defers_ttls = true;
+        self
     }
 
     /// Deletes an object or a trace.

@@ -26,6 +26,13 @@ pub(crate) struct Requirement {
 impl Requirement {
     /// Of the requirements of several fields, the one with the newest version must be returned.
     pub fn find_for_commit(request: &CommitRequest) -> Option<Self> {
+        if crate::limits::has_object_ttls(request) {
+            return Some(Self {
+                feature: Feature::OBJECT_TTLS,
+                field_description: "the TTLs of objects",
+                needs_activation: true,
+            });
+        }
         request.puts.iter().any(|put| put.search.is_some()).then_some(Self {
             feature: Feature::SEARCH,
             field_description: "the search fields of a put",

@@ -15,9 +15,9 @@ use crate::engine::{Engine, PAGE_LENGTH};
 use crate::override_copies::OverrideCopier;
 
 /// The longest time between two attempts while a peer has not reached the end of a TTL.
-const CLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const CLOCK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Starts the TTLs of one led shard, and expires its groups.
+/// Starts the TTLs of one led shard, and expires its groups and objects.
 pub(crate) struct TtlManager {
     pub engine: Arc<Engine>,
     override_copier: Arc<OverrideCopier>,
@@ -70,7 +70,7 @@ impl TtlManager {
     }
 
     /// The time up to which TTLs have ended, according to this node alone.
-    fn estimate_expiry_time(&self) -> Option<TtlTime> {
+    pub(crate) fn estimate_expiry_time(&self) -> Option<TtlTime> {
         let (map, time_us) =
             (self.engine.member.get_map(), self.engine.member.get_confirmed_time_us()?);
         // A node that has missed the upgrade of the map must not expire by a fast aging clock.

@@ -57,6 +57,7 @@ mod lineage;
 mod lost_payloads;
 mod migrator;
 mod moves;
+mod object_expiry;
 mod override_copies;
 mod pack_erasure;
 mod pack_scrub;

@@ -291,7 +291,7 @@ impl OverrideCopier {
                 // A restored group may have been stamped since, so its time decides only in a cluster that
                 // cluster version 4 has restored, which did not store its counter.
                 has_restored_group |= match restore_version {
-                    Some(version) => record.version <= version,
+                    Some(version) => record.get_commit_version() <= version,
                     None => record.ttl_start_time <= backup_time,
                 }
             })

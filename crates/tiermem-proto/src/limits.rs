@@ -40,6 +40,8 @@ pub const MAX_READ_PLAN_BYTES: u64 = 256 << 20;
 pub const MAX_OBJECT_TARGET_COUNT: u64 = 32;
 /// The highest length of a trace. It also bounds initial offsets, so that every trace can be copied.
 pub const MAX_TRACE_LENGTH: u64 = 1 << 63;
+/// The longest TTL of an object: 1,000 years, so that the date types of all clients can hold its end.
+pub const MAX_OBJECT_TTL_US: u64 = 365_250 * 86_400 * 1_000_000;
 /// The page length that `limit = 0` selects.
 pub const DEFAULT_PAGE_LENGTH: usize = 1000;
 
@@ -125,7 +127,7 @@ pub fn validate_override_change(tenant: &str, request: &SetOverridesRequest) -> 
             format!("the pin is {tier}, but must be DRAM, NVMe or archive")
         }
         (_, Some(object)) if ttl_us.is_some() => {
-            format!("a TTL applies to a whole group, but the address names object {object:?}")
+            format!("the TTL of object {object:?} is set by a commit, and is no override")
         }
         _ if request.if_version.is_some() && group.is_none() => {
             "if_version is set, but the address names no group".into()
@@ -138,6 +140,23 @@ pub fn validate_override_change(tenant: &str, request: &SetOverridesRequest) -> 
 /// Checks the size of the object `name`.
 pub fn validate_object_size(name: &str, size: u64) -> Result<()> {
     check_limit(format_args!("the size of object {name:?} in bytes"), size, MAX_OBJECT_BYTES)
+}
+
+/// Checks the TTL of the object `name`.
+pub fn validate_object_ttl(name: &str, ttl_us: u64) -> Result<()> {
+    if ttl_us == 0 {
+        let message = format!("the TTL of object {name:?} is 0, but must be positive");
+        return Err(Error::invalid_argument(message));
+    }
+    let quantity = format_args!("the TTL of object {name:?} in microseconds");
+    check_limit(quantity, ttl_us, MAX_OBJECT_TTL_US)
+}
+
+/// Whether a commit has a field that needs `Feature::OBJECT_TTLS`.
+pub fn has_object_ttls(request: &CommitRequest) -> bool {
+    request.defers_ttls
+        || !request.ttls.is_empty()
+        || request.puts.iter().any(|put| put.ttl_us.is_some())
 }
 
 /// Checks the size of one record of the trace `name`.
@@ -156,18 +175,18 @@ pub fn resolve_page_length(limit: u32) -> Result<usize> {
     Ok(if limit == 0 { DEFAULT_PAGE_LENGTH } else { limit as usize })
 }
 
-/// Whether a commit only deletes. No quota refuses such a commit.
+/// Whether a commit only deletes or changes TTLs. No quota refuses such a commit.
 pub fn is_deletion(request: &CommitRequest) -> bool {
     has_deletions(request) && request.puts.is_empty() && request.appends.is_empty()
 }
 
-/// Whether a commit deletes or trims anything.
+/// Whether a commit deletes or trims anything, or changes a TTL.
 pub fn has_deletions(request: &CommitRequest) -> bool {
     request.delete_group || count_deletions(request) > 0
 }
 
 fn count_deletions(request: &CommitRequest) -> usize {
-    request.deletes.len() + request.delete_ranges.len() + request.trims.len()
+    request.deletes.len() + request.delete_ranges.len() + request.trims.len() + request.ttls.len()
 }
 
 /// Counts the operations of a commit. An append counts once for each record, and at least once.
@@ -226,6 +245,11 @@ pub fn validate_commit(request: &CommitRequest) -> Result<()> {
         let quantity = format_args!("the metadata size of {:?} in bytes", put.name);
         check_limit(quantity, size as u64, MAX_METADATA_BYTES)?;
         put.search.iter().try_for_each(|fields| validate_fields(&put.name, fields))?;
+        put.ttl_us.map_or(Ok(()), |ttl_us| validate_object_ttl(&put.name, ttl_us))?;
+    }
+    for (name, change) in &request.ttls {
+        validate_name("object", name)?;
+        change.ttl_us.map_or(Ok(()), |ttl_us| validate_object_ttl(name, ttl_us))?;
     }
     for append in &request.appends {
         for record in &append.records {

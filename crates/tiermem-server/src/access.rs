@@ -145,7 +145,8 @@ pub(crate) enum Metering {
 
 impl Metering {
     pub fn for_commit(request: &api::CommitRequest) -> Self {
-        if limits::is_deletion(request) { Self::Exempt } else { Self::Counted }
+        let is_exempt = limits::is_deletion(request) && request.ttls.is_empty();
+        if is_exempt { Self::Exempt } else { Self::Counted }
     }
 }
 

@@ -91,6 +91,7 @@ impl Generator {
             if_absent: false,
             payloads: self.create_payload(0, size),
             document: None,
+            ttl_us: None,
         }));
         operations.push(Operation::Append {
             name: "trace".to_owned(),

@@ -51,6 +51,12 @@ pub struct GroupExtension {
     /// Present if the group has a TTL that has restarted at cluster version 6 or later.
     #[serde(rename = "t", skip_serializing_if = "is_default")]
     pub(crate) ttl_mark: Option<crate::ttl_stamps::TtlMark>,
+    /// The version of the latest commit, if an expiry of objects has followed it.
+    #[serde(rename = "v", skip_serializing_if = "is_default")]
+    pub(crate) commit_version: Option<u64>,
+    /// The latest commit had `Commit::defers_ttls`.
+    #[serde(rename = "d", skip_serializing_if = "is_default")]
+    pub(crate) has_deferred_ttls: bool,
     /// What compression saves in the payloads that `usage` counts.
     #[serde(rename = "z", skip_serializing_if = "is_default")]
     pub(crate) savings: crate::Savings,

@@ -202,8 +202,7 @@ pub enum Command {
         /// A time on the TTL clock.
         time: TtlTime,
     },
-    /// Starts the TTLs of a bounded number of unstamped groups, the oldest first. It needs cluster
-    /// version 6.
+    /// Starts the TTLs of a bounded number of unstamped groups and objects, the oldest first.
     StampTtls {
         /// The counter of the shard that the leader has observed. Later marks are skipped.
         counter: u64,
@@ -229,6 +228,14 @@ pub enum Command {
     /// As [`Command::LocatePayloads`], for copies that their holders cannot read. It marks their segments
     /// as damaged, so they need not take new references. It needs cluster version 7.
     LocateUnreadablePayloads(Vec<crate::PayloadLocations>),
+    /// Deletes a bounded number of the objects whose TTL has ended, the earliest first, and gives each of
+    /// their groups a new version. It needs cluster version 8. Yields [`Outcome::ExpiredObjects`].
+    ExpireObjects {
+        /// A lower bound of the time.
+        time: TtlTime,
+        /// The due time of the groups whose requirement changes.
+        due_time: AgingTime,
+    },
 }
 
 /// The longer TTL that a later shard of a restored namespace sets in its first shard.
@@ -360,10 +367,12 @@ pub enum Operation {
         payloads: Vec<NewPayload>,
         /// Present if the first payload begins with search fields. It needs cluster version 6.
         document: Option<crate::search::NewDocument>,
+        /// As `api::Put::ttl_us`. It needs cluster version 8.
+        ttl_us: Option<u64>,
     },
     /// The concatenation of the records equals that of `payloads`; a record may span payloads.
     /// An append to an object that is not a trace is refused. If the append creates its trace, the
-    /// first record gets `initial_offset`, or 0.
+    /// first record gets `initial_offset`, or 0. Any record restarts the TTL of the trace.
     Append {
         name: String,
         record_sizes: Vec<u32>,
@@ -372,6 +381,8 @@ pub enum Operation {
     },
     /// Removes the oldest records of a trace, if it exists. A trim of a value is refused.
     Trim { name: String, bound: crate::TrimBound },
+    /// Restarts or removes the TTL of an object of any kind, if it exists. It needs cluster version 8.
+    SetTtl { name: String, ttl_us: Option<u64> },
 }
 
 impl Operation {
@@ -427,9 +438,19 @@ pub struct Commit {
     pub observed_version: Option<u64>,
     /// The write time of all its documents, if the clocks disagreed.
     pub disputed_time: Option<Box<tiermem_proto::DisputedTime>>,
+    /// As `api::CommitRequest::defers_ttls`. It needs cluster version 8.
+    pub defers_ttls: bool,
 }
 
 impl Commit {
+    /// Whether it needs `Feature::OBJECT_TTLS`.
+    pub fn has_object_ttls(&self) -> bool {
+        let has_ttl = |operation: &Operation| {
+            matches!(operation, Operation::Put { ttl_us: Some(_), .. } | Operation::SetTtl { .. })
+        };
+        self.defers_ttls || self.operations.iter().any(has_ttl)
+    }
+
     /// Creates a commit without conditions and without a digest. All its times are zero.
     pub fn new(request: RequestKey, group: GroupKey, operations: Vec<Operation>) -> Self {
         Self {
@@ -448,6 +469,7 @@ impl Commit {
             cancelled_calls: Vec::new(),
             observed_version: None,
             disputed_time: None,
+            defers_ttls: false,
         }
     }
 }
@@ -553,6 +575,8 @@ pub enum Outcome {
     },
     /// The namespaces that this entry deleted; empty once the tenant has none left.
     DeletedNamespaces(Vec<String>),
+    /// The groups that have lost objects, each with its removed payloads, except those collected later.
+    ExpiredObjects(Vec<(GroupKey, Vec<PayloadId>)>),
 }
 
 /// The result of a commit or a namespace deletion.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tiermem_proto::codec::version::{ClusterVersion, Feature};
-use tiermem_proto::limits::{MAX_PAYLOAD_BYTES, MAX_TRACE_LENGTH, check_limit, validate_bound};
+use tiermem_proto::limits::{
+    MAX_PAYLOAD_BYTES, MAX_TRACE_LENGTH, check_limit, validate_bound, validate_object_ttl,
+};
 use tiermem_proto::tags::TAG_PREFIX;
 use tiermem_proto::{AgingTime, Error, ErrorKind, GroupKey, SegmentId, TtlTime, codec};
 use tiermem_storage::Result;
@@ -11,11 +13,13 @@ use tiermem_storage::Result;
 use crate::copies::{LOCAL_COPY_COUNT, has_local_copy_count};
 use crate::deletion_filter::{DeletionScope, create_outdated_error, may_depend_on_later_deletion};
 use crate::keys::{self, Key};
+use crate::object_ttls::{ObjectMark, ObjectTtl, TtlState};
 use crate::parts::PayloadExtension;
 use crate::range_deletion::DeletionBudget;
 use crate::request::Execution;
 use crate::rows::{
-    self, ChunkRow, IndexEntries, ObjectRow, PayloadRun, TraceId, TraceRow, get_row,
+    self, ChunkRow, IndexEntries, ObjectRow, PayloadRun, TraceId, TraceRow, ValueExtensions,
+    ValueLifetime, get_row,
 };
 use crate::search::NewDocument;
 use crate::trace_trimming::TraceExtension;
@@ -118,6 +122,8 @@ impl Writer<'_> {
             ignores_load,
             next_ordinal: 0,
             put_count: 0,
+            mark_count: 0,
+            defers_ttls: commit.defers_ttls,
             deletion_budget,
             receipt: Receipt { version, ..Receipt::default() },
             stale_segments: BTreeSet::new(),
@@ -163,6 +169,11 @@ impl Writer<'_> {
         }
         if has_deleted_objects {
             self.record_group_deletion(&group)?;
+        }
+        record.extension.commit_version = None;
+        match commit.defers_ttls {
+            true => record.extension.has_deferred_ttls = true,
+            false => self.release_deferred_ttls(&group, &mut record),
         }
         if keeps_times {
             self.put_group(&group, &record, indexed);
@@ -237,6 +248,15 @@ fn create_group(version: u64, inherited: Overrides) -> GroupRecord {
     }
 }
 
+/// The fields of [`Operation::Put`] that describe its value.
+struct NewValue {
+    kind: ObjectKind,
+    metadata: BTreeMap<String, String>,
+    payloads: Vec<NewPayload>,
+    document: Option<NewDocument>,
+    ttl_us: Option<u64>,
+}
+
 /// Applies the operations of one commit. An inner error refuses the commit.
 struct GroupEditor<'w, 'a> {
     writer: &'w mut Writer<'a>,
@@ -250,6 +270,9 @@ struct GroupEditor<'w, 'a> {
     ignores_load: bool,
     next_ordinal: u32,
     put_count: u32,
+    /// The number of TTLs that the commit has restarted.
+    mark_count: u32,
+    defers_ttls: bool,
     deletion_budget: DeletionBudget,
     receipt: Receipt,
     stale_segments: BTreeSet<SegmentId>,
@@ -290,14 +313,21 @@ impl GroupEditor<'_, '_> {
                     self.writer.delete_object_row(&key)?;
                 }
             }
-            Operation::Put { name, kind, metadata, if_absent, payloads, document } => {
-                return self.put_value(&name, kind, metadata, if_absent, payloads, document);
+            Operation::Put { name, kind, metadata, if_absent, payloads, document, ttl_us } => {
+                let value = NewValue { kind, metadata, payloads, document, ttl_us };
+                return self.put_value(&name, value, if_absent);
             }
             Operation::Append { name, record_sizes, payloads, initial_offset } => {
                 let start_offset = initial_offset.unwrap_or(0);
                 return self.append_records(&name, record_sizes, payloads, start_offset);
             }
             Operation::Trim { name, bound } => return self.trim_trace(&name, bound),
+            Operation::SetTtl { name, ttl_us } => {
+                if let (key, Some(object)) = self.get_object(&name)? {
+                    let ttl = ttl_us.map(|duration_us| self.create_ttl(duration_us));
+                    self.writer.replace_object_ttl(&key, object, ttl);
+                }
+            }
         }
         Ok(Ok(()))
     }
@@ -323,14 +353,19 @@ impl GroupEditor<'_, '_> {
         self.writer.put(key, object);
     }
 
+    /// Creates a TTL that starts after this commit.
+    fn create_ttl(&mut self, duration_us: u64) -> ObjectTtl {
+        let mark = ObjectMark(self.record.version, self.mark_count);
+        self.mark_count += 1;
+        let state = if self.defers_ttls { TtlState::Deferred } else { TtlState::Unstamped(mark) };
+        ObjectTtl { duration_us, state }
+    }
+
     fn put_value(
         &mut self,
         name: &str,
-        kind: ObjectKind,
-        metadata: BTreeMap<String, String>,
+        NewValue { kind, metadata, payloads, document, ttl_us }: NewValue,
         if_absent: bool,
-        payloads: Vec<NewPayload>,
-        document: Option<NewDocument>,
     ) -> Result<Result<(), Error>> {
         let put_index = self.put_count;
         self.put_count += 1;
@@ -367,7 +402,10 @@ impl GroupEditor<'_, '_> {
         let document =
             codec::Extension(document.map(|document| document.shape).unwrap_or_default());
         let payloads = self.add_payloads(kind, target, payloads, document.size)?;
-        self.put_object(&key, &ObjectRow::Value { kind, metadata, payloads, target, document });
+        let ttl = ttl_us.map(|duration_us| self.create_ttl(duration_us));
+        self.writer.update_ttl_indexes(&key, None, ttl);
+        let extensions = ValueExtensions { document, lifetime: ValueLifetime { ttl }.into() };
+        self.put_object(&key, &ObjectRow::Value { kind, metadata, payloads, target, extensions });
         Ok(Ok(()))
     }
 
@@ -402,7 +440,7 @@ impl GroupEditor<'_, '_> {
                     size: 0,
                     target: None,
                     tail: ChunkRow::default(),
-                    extension: TraceExtension { start_offset }.into(),
+                    extension: TraceExtension { start_offset, ttl: None }.into(),
                 }
             }
         };
@@ -415,6 +453,10 @@ impl GroupEditor<'_, '_> {
         self.receipt.first_offsets.push(trace.length);
         if !record_sizes.is_empty() {
             let payloads = self.add_payloads(ObjectKind::Trace, trace.target, payloads, 0)?;
+            if let Some(old) = trace.extension.ttl {
+                trace.extension.ttl = Some(self.create_ttl(old.duration_us));
+                self.writer.update_ttl_indexes(&key, Some(old), trace.extension.ttl);
+            }
             trace.version = version;
             trace.length = length;
             trace.size += payloads.size();
@@ -519,6 +561,9 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
         let key = commit.group.as_bytes();
         return Err(Error::internal(format!("the group key {key:?} does not encode three names")));
     }
+    if !version.supports(Feature::OBJECT_TTLS) && commit.has_object_ttls() {
+        return Err(Error::internal(format!("an object has a TTL at cluster version {version}")));
+    }
     for condition in &commit.conditions {
         if let Condition::ObjectVersion(name, _) | Condition::TraceLength(name, _) = condition {
             validate_bound("object", name)?;
@@ -536,8 +581,13 @@ fn validate_commit(commit: &Commit, version: ClusterVersion) -> Result<(), Error
                 validate_bound("object", name)?
             }
             Operation::Put { kind: ObjectKind::Trace, .. } => return report("puts kind trace"),
-            Operation::Put { name, payloads, document, .. } => {
+            Operation::SetTtl { name, ttl_us } => {
                 validate_bound("object", name)?;
+                ttl_us.map_or(Ok(()), |ttl_us| validate_object_ttl(name, ttl_us))?;
+            }
+            Operation::Put { name, payloads, document, ttl_us, .. } => {
+                validate_bound("object", name)?;
+                ttl_us.map_or(Ok(()), |ttl_us| validate_object_ttl(name, ttl_us))?;
                 let field_sizes = 1..=payloads.first().map_or(0, NewPayload::get_logical_size);
                 if document.is_some_and(|document| !field_sizes.contains(&document.shape.size)) {
                     return report("has search fields outside its first payload");

@@ -98,6 +98,7 @@ impl From<Commit> for PositionalCommit {
             cancelled_calls: _,
             observed_version: _,
             disputed_time: _,
+            defers_ttls: _,
         } = commit;
         let inline_data = list_inline_payloads(&mut operations)
             .map_while(|payload| payload.inline_data.take())
@@ -146,6 +147,7 @@ impl TryFrom<PositionalCommit> for Commit {
             cancelled_calls: Vec::new(),
             observed_version: None,
             disputed_time: None,
+            defers_ttls: false,
         })
     }
 }
@@ -162,8 +164,9 @@ fn downgrade_operations(operations: Vec<Operation>) -> Vec<PositionalOperation> 
                 PositionalOperation::DeleteRange { prefix, start, end }
             }
             Operation::Delete { name } => PositionalOperation::Delete { name },
-            Operation::Put { name, kind, metadata, if_absent, payloads, document } => {
+            Operation::Put { name, kind, metadata, if_absent, payloads, document, ttl_us } => {
                 assert!(document.is_none(), "search fields need a tagged entry");
+                assert!(ttl_us.is_none(), "a TTL needs a tagged entry");
                 PositionalOperation::Put { name, kind, metadata, if_absent, payloads }
             }
             Operation::Append { name, record_sizes, payloads, initial_offset } => {
@@ -171,6 +174,7 @@ fn downgrade_operations(operations: Vec<Operation>) -> Vec<PositionalOperation> 
                 PositionalOperation::Append { name, record_sizes, payloads }
             }
             Operation::Trim { name, bound } => PositionalOperation::Trim { name, bound },
+            Operation::SetTtl { .. } => panic!("a TTL needs a tagged entry"),
         };
         converted.push(operation);
     }
@@ -192,7 +196,15 @@ fn upgrade_operations(
             }
             PositionalOperation::Delete { name } => Operation::Delete { name },
             PositionalOperation::Put { name, kind, metadata, if_absent, payloads } => {
-                Operation::Put { name, kind, metadata, if_absent, payloads, document: None }
+                Operation::Put {
+                    name,
+                    kind,
+                    metadata,
+                    if_absent,
+                    payloads,
+                    document: None,
+                    ttl_us: None,
+                }
             }
             PositionalOperation::Append { name, record_sizes, payloads } => {
                 let initial_offset = next_initial_offset.take();

@@ -86,7 +86,10 @@ impl DeletionScope {
                 Operation::Delete { .. }
                 | Operation::DeleteRange { .. }
                 | Operation::DeleteGroup => return vec![Self::for_group(group)],
-                Operation::Put { .. } | Operation::Append { .. } | Operation::Trim { .. } => {}
+                Operation::Put { .. }
+                | Operation::Append { .. }
+                | Operation::Trim { .. }
+                | Operation::SetTtl { .. } => {}
             }
         }
         scopes

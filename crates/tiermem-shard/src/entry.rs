@@ -39,6 +39,11 @@ pub fn check_entry_version(command: &Command, version: ClusterVersion) -> Result
             "the commit has a disputed write time, but its shard is still at cluster version {version}"
         )));
     }
+    if !version.supports(Feature::OBJECT_TTLS) && commit.has_object_ttls() {
+        return Err(Error::unavailable(format!(
+            "the commit has TTLs of objects, but its shard is still at cluster version {version}"
+        )));
+    }
     let is_unsupported = |operation: &Operation| {
         let mut payloads = operation.get_payloads().iter();
         !version.supports(Feature::COMPRESSION) && payloads.any(|p| p.uncompressed_size.is_some())
@@ -168,15 +173,17 @@ macro_rules! define_record {
 define_record!(struct Commit {
     request, group, map_version, time, due_time, ttl_start_time, operations;
     1 => digest, 2 => conditions, 3 => has_tags, 4 => is_import,
-    5 => call_id, 6 => cancelled_calls, 7 => observed_version, 8 => disputed_time
+    5 => call_id, 6 => cancelled_calls, 7 => observed_version, 8 => disputed_time,
+    9 => defers_ttls
 });
 define_record!(enum Operation {
     0 => DeleteGroup { ; },
     1 => DeleteRange { prefix, start, end; },
     2 => Delete { name; },
-    3 => Put { name, kind, payloads; 1 => metadata, 2 => if_absent, 3 => document },
+    3 => Put { name, kind, payloads; 1 => metadata, 2 => if_absent, 3 => document, 4 => ttl_us },
     4 => Append { name, record_sizes, payloads; 1 => initial_offset },
     5 => Trim { name, bound; },
+    6 => SetTtl { name; 1 => ttl_us },
 });
 define_record!(struct NewPayload {
     id, size, checksum; 1 => locations, 2 => inline_data, 3 => uncompressed_size

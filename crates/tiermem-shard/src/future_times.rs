@@ -38,11 +38,15 @@ impl Writer<'_> {
         ] {
             self.discard(Garbage { kind, rows: RowRange::of_table(table) })?;
         }
+        if self.extension.object_expiry_cursor.is_some() {
+            let rows = RowRange::of_table(Table::ObjectExpiryTimes);
+            self.discard(Garbage { kind: GarbageKind::FutureObjectTtls, rows })?;
+        }
         Ok(())
     }
 
     /// Writes after `ClampTimes` raise this limit, so none of their TTLs is shortened.
-    fn get_ttl_start_limit(&self) -> TtlTime {
+    pub fn get_ttl_start_limit(&self) -> TtlTime {
         self.extension.max_ttl_start.unwrap_or(TtlTime::NEVER)
     }
 

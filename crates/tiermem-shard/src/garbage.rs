@@ -16,7 +16,8 @@ use crate::deletion_filter::DeletionScope;
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::request::Execution;
 use crate::rows::{
-    self, ChunkRow, Garbage, GarbageKind, IndexEntries, NamespaceRow, ObjectRow, TraceRow, get_row,
+    self, ChunkRow, Garbage, GarbageKind, IndexEntries, NamespaceRow, ObjectRow, TraceRow,
+    ValueExtensions, get_row,
 };
 use crate::writer::Writer;
 use crate::{GroupRecord, Overrides, PayloadRecord, Receipt, RequestKey, WriteGuard, WriteOutcome};
@@ -97,8 +98,9 @@ impl Writer<'_> {
         record.object_count.decrease(1)?;
         record.overrides.remove_object(object.kind(), object.target())?;
         record.logical_bytes.decrease(object.size())?;
+        self.update_ttl_indexes(key, object.get_ttl(), None);
         match object {
-            ObjectRow::Value { payloads, document, .. } => {
+            ObjectRow::Value { payloads, extensions: ValueExtensions { document, .. }, .. } => {
                 if document.size > 0 {
                     self.remove_document(group, record, payloads.first_slot, *document)?;
                 }
@@ -215,7 +217,16 @@ impl Writer<'_> {
                 GarbageKind::StaleChunkTargets { group, object, time } => {
                     self.copy_trace_target(group, object, (&key, codec::decode(&value)?), *time)?;
                 }
-                GarbageKind::GroupRows => self.delete_object_row(&key)?,
+                GarbageKind::GroupRows => {
+                    self.remove_collected_ttl(&key, &value);
+                    self.delete_object_row(&key)?;
+                }
+                GarbageKind::DeferredTtls => {
+                    self.mark_deferred_ttl(&Key::from(&key), codec::decode(&value)?);
+                }
+                GarbageKind::FutureObjectTtls => {
+                    self.clamp_object_ttl(&key, &value, self.get_ttl_start_limit())?;
+                }
                 GarbageKind::GroupPayloads => self.remove_payload(&key, &codec::decode(&value)?)?,
                 GarbageKind::Trace { group, .. } => {
                     self.delete(&key);
@@ -289,6 +300,7 @@ impl Writer<'_> {
         self.collect_requests()?;
         self.advance_due_cursor()?;
         self.advance_expiry_cursor()?;
+        self.advance_object_expiry_cursor()?;
         let is_trimming = self.collector.trimmed_range.is_some();
         self.row_budget = if is_trimming { TRIM_ROW_BUDGET } else { COLLECTION_ROW_BUDGET };
         while self.row_budget > 0 && self.collector.queue_head < self.collector.queue_tail {

@@ -18,7 +18,9 @@
 //! | `DramGroups` | group that needs DRAM at every idle time | `created_version` |
 //! | `PayloadDueTimes` | group, due time, version, ordinal | `true` |
 //! | `PayloadTargets` | group, latency target in microseconds, version, ordinal | `true` |
-//! | `UnstampedGroups` | counter of the TTL mark | group |
+//! | `UnstampedTtls` | counter of the TTL mark | group |
+//! | `UnstampedTtls` | counter and index of the TTL mark | key in `Objects` |
+//! | `ObjectExpiryTimes` | expiry time, counter and index of the TTL mark | key in `Objects` |
 //! | `SearchPages` | group, slot after the last document of the page | `StoredPage` |
 //! | `Erasure` | | `ErasureRecord` |
 //! | `Deletions` | sequence number | hash of a deleted group or namespace |
@@ -69,7 +71,8 @@ pub(crate) enum Table {
     DramGroups = 13,
     PayloadDueTimes = 14,
     PayloadTargets = 15,
-    UnstampedGroups = 16,
+    UnstampedTtls = 16,
+    ObjectExpiryTimes = 17,
     Erasure = 20,
     Deletions = 21,
     Uploads = 22,
@@ -230,7 +233,7 @@ pub(crate) fn encode_time(table: Table, time_us: u64, group: &GroupKey) -> Key {
 }
 
 pub(crate) fn encode_unstamped(counter: u64) -> Key {
-    Key::new(Table::UnstampedGroups).with_integer(counter)
+    Key::new(Table::UnstampedTtls).with_integer(counter)
 }
 
 /// Keeps the order of [`FileId`].

@@ -33,6 +33,8 @@ mod future_times;
 mod garbage;
 mod keys;
 mod migration;
+mod object_expiry;
+mod object_ttls;
 mod overrides;
 pub mod parts;
 mod payload_targets;
@@ -214,6 +216,9 @@ fn execute_command(writer: &mut Writer<'_>, command: Command) -> Result<Outcome>
         Command::ClampTimes { aging_time, ttl_time } => writer.clamp_times(aging_time, ttl_time)?,
         Command::SetKindTargets { targets, time } => writer.set_kind_targets(targets, time)?,
         Command::Expire { groups, time } => writer.expire_groups(&groups, time)?,
+        Command::ExpireObjects { time, due_time } => {
+            return writer.expire_objects(time, due_time).map(Outcome::ExpiredObjects);
+        }
         Command::SetExcludedHolders(nodes) => writer.shard.excluded_holders = nodes,
         Command::SetPolicyFingerprint(fingerprint) => writer.shard.policy_fingerprint = fingerprint,
         Command::Erasure(step) => writer.apply_erasure_step(step)?,

@@ -128,7 +128,7 @@ impl GroupRecord {
 
 impl ObjectRow {
     /// The number of rows that a removal deletes, apart from those of the chunks of a trace.
-    fn count_rows(&self) -> usize {
+    pub(crate) fn count_rows(&self) -> usize {
         match self {
             Self::Value { payloads, .. } => 1 + payloads.sizes.len(),
             Self::Trace(_) => 1,

@@ -44,7 +44,8 @@ pub struct Slice {
 pub struct ReadPlan {
     /// The group, if it exists.
     pub group: Option<GroupRecord>,
-    /// Complete except for `data`, `records`, `streamed` and `tier`.
+    /// Complete except for `data`, `records`, `streamed` and `tier`. Each `expiry_time_us` is on the TTL
+    /// clock, and 0 if the TTL has not started.
     pub response: api::ReadResponse,
     /// Their concatenation is all data, in the order `objects`, `ranges`, `traces`.
     pub slices: Vec<Slice>,
@@ -291,8 +292,13 @@ impl Planner<'_> {
             size: row.size(),
             ..api::Object::default()
         };
+        if let Some(ttl) = row.get_ttl() {
+            object.ttl_us = ttl.duration_us;
+            object.expiry_time_us = ttl.get_expiry_time().map_or(0, |time| time.0);
+        }
         match row {
-            ObjectRow::Value { metadata, payloads, document, .. } => {
+            ObjectRow::Value { metadata, payloads, extensions, .. } => {
+                let document = extensions.document;
                 let field_size = u64::from(document.size);
                 let bytes = match selects_search_fields {
                     true => bytes.start..bytes.end.min(field_size),

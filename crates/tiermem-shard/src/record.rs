@@ -131,7 +131,7 @@ pub struct Placement {
 pub struct GroupRecord {
     /// The version of the commit that created it. Rows with lower versions are garbage.
     pub created_version: u64,
-    /// The version of its latest commit.
+    /// The version of its latest commit or expiry of objects.
     pub version: u64,
     /// The number of objects, traces included.
     pub object_count: u64,

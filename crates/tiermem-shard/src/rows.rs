@@ -10,6 +10,7 @@ use tiermem_proto::{AgingTime, GroupKey, TtlTime, codec};
 use tiermem_storage::{Result, StorageError, index::IndexRead};
 
 use crate::keys::{self, Key, RowRange, Table};
+use crate::object_ttls::ObjectTtl;
 use crate::{GroupRecord, ObjectKind, Overrides, PayloadRecord, ShardRecord, Slot, Target};
 
 /// The version of the layout and encoding of all rows. It is the first byte of the shard row.
@@ -172,11 +173,35 @@ pub(crate) enum ObjectRow {
         metadata: BTreeMap<String, String>,
         payloads: PayloadRun,
         target: Option<Target>,
-        /// The row of a value without search fields ends before it, as in format 5.
-        #[serde(skip_serializing_if = "codec::is_default")]
-        document: codec::Extension<crate::search::DocumentShape>,
+        extensions: ValueExtensions,
     },
     Trace(TraceRow),
+}
+
+/// The end of the row of a value. The row omits each field that only defaults follow, so a value without
+/// a TTL has the row of format 7.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub(crate) struct ValueExtensions {
+    pub document: codec::Extension<crate::search::DocumentShape>,
+    pub lifetime: codec::Extension<ValueLifetime>,
+}
+
+impl Serialize for ValueExtensions {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match (codec::is_default(&self.document), codec::is_default(&self.lifetime)) {
+            (true, true) => ().serialize(serializer),
+            (false, true) => self.document.serialize(serializer),
+            (_, false) => (&self.document, &self.lifetime).serialize(serializer),
+        }
+    }
+}
+
+/// The fields that the row of a value has gained since format 7.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct ValueLifetime {
+    #[serde(rename = "t")]
+    pub ttl: Option<ObjectTtl>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -202,6 +227,21 @@ impl ObjectRow {
     pub fn set_target(&mut self, new_target: Option<Target>) {
         let (Self::Value { target, .. } | Self::Trace(TraceRow { target, .. })) = self;
         *target = new_target;
+    }
+
+    pub fn get_ttl(&self) -> Option<ObjectTtl> {
+        match self {
+            Self::Value { extensions, .. } => extensions.lifetime.ttl,
+            Self::Trace(trace) => trace.extension.ttl,
+        }
+    }
+
+    /// The caller must update the indexes; see `Writer::update_ttl_indexes`.
+    pub fn set_ttl(&mut self, ttl: Option<ObjectTtl>) {
+        match self {
+            Self::Value { extensions, .. } => extensions.lifetime.ttl = ttl,
+            Self::Trace(trace) => trace.extension.ttl = ttl,
+        }
     }
 
     pub fn kind(&self) -> ObjectKind {
@@ -280,6 +320,10 @@ pub(crate) enum GarbageKind {
     StaleChunkTargets { group: GroupKey, object: Key, time: AgingTime },
     /// The chunks below the start offset of the trace in the row `object`, with their payloads.
     TrimmedChunks { group: GroupKey, object: Key },
+    /// Object rows whose deferred TTLs must start.
+    DeferredTtls,
+    /// Entries of the expiry index of objects whose TTL may start in the future.
+    FutureObjectTtls,
 }
 
 pub(crate) fn get_row<T: DeserializeOwned>(index: &dyn IndexRead, key: &Key) -> Result<Option<T>> {

@@ -318,7 +318,7 @@ pub fn has_other_objects(
         keys::select_objects(group, record.created_version, [TAG_PREFIX, "", ""]).scan(index);
     while other_count > 0 {
         let Some((_, value)) = tags.next().transpose()? else { return Ok(true) };
-        let is_document = matches!(codec::decode(&value)?, rows::ObjectRow::Value { document, .. } if document.size > 0);
+        let is_document = matches!(codec::decode(&value)?, rows::ObjectRow::Value { extensions, .. } if extensions.document.size > 0);
         other_count -= u64::from(!is_document);
     }
     Ok(false)
@@ -381,8 +381,8 @@ impl Writer<'_> {
         for row in rows.by_ref().take(MAX_DIMENSION_SCAN_COUNT) {
             let (key, value) = row?;
             let object: rows::ObjectRow = codec::decode(&value)?;
-            if let rows::ObjectRow::Value { document, .. } = &object
-                && let count @ 1.. = document.dimension_count
+            if let rows::ObjectRow::Value { extensions, .. } = &object
+                && let count @ 1.. = extensions.document.dimension_count
                 && !record.is_object_hidden(&key, &object)
                 && *visible_count.get_or_insert(count) != count
             {

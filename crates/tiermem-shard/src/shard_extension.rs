@@ -32,9 +32,12 @@ pub struct ShardExtension {
     /// due times, and each change of a shared target ends a hold.
     #[serde(rename = "p", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub has_prompt_scheduling: bool,
-    /// No unstamped group has a mark with a lower counter. `None` proves that no group is unstamped.
+    /// No unstamped TTL has a mark with a lower counter. `None` proves that no TTL is unstamped.
     #[serde(rename = "s", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub stamp_cursor: Option<u64>,
+    /// No entry of the expiry index of objects is lower. `None` proves that the index is empty.
+    #[serde(rename = "o", skip_serializing_if = "tiermem_proto::codec::is_default")]
+    pub(crate) object_expiry_cursor: Option<crate::object_ttls::ExpiryPosition>,
     /// The latest commit with a disputed write time. `None` proves that all such times are resolved.
     #[serde(rename = "w", skip_serializing_if = "tiermem_proto::codec::is_default")]
     pub disputed_time_version: Option<u64>,

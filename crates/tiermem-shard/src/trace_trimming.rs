@@ -34,6 +34,9 @@ pub(crate) struct TraceExtension {
     /// The offset of the oldest record that has not been trimmed.
     #[serde(rename = "s", skip_serializing_if = "is_default")]
     pub start_offset: u64,
+    /// It needs cluster version 8.
+    #[serde(rename = "t", skip_serializing_if = "is_default")]
+    pub ttl: Option<crate::object_ttls::ObjectTtl>,
 }
 
 impl TraceRow {

@@ -7,20 +7,20 @@
 //! - An unstamped group has no expiry time.
 //! - Each mark takes a new value of the counter, so a stamp covers only marks that precede its time.
 //!
+//! The TTL of an object starts in the same way, and its mark is in the same table; see `object_ttls`.
 //! A group without a TTL has no mark. Neither has one whose TTL started before cluster version 6.
 
 use serde::{Deserialize, Serialize};
 use tiermem_proto::codec::version::Feature;
 use tiermem_proto::{GroupKey, TtlTime, codec};
-use tiermem_storage::index::IndexRead;
 use tiermem_storage::{Result, StorageError};
 
 use crate::keys::{self, KeyReader, RowRange, Table};
 use crate::writer::Writer;
 use crate::{GroupRecord, Ttl, rows};
 
-/// The number of groups that one `StampTtls` changes: a few milliseconds of apply time.
-const STAMP_GROUP_BUDGET: usize = 512;
+/// The number of groups and objects that one `StampTtls` changes: a few milliseconds of apply time.
+const STAMP_BUDGET: usize = 512;
 
 /// The latest restart of the TTL of a group, with the counter of the shard at that restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ impl GroupRecord {
         }
     }
 
-    /// The key of the group in `Table::UnstampedGroups`.
+    /// The key of the group in `Table::UnstampedTtls`.
     pub(crate) fn get_unstamped_counter(&self) -> Option<u64> {
         let Some(TtlMark::Unstamped(counter)) = self.extension.ttl_mark else { return None };
         Some(counter)
@@ -70,20 +70,9 @@ impl GroupRecord {
     }
 }
 
-/// Reads up to `limit` unstamped groups with the counters of their marks, from `min_counter` upward.
-/// It includes hidden groups.
-pub(crate) fn list_unstamped_groups(
-    index: &dyn IndexRead,
-    min_counter: u64,
-    limit: usize,
-) -> Result<Vec<(u64, GroupKey)>> {
-    let range = RowRange::of_table(Table::UnstampedGroups);
-    let rows = range.starting_at(keys::encode_unstamped(min_counter)).scan(index).take(limit);
-    rows.map(|row| {
-        let (key, value) = row?;
-        Ok((KeyReader::new(&key).read_integer()?, codec::decode(&value)?))
-    })
-    .collect()
+/// The entries of the unstamped groups and objects from `min_counter` upward. It includes hidden ones.
+pub(crate) fn select_unstamped_ttls(min_counter: u64) -> RowRange {
+    RowRange::of_table(Table::UnstampedTtls).starting_at(keys::encode_unstamped(min_counter))
 }
 
 impl Writer<'_> {
@@ -107,7 +96,7 @@ impl Writer<'_> {
         }
     }
 
-    /// Replaces the `old` entry of `group` in `Table::UnstampedGroups` with the `new` one.
+    /// Replaces the `old` entry of `group` in `Table::UnstampedTtls` with the `new` one.
     pub fn update_unstamped_index(&mut self, group: &GroupKey, old: Option<u64>, new: Option<u64>) {
         if old == new {
             return;
@@ -117,31 +106,46 @@ impl Writer<'_> {
         }
         if let Some(counter) = new {
             self.put(&keys::encode_unstamped(counter), group);
-            let cursor = self.extension.stamp_cursor.get_or_insert(counter);
-            *cursor = counter.min(*cursor);
+            self.lower_stamp_cursor(counter);
         }
+    }
+
+    /// Makes the next stamp include the marks with `counter`.
+    pub fn lower_stamp_cursor(&mut self, counter: u64) {
+        let cursor = self.extension.stamp_cursor.get_or_insert(counter);
+        *cursor = counter.min(*cursor);
     }
 
     /// Applies [`crate::Command::StampTtls`].
     pub fn stamp_ttls(&mut self, max_counter: u64, time: TtlTime) -> Result<()> {
-        let Some(cursor) = self.extension.stamp_cursor else { return Ok(()) };
-        let entries = list_unstamped_groups(&self.rows, cursor, STAMP_GROUP_BUDGET + 1)?;
-        let covered_count = entries.partition_point(|(counter, _)| *counter <= max_counter);
-        let (covered, remaining) = entries.split_at(covered_count.min(STAMP_GROUP_BUDGET));
-        self.extension.stamp_cursor = remaining.first().map(|(counter, _)| *counter);
-        for (counter, group) in covered {
-            let record = rows::get_group_row(&self.rows, group)?;
-            let record = record.filter(|record| record.get_unstamped_counter() == Some(*counter));
-            let mut record = record.ok_or_else(|| {
-                StorageError::Invariant(format!("group {group:?} lacks the TTL mark {counter}"))
-            })?;
-            let indexed = record.get_index_entries();
-            // This also lowers a start in the future, since `time` follows all earlier commits too.
-            record.ttl_start_time = time;
-            record.extension.ttl_mark = Some(TtlMark::Stamped(*counter));
+        let Some(cursor) = self.extension.stamp_cursor.take() else { return Ok(()) };
+        let entries = self.read_rows(&select_unstamped_ttls(cursor), STAMP_BUDGET + 1)?;
+        for (entry_index, (key, value)) in entries.iter().enumerate() {
+            let counter = KeyReader::new(key).read_integer()?;
+            if counter > max_counter || entry_index == STAMP_BUDGET {
+                self.lower_stamp_cursor(counter);
+                break;
+            }
+            match key[..] == *keys::encode_unstamped(counter) {
+                true => self.stamp_group(&codec::decode(value)?, counter, time)?,
+                false => self.stamp_object(key, value, time)?,
+            }
             self.record_ttl_start(time);
-            self.put_group(group, &record, indexed);
         }
+        Ok(())
+    }
+
+    fn stamp_group(&mut self, group: &GroupKey, counter: u64, time: TtlTime) -> Result<()> {
+        let record = rows::get_group_row(&self.rows, group)?;
+        let record = record.filter(|record| record.get_unstamped_counter() == Some(counter));
+        let mut record = record.ok_or_else(|| {
+            StorageError::Invariant(format!("group {group:?} lacks the TTL mark {counter}"))
+        })?;
+        let indexed = record.get_index_entries();
+        // This also lowers a start in the future, since `time` follows all earlier commits too.
+        record.ttl_start_time = time;
+        record.extension.ttl_mark = Some(TtlMark::Stamped(counter));
+        self.put_group(group, &record, indexed);
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Checks of a whole shard, for tests and simulations. They read every row.
 
 pub(crate) mod rebuild;
+mod ttls;
 
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
@@ -13,7 +14,6 @@ use crate::copies::{LOCAL_COPY_COUNT, has_distinct_holders, is_reachable, measur
 use crate::keys::{self, Key, KeyReader, RowRange, Table};
 use crate::rows::{self, ChunkRow, Garbage, GarbageKind, NamespaceRow, ObjectRow, ShardRow};
 use crate::search::{SearchState, list_stored_pages, scan_documents};
-use crate::ttl_stamps::list_unstamped_groups;
 use crate::{
     FileRecord, GroupOverrides, GroupRecord, ObjectKind, PayloadRecord, ShardRecord, Slot, query,
 };
@@ -50,7 +50,7 @@ pub fn verify_invariants(index: &dyn IndexRead, membership: &Membership) -> Resu
     let payload_count = verify_references(index, shard, &files)?;
     let groups = query::list_group_records(index, None, usize::MAX)?;
     verify_group_indexes(index, shard, &groups)?;
-    verify_ttl_marks(index, &shard_row)?;
+    ttls::verify_ttl_indexes(index, &shard_row)?;
 
     let mut audit = Audit::default();
     let (mut object_count, mut chunk_count, mut page_count) = (0, 0, 0);
@@ -133,10 +133,10 @@ fn read_contents(
         contents.overrides.add_object(object.kind(), object.target());
         contents.logical_bytes += object.size();
         contents.metadata_bytes += record.measure_object(group, &key, &object);
-        if let ObjectRow::Value { document, .. } = &object
-            && document.size > 0
+        if let ObjectRow::Value { extensions, .. } = &object
+            && extensions.document.size > 0
         {
-            contents.search.add_document(object.version(), **document);
+            contents.search.add_document(object.version(), *extensions.document);
         }
         if record.is_object_hidden(&key, &object) {
             continue;
@@ -316,29 +316,6 @@ fn verify_group_indexes(
     let in_dram = groups.iter().filter(|(_, record)| record.placement.needs_dram());
     let stored = query::list_dram_groups(index, None, usize::MAX)?;
     check_equal("the DRAM index", stored, in_dram.map(|(group, _)| group.clone()).collect())
-}
-
-/// Checks the TTL marks of all group rows against the index of unstamped groups and its cursor.
-fn verify_ttl_marks(index: &dyn IndexRead, shard_row: &ShardRow) -> Result<()> {
-    let mut expected = Vec::new();
-    for row in RowRange::of_table(Table::Groups).scan(index) {
-        let (key, value) = row?;
-        let (group, record) =
-            (KeyReader::new(&key).read_group()?, codec::decode::<GroupRecord>(&value)?);
-        check(
-            record.get_mark_counter() <= shard_row.record.counter
-                && (record.extension.ttl_mark.is_none() || record.get_ttl().is_some()),
-            format_args!("the TTL mark of {record:?} is above the counter, or has no TTL"),
-        )?;
-        expected.extend(record.get_unstamped_counter().map(|counter| (counter, group)));
-    }
-    expected.sort();
-    let cursor = shard_row.extension.stamp_cursor.unwrap_or(u64::MAX);
-    [0, cursor].into_iter().try_for_each(|min_counter| {
-        let stored = list_unstamped_groups(index, min_counter, usize::MAX)?;
-        let quantity = format_args!("the index of unstamped groups from counter {min_counter}");
-        check_equal(quantity, &stored, &expected)
-    })
 }
 
 /// Computes the entries of an index by time, which omits the groups whose time is `never`.

@@ -1,6 +1,7 @@
 //! Concurrent commits, reads and moves on shared groups, recorded in a history.
 
 mod byte_ranges;
+mod object_ttls;
 mod searches;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use rand::{Rng, RngCore, SeedableRng};
 use tiermem_proto::{Error, ErrorKind, Kind, Result, Tier, api};
 
 pub(crate) use self::byte_ranges::clamp_range;
+pub(crate) use self::object_ttls::count_short_ttls;
 use crate::history::{CORRUPT, Call, Commit, CommitOutcome, Recorder, Snapshot, WriteId};
 
 const OBJECT_COUNT: u8 = 4;
@@ -83,6 +85,7 @@ pub struct Workload {
     pub(crate) short_ttls: parking_lot::Mutex<Vec<(String, i64)>>,
     write_count: AtomicU64,
     has_searches: AtomicBool,
+    has_object_ttls: AtomicBool,
     has_compressible_values: AtomicBool,
     is_stopped: AtomicBool,
 }
@@ -122,6 +125,7 @@ impl Workload {
             short_ttls: Default::default(),
             write_count: AtomicU64::new(0),
             has_searches: AtomicBool::new(false),
+            has_object_ttls: AtomicBool::new(false),
             has_compressible_values: AtomicBool::new(false),
             is_stopped: AtomicBool::new(false),
         }
@@ -258,6 +262,7 @@ impl Workload {
             1 => commit.kept_record_count = Some(random.random_range(0..40)),
             _ => {}
         }
+        self.add_ttls(&mut commit);
         commit
     }
 
@@ -269,8 +274,12 @@ impl Workload {
             kind: [Kind::State, Kind::Vector, Kind::Blob][usize::from(*name) % 3].into(),
             data: derive_bytes(*id),
             search: self.derive_search_fields(*id),
+            ttl_us: commit.ttls_us.get(name).copied().flatten(),
             ..api::Put::default()
         });
+        let ttls = commit.ttls_us.iter().filter(|(name, _)| !commit.puts.contains_key(name));
+        let ttls =
+            ttls.map(|(name, ttl_us)| (name.to_string(), api::TtlChange { ttl_us: *ttl_us }));
         let records: Vec<Bytes> = commit.records.iter().map(|id| derive_bytes(*id)).collect();
         let append =
             (!records.is_empty()).then(|| api::Append { name: TRACE_NAME.into(), records });
@@ -286,6 +295,7 @@ impl Workload {
             puts: puts.collect(),
             appends: append.into_iter().collect(),
             trims: trims.collect(),
+            ttls: ttls.collect(),
             ..api::CommitRequest::default()
         };
         let start = self.recorder.advance_time();

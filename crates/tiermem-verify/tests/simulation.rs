@@ -20,6 +20,7 @@ fn seeds_keep_the_guarantees() {
     assert!(summaries.iter().any(|s| s.trimmed_read_count > 0), "no trimmed trace was read");
     assert!(summaries.iter().any(|summary| summary.restore_count > 0), "no restore");
     assert!(summaries.iter().any(|summary| summary.expiry_count > 0), "no group expired");
+    assert!(summaries.iter().any(|summary| summary.short_ttl_count > 0), "no object expired");
     let has_control_failure = summaries.iter().any(|summary| summary.control_failure_count > 0);
     assert!(has_control_failure, "no control leader lost power");
     for (point, description) in CoveragePoint::ALL {

@@ -92,6 +92,8 @@ enum Command {
     Tail(data::TailArguments),
     /// Remove the oldest records of a trace, and keep the offsets of the others
     Trim(data::TrimArguments),
+    /// Restart or remove the TTL of an object or a trace, and keep its data
+    Expire(data::ExpireArguments),
     /// List namespaces, the groups of a namespace or the objects of a group
     Ls(data::ListArguments),
     /// Delete an object, a group or a namespace
@@ -176,6 +178,7 @@ impl Command {
             Self::Append(arguments) => arguments.run().await,
             Self::Tail(arguments) => arguments.run().await,
             Self::Trim(arguments) => arguments.run().await,
+            Self::Expire(arguments) => arguments.run().await,
             Self::Ls(arguments) => arguments.run().await,
             Self::Rm(arguments) => arguments.run().await,
             Self::Erase(arguments) => arguments.run().await,

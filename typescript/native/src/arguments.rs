@@ -14,6 +14,10 @@ pub fn import_bytes(data: &Uint8Array) -> Bytes {
     Bytes::copy_from_slice(data)
 }
 
+fn import_duration(time_us: f64) -> Duration {
+    Duration::from_micros(import_integer(time_us))
+}
+
 pub fn import_integer(number: f64) -> u64 {
     number as u64
 }
@@ -55,6 +59,7 @@ pub struct Put<'env> {
     pub kind: i32,
     pub metadata: Vec<(String, String)>,
     pub if_absent: bool,
+    pub ttl_us: Option<f64>,
     pub search_fields: Option<SearchFields>,
 }
 
@@ -71,6 +76,7 @@ impl Put<'_> {
         if let Some(fields) = self.search_fields {
             put = put.search_fields(fields.into());
         }
+        put = self.ttl_us.into_iter().map(import_duration).fold(put, tiermem_client::Put::ttl);
         commit.put_with(self.name, if self.if_absent { put.if_absent() } else { put })
     }
 }
@@ -82,6 +88,7 @@ pub struct Commit<'env> {
     pub initial_offsets: Vec<(String, f64)>,
     pub trim_before: Vec<(String, f64)>,
     pub trim_to_last: Vec<(String, f64)>,
+    pub ttls_us: Vec<(String, Option<f64>)>,
     pub deletes: Vec<String>,
     pub delete_ranges: Vec<NameRange>,
     pub delete_group: bool,
@@ -112,6 +119,9 @@ impl Commit<'_> {
                 commit = add_operation(commit, name, import_integer(number));
             }
         }
+        for (name, ttl_us) in self.ttls_us {
+            commit = commit.set_ttl(name, ttl_us.map(import_duration));
+        }
         commit = self.deletes.into_iter().fold(commit, CommitBuilder::delete);
         for range in self.delete_ranges {
             commit = commit.delete_range(range.into());
@@ -122,7 +132,6 @@ impl Commit<'_> {
         if let Some(version) = self.if_version {
             commit = commit.if_version(import_integer(version));
         }
-        let import_duration = |time_us| Duration::from_micros(import_integer(time_us));
         if let Some(time_us) = self.last_access_time_us {
             commit = commit.last_access_time(SystemTime::UNIX_EPOCH + import_duration(time_us));
         }

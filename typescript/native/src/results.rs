@@ -49,6 +49,9 @@ pub struct StoredObject {
     pub data: Buffer,
     pub trace_length: f64,
     pub trace_start_offset: f64,
+    pub ttl_ms: Option<f64>,
+    /// Unix milliseconds.
+    pub expiry_time: Option<f64>,
 }
 
 impl From<api::Object> for StoredObject {
@@ -62,6 +65,8 @@ impl From<api::Object> for StoredObject {
             data: export_bytes(object.data),
             trace_length: object.trace_length as f64,
             trace_start_offset: object.trace_start_offset as f64,
+            ttl_ms: (object.ttl_us != 0).then(|| export_milliseconds(object.ttl_us)),
+            expiry_time: (object.ttl_us != 0).then(|| export_milliseconds(object.expiry_time_us)),
         }
     }
 }

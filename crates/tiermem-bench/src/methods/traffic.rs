@@ -102,6 +102,7 @@ impl Traffic {
                 if_absent: false,
                 payloads: vec![payload],
                 document: None,
+                ttl_us: None,
             },
         });
         let request = RequestKey { issue_time_us: number, nonce: [0; 16] };

@@ -74,3 +74,26 @@ async fn client_sends_search_fields_right_after_the_activation() {
     cluster.state.lock().ignores_probes = true;
     assert!(client.supports_feature(Feature::SEARCH).await.unwrap());
 }
+
+#[tokio::test]
+async fn node_at_version_7_receives_no_ttl() {
+    let cluster = MockCluster::start([]).await;
+    cluster.state.lock().cluster_version = 7;
+    let ttl = std::time::Duration::from_secs(1);
+    for forwarding in [false, true] {
+        let options = ClientOptions { forwarding, ..Default::default() };
+        let group = Client::new(&cluster.proxies[0].endpoint, options).unwrap().group("n", "g");
+        let searchable = tiermem_client::Put::new("value").text("Lisbon");
+        for commit in [
+            group.commit().put_with("a", searchable.ttl(ttl)),
+            group.commit().put_with("a", tiermem_client::Put::from_reader(&b"value"[..]).ttl(ttl)),
+            group.commit().set_ttl("a", None),
+            group.commit().defer_ttls(),
+        ] {
+            let error = commit.await.unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::InvalidArgument, "{error}");
+            assert!(error.message.contains("need cluster version 8"), "{error}");
+        }
+    }
+    assert!(cluster.state.lock().attempted_ids.is_empty());
+}

@@ -5,6 +5,7 @@ mod commit;
 mod group;
 mod listing;
 mod name_ranges;
+mod object_ttls;
 mod overrides;
 mod read;
 mod relay;

@@ -240,6 +240,7 @@ impl Reader {
         for slice in plan.slices.iter_mut().filter(|slice| slice.payload.is_unlocated()) {
             self.shard.attachments.copies.lock().add_location(&mut slice.payload);
         }
+        super::object_ttls::convert_expiry_times(&self.node, &mut plan.response);
         if is_planted(Bug::DramKeyedByName) {
             key_slices_by_name(&plan.response, &mut plan.slices);
         }

@@ -54,10 +54,12 @@ pub enum Task {
     DramTargets,
     /// Copies the overrides of a namespace that begins in an earlier shard.
     OverrideCopies,
-    /// Starts the TTLs of the unstamped groups.
+    /// Starts the TTLs of the unstamped groups and objects.
     TtlStamps,
     /// Deletes the groups whose TTL has ended.
     Expiry,
+    /// Deletes the objects whose TTL has ended.
+    ObjectExpiry,
     /// Uploads and demotes the groups that the due-time index lists.
     DueGroups,
     /// Empties the packs that hold deleted groups.
@@ -95,6 +97,7 @@ impl Task {
             | Self::DramTargets
             | Self::TtlStamps
             | Self::Expiry
+            | Self::ObjectExpiry
             | Self::PackErasure
             | Self::TimeRepair => &[Apply, Cluster],
             Self::RemovalCheck | Self::OverrideCopies | Self::WriteTimeCorrection => &[Apply],
@@ -140,6 +143,7 @@ impl Task {
                 | Self::OverrideCopies
                 | Self::TtlStamps
                 | Self::Expiry
+                | Self::ObjectExpiry
         )
     }
 }

@@ -130,6 +130,7 @@ impl TestShard {
                     uncompressed_size: None,
                 }],
                 document: None,
+                ttl_us: None,
             }
         };
         let operations = (0..count).map(&mut build_put).collect();

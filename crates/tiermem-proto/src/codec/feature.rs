@@ -219,4 +219,7 @@ impl Feature {
 
     /// Shard: the leader stores index pages of format 5, which have all digits of an integer.
     pub const SEARCH_PAGE_FORMAT_5: Self = Self(ClusterVersion::V8);
+
+    /// Shard: an object may have a TTL, and the leader proposes `ExpireObjects`.
+    pub const OBJECT_TTLS: Self = Self(ClusterVersion::V8);
 }

@@ -60,9 +60,9 @@ fn count_elements(
             (PipelineRequest, 3) => (false, Some(ReadRequest)),
             (CommitPart, 3) | (CommitRequest, 10) => (true, Some(Append)),
             (CommitRequest, 9) => (true, Some(Put)),
-            (CommitRequest, 5 | 7 | 8 | 13 | 14 | 131) | (Append, 2) | (ReadRequest, 3..=5) => {
-                (true, None)
-            }
+            (CommitRequest, 5 | 7 | 8 | 13 | 14 | 15 | 131)
+            | (Append, 2)
+            | (ReadRequest, 3..=5) => (true, None),
             (Put, 4) => {
                 metadata_key_count += 1;
                 (false, None)

@@ -11,12 +11,13 @@ use super::call::{Call, Parameters};
 use super::error::HttpResult;
 use super::json::Json;
 use super::types::{
-    Base64, Fields, GroupPath, Name, NameRange, ValueKind, Vector, convert_items, encode_attributes,
+    Base64, Fields, GroupPath, Name, NameRange, ObjectTtl, ValueKind, Vector, convert_items,
+    encode_attributes,
 };
 use crate::Attributes;
 
 /// The conditions are checked first. Then come `delete_group`, `delete_ranges`, `deletes`, `puts`,
-/// `appends` and `trims`. A name appears at most once in `deletes`, `puts` and `appends` together.
+/// `appends`, `trims` and `ttls_us`. A name appears at most once in `deletes`, `puts` and `appends` together.
 #[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct CommitRequest {
@@ -30,6 +31,9 @@ pub(super) struct CommitRequest {
     puts: Vec<Fields<Put>>,
     appends: Vec<Fields<Append>>,
     trims: Vec<Fields<Trim>>,
+    /// By the name of a value or a trace: restarts its TTL, or removes it with `null`. The object keeps
+    /// its data and its version. An absent one is left absent.
+    ttls_us: BTreeMap<String, Option<ObjectTtl>>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -56,6 +60,8 @@ struct Put {
     /// Skips this put, without a conflict, if the object exists.
     #[serde(default)]
     if_absent: bool,
+    /// A put without it removes an earlier TTL.
+    ttl_us: Option<ObjectTtl>,
     /// The `vector` of a search ranks the object by it.
     embedding: Option<Vector>,
     /// The `text` of a search ranks the object by its words.
@@ -110,9 +116,14 @@ pub(super) async fn commit_group(
         puts: convert_items(body.puts),
         appends: convert_items(body.appends),
         trims: convert_items(body.trims),
+        ttls: body.ttls_us.into_iter().map(|(name, ttl)| (name, convert_ttl(ttl))).collect(),
         ..Default::default()
     };
     Ok(Json(call.service.commit(call.options, request).await?.into()))
+}
+
+fn convert_ttl(ttl: Option<ObjectTtl>) -> api::TtlChange {
+    api::TtlChange { ttl_us: ttl.map(|ObjectTtl(ttl_us)| ttl_us) }
 }
 
 impl From<Condition> for api::Condition {
@@ -129,7 +140,8 @@ impl From<Condition> for api::Condition {
 
 impl From<Put> for api::Put {
     fn from(put: Put) -> Self {
-        let Put { name, data, kind, metadata, if_absent, embedding, text, attributes } = put;
+        let Put { name, data, kind, metadata, if_absent, ttl_us, embedding, text, attributes } =
+            put;
         let is_searchable = embedding.is_some() || text.is_some() || attributes.is_some();
         let search = is_searchable.then(|| api::SearchFields {
             embeddings: Vec::from_iter(embedding.map(|Vector(values)| api::Embedding { values })),
@@ -137,7 +149,8 @@ impl From<Put> for api::Put {
             attributes_json: encode_attributes(attributes),
             ..Default::default()
         });
-        Self { name: name.0, kind: kind as i32, data: data.0, metadata, if_absent, search }
+        let ttl_us = ttl_us.map(|ObjectTtl(ttl_us)| ttl_us);
+        Self { name: name.0, kind: kind as i32, data: data.0, metadata, if_absent, search, ttl_us }
     }
 }
 

@@ -22,10 +22,11 @@ use super::error::{HttpError, HttpResult};
 use super::json::Json;
 use super::preconditions::{ReadConditions, Selection, format_entity_tag, parse_write_condition};
 use super::request_body::RequestBody;
-use super::types::ValueKind;
+use super::types::{ObjectTtl, ValueKind};
 use crate::account::UNCOUNTED_MESSAGE_BYTES;
 
 pub(super) const BYTES_TYPE: &str = "application/octet-stream";
+pub(super) const EXPIRY_TIME_HEADER: &str = "tiermem-expiry-time-us";
 /// The `Content-Type` of a `PUT` is not stored, so no stored value becomes a page.
 const VALUE_HEADERS: [(&str, &str); 3] = [
     ("content-type", BYTES_TYPE),
@@ -48,6 +49,8 @@ pub(super) struct ObjectPath {
 pub(super) struct PutQuery {
     #[serde(default)]
     kind: ValueKind,
+    /// A put without it removes an earlier TTL.
+    ttl_us: Option<ObjectTtl>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -88,14 +91,15 @@ fn convert_conflict(error: Error) -> HttpError {
 
 pub(super) async fn put_object(
     call: Call,
-    Parameters(path, PutQuery { kind }): Parameters<ObjectPath, PutQuery>,
+    Parameters(path, PutQuery { kind, ttl_us }): Parameters<ObjectPath, PutQuery>,
     request: Request,
 ) -> HttpResult<Response> {
     let mut commit = create_commit(&call, &path, request.headers())?;
     let body = RequestBody::new(request, call.account.clone())?;
     limits::validate_object_size(&path.name, body.declared_bytes.unwrap_or(0))
         .map_err(HttpError::from_body_error)?;
-    commit.puts.push(api::Put { name: path.name, kind: kind as i32, ..Default::default() });
+    let ttl_us = ttl_us.map(|ObjectTtl(ttl_us)| ttl_us);
+    commit.puts.push(api::Put { name: path.name, kind: kind as i32, ttl_us, ..Default::default() });
     let is_small = body.declared_bytes.is_some_and(|size| size <= limits::MAX_PAYLOAD_BYTES as u64);
     let result = if is_small {
         commit.puts[0].data = body.read_to_end().await?;
@@ -151,7 +155,7 @@ pub(super) async fn get_object(
     let mut requested = if is_head { 0..0 } else { conditions.predict_range() };
     let mut stream_digest = None;
     for _ in 0..MAX_READ_COUNT {
-        let (api::Object { version, size, .. }, body) =
+        let (api::Object { version, size, expiry_time_us, .. }, body) =
             open_value(&call, &path, &requested, touch && !is_head).await?;
         let entity_tag = [(ETAG, format_entity_tag(version))];
         let (status, range) = match conditions.select_answer(version, size) {
@@ -183,8 +187,9 @@ pub(super) async fn get_object(
             let content_range = (status == StatusCode::PARTIAL_CONTENT)
                 .then(|| [(CONTENT_RANGE, format!("bytes {start}-{}/{size}", end - 1))]);
             let length = [(CONTENT_LENGTH, end - start)];
-            let response = (status, VALUE_HEADERS, entity_tag, length, content_range, digest, body);
-            return Ok(response.into_response());
+            let expiry = (expiry_time_us != 0).then_some([(EXPIRY_TIME_HEADER, expiry_time_us)]);
+            let headers = (VALUE_HEADERS, entity_tag, length, content_range, digest, expiry);
+            return Ok((status, headers, body).into_response());
         }
         requested = range;
         call.service.defer_read();

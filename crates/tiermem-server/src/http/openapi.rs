@@ -164,7 +164,7 @@ impl DocumentBuilder {
             responses[status.to_string()] =
                 json!({"$ref": format!("#/components/responses/Error{status}")});
         }
-        let headers = json!({"ETag": {
+        let mut headers = json!({"ETag": {
             "description": "The version of the object, in quotes.",
             "required": true,
             "schema": {"type": "string"},
@@ -172,9 +172,13 @@ impl DocumentBuilder {
         if matches!(operation.body, Some(Content::Bytes)) {
             responses["200"]["headers"] = headers;
         } else if matches!(operation.response, Content::Bytes) {
-            responses["206"] = json!({"description": "The bytes of `Range`.", "headers": headers, "content": content});
             responses["304"] =
                 json!({"description": "The object has not changed.", "headers": headers});
+            headers[super::objects::EXPIRY_TIME_HEADER] = json!({
+                "description": "The Unix time in microseconds at which the TTL of the object ends, if it has one.",
+                "schema": {"type": "integer"},
+            });
+            responses["206"] = json!({"description": "The bytes of `Range`.", "headers": headers, "content": content});
             responses["416"] = self.describe_error("`invalid_argument`: `Range` selects no byte.");
             responses["200"]["headers"] = headers;
         }

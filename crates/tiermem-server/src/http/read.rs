@@ -1,6 +1,7 @@
 //! `POST .../read`
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use axum::extract::Request;
 use schemars::JsonSchema;
@@ -93,6 +94,12 @@ pub(super) struct Object {
     size: u64,
     metadata: BTreeMap<String, String>,
     data: Base64,
+    /// The TTL of the object itself, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ttl_us: Option<NonZeroU64>,
+    /// The Unix time in microseconds at which that TTL ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expiry_time_us: Option<NonZeroU64>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -183,8 +190,9 @@ impl From<api::Object> for Object {
             api::Kind::Blob => ObjectKind::Blob,
             api::Kind::Trace => ObjectKind::Trace,
         };
+        let [ttl_us, expiry_time_us] = [object.ttl_us, object.expiry_time_us].map(NonZeroU64::new);
         let api::Object { name, version, size, metadata, data, .. } = object;
-        Self { name, kind, version, size, metadata, data: Base64(data) }
+        Self { name, kind, version, size, metadata, data: Base64(data), ttl_us, expiry_time_us }
     }
 }
 

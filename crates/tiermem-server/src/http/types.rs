@@ -11,6 +11,7 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tiermem_proto::api;
+use tiermem_proto::limits::MAX_OBJECT_TTL_US;
 
 use crate::Attributes;
 
@@ -26,6 +27,11 @@ pub(super) struct Empty {}
 #[derive(Deserialize, JsonSchema)]
 #[schemars(inline)]
 pub(super) struct Name(#[schemars(length(min = 1, max = 1024))] pub String);
+
+/// The microseconds from the commit to the deletion of the object; at most 1,000 years.
+#[derive(Deserialize, JsonSchema)]
+#[schemars(inline)]
+pub(super) struct ObjectTtl(#[schemars(range(min = 1, max = MAX_OBJECT_TTL_US))] pub u64);
 
 #[derive(Deserialize)]
 pub(super) struct NamespacePath {

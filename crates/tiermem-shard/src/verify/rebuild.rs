@@ -168,8 +168,10 @@ impl Writer<'_> {
             Table::DueTimes,
             Table::ExpiryTimes,
             Table::DramGroups,
-            Table::UnstampedGroups,
+            Table::UnstampedTtls,
+            Table::ObjectExpiryTimes,
         ])?;
+        self.index_all_object_ttls()?;
         let mut namespaces = BTreeMap::new();
         for (key, value) in self.read_table(Table::Namespaces)? {
             let row = NamespaceRow { group_count: 0, ..codec::decode(&value)? };

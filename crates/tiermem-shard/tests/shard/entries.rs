@@ -42,6 +42,7 @@ pub fn create_commit_with_all_fields() -> Command {
             if_absent: true,
             payloads: vec![create_payload(8, 9)],
             document: None,
+            ttl_us: None,
         },
         Operation::Append {
             name: "t".into(),
@@ -67,6 +68,7 @@ pub fn create_commit_with_all_fields() -> Command {
         cancelled_calls: Vec::new(),
         observed_version: None,
         disputed_time: None,
+        defers_ttls: false,
     })
 }
 
@@ -186,6 +188,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
             if_absent,
             payloads,
             document: None,
+            ttl_us: None,
         },
     );
     let append = ("[st]", generate_payloads(), initial_offset).prop_map(
@@ -232,7 +235,7 @@ prop_compose! {
             call_id: 0,
             cancelled_calls: Vec::new(),
             observed_version: None,
-            disputed_time: None,
+            disputed_time: None, defers_ttls: false,
         })
     }
 }

@@ -283,7 +283,15 @@ pub fn create_payload(sequence: u64, size: u32) -> NewPayload {
 
 pub fn build_put(name: &str, payloads: Vec<NewPayload>) -> Operation {
     let (kind, metadata) = (ObjectKind::State, Default::default());
-    Operation::Put { name: name.into(), kind, metadata, if_absent: false, payloads, document: None }
+    Operation::Put {
+        name: name.into(),
+        kind,
+        metadata,
+        if_absent: false,
+        payloads,
+        document: None,
+        ttl_us: None,
+    }
 }
 
 /// An append with one record for each payload.

@@ -94,6 +94,7 @@ fn create_shard_and_commands() -> (Shard, Vec<Command>) {
         Command::CollectGarbage { request_floor_us: 2 },
         Command::Erasure(ErasureStep::ConfirmNode { node, count: 1 }),
         Command::KeepHalf { half: Half::Lower, key: encode_after_group(&group) },
+        Command::ExpireObjects { time: TtlTime(1 << 40), due_time: time },
         Command::SetKindTargets { targets: KindTargets::default(), time },
         Command::Expire { groups: vec![(group, record.version)], time: TtlTime(1 << 40) },
     ];

@@ -15,7 +15,15 @@ fn create_shard() -> Shard {
 fn build_put(name: &str) -> Operation {
     let (kind, metadata) = (ObjectKind::State, Default::default());
     let payloads = Vec::new();
-    Operation::Put { name: name.into(), kind, metadata, if_absent: false, payloads, document: None }
+    Operation::Put {
+        name: name.into(),
+        kind,
+        metadata,
+        if_absent: false,
+        payloads,
+        document: None,
+        ttl_us: None,
+    }
 }
 
 fn cancel_call(shard: &mut Shard, call: &Commit) {

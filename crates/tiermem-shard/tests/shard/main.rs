@@ -10,6 +10,7 @@ mod garbage;
 mod late_commits;
 mod migrations;
 mod model;
+mod object_ttls;
 mod overrides;
 mod payload_targets;
 mod random_commands;

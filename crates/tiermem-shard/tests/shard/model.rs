@@ -16,12 +16,39 @@ struct Object {
     record_sizes: Option<Vec<u32>>,
     /// The model keeps the trimmed records below it, and hides them.
     start_offset: u64,
+    ttl: Option<Ttl>,
+}
+
+#[derive(Clone, Copy)]
+struct Ttl {
+    duration_us: u64,
+    /// The version of the commit that has restarted it.
+    version: u64,
+    /// 0 until its stamp.
+    expiry_time_us: u64,
 }
 
 #[derive(Clone, Default)]
 pub struct Group {
     pub version: u64,
     objects: BTreeMap<String, Object>,
+}
+
+impl Group {
+    /// Starts the TTLs that the commits up to `counter` have restarted.
+    pub fn stamp_ttls(&mut self, counter: u64, time: TtlTime) {
+        for ttl in self.objects.values_mut().filter_map(|object| object.ttl.as_mut()) {
+            if ttl.expiry_time_us == 0 && ttl.version <= counter {
+                ttl.expiry_time_us = time.0 + ttl.duration_us;
+            }
+        }
+    }
+
+    /// Removes the objects whose TTL has ended before `time`, and returns whether there were any.
+    pub fn expire_objects(&mut self, time: TtlTime) -> bool {
+        let is_due = |ttl: Ttl| (1..time.0).contains(&ttl.expiry_time_us);
+        self.objects.extract_if(.., |_, object| object.ttl.is_some_and(is_due)).count() > 0
+    }
 }
 
 fn is_in_range(name: &str, prefix: &str, start: &str, end: &str) -> bool {
@@ -55,6 +82,7 @@ pub fn compute_commit(
             .flat_map(|payload| list_bytes(payload.id.sequence, 0..payload.get_logical_size()))
             .collect()
     };
+    let create_ttl = |duration_us| Ttl { duration_us, version, expiry_time_us: 0 };
     let (mut receipt, mut put_count) = (Receipt::default(), 0);
     if commit.operations.is_empty() {
         group.get_or_insert_default();
@@ -81,7 +109,12 @@ pub fn compute_commit(
                     (trace.start_offset, trace.version) = (offset, version);
                 }
             }
-            (Operation::Put { name, metadata, if_absent, payloads, .. }, group) => {
+            (Operation::SetTtl { name, ttl_us }, group) => {
+                if let Some(object) = group.as_mut().and_then(|g| g.objects.get_mut(name)) {
+                    object.ttl = ttl_us.map(create_ttl);
+                }
+            }
+            (Operation::Put { name, metadata, if_absent, payloads, ttl_us, .. }, group) => {
                 let objects = &mut group.get_or_insert_default().objects;
                 match objects.get(name) {
                     Some(_) if *if_absent => receipt.skipped_puts.push(put_count),
@@ -92,7 +125,13 @@ pub fn compute_commit(
                         let (data, metadata) = (list_data(payloads), metadata.clone());
                         objects.insert(
                             name.clone(),
-                            Object { version, data, metadata, ..Object::default() },
+                            Object {
+                                version,
+                                data,
+                                metadata,
+                                ttl: ttl_us.map(create_ttl),
+                                ..Object::default()
+                            },
                         );
                     }
                 }
@@ -116,6 +155,7 @@ pub fn compute_commit(
                 trace.data.extend(list_data(payloads));
                 if !record_sizes.is_empty() {
                     trace.version = version;
+                    trace.ttl = trace.ttl.map(|ttl| create_ttl(ttl.duration_us));
                 }
             }
         }
@@ -147,6 +187,8 @@ pub fn compute_read(
             size: object.data.len() as u64 - u64::from(trimmed_sizes.sum::<u32>()),
             trace_start_offset: object.start_offset,
             metadata: object.metadata.clone(),
+            ttl_us: object.ttl.map_or(0, |ttl| ttl.duration_us),
+            expiry_time_us: object.ttl.map_or(0, |ttl| ttl.expiry_time_us),
             data_length: bytes.len() as u64,
             trace_length: object.record_sizes.as_ref().map_or(0, Vec::len) as u64,
             ..Default::default()

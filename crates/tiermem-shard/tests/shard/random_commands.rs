@@ -32,6 +32,7 @@ struct Simulation {
     payload_count: u64,
     /// By the sequence number of each replacement, the original of its first byte.
     origins: BTreeMap<u64, ByteId>,
+    has_object_ttls: bool,
 }
 
 impl Simulation {
@@ -81,8 +82,47 @@ impl Simulation {
         (0..count).map(create).collect()
     }
 
+    fn choose_ttl_us(&mut self) -> Option<u64> {
+        (self.has_object_ttls && self.random.random()).then(|| self.random.random_range(1..40))
+    }
+
+    /// Creates a stamp or an expiry. Its time is the number of proposals.
+    fn create_ttl_command(&mut self) -> Command {
+        let (counter, time) =
+            (self.shard.get_record().counter, TtlTime(self.proposals.len() as u64));
+        match self.random.random() {
+            true => Command::StampTtls { counter, time },
+            false => Command::ExpireObjects { time, due_time: AgingTime(100) },
+        }
+    }
+
+    /// Repeats the `ExpireObjects` with `outcome` until no object is due, and applies that to the model.
+    fn finish_expiry(&mut self, command: &Command, time: TtlTime, mut outcome: Outcome) {
+        let mut changed_groups = BTreeSet::new();
+        while let Outcome::ExpiredObjects(groups) = outcome {
+            changed_groups.extend(groups.into_iter().map(|(group, _)| group));
+            let extension = query::get_shard_extension(&*self.shard.snapshot()).unwrap();
+            if extension.get_first_object_expiry_time().is_none_or(|first_time| first_time >= time)
+            {
+                break;
+            }
+            outcome = self.shard.apply(command.clone());
+        }
+        for (key, group) in &mut self.groups {
+            assert_eq!(group.expire_objects(time), changed_groups.contains(key), "{key:?}");
+            if changed_groups.remove(key) {
+                let version = self.shard.get_group(key).unwrap().version;
+                assert!(version > std::mem::replace(&mut group.version, version));
+            }
+        }
+        assert_eq!(changed_groups, BTreeSet::new());
+    }
+
     fn create_operation(&mut self) -> Operation {
         let name = self.choose_name(&NAMES);
+        if self.has_object_ttls && self.random.random_bool(0.2) {
+            return Operation::SetTtl { name, ttl_us: self.choose_ttl_us() };
+        }
         let payloads = self.create_payloads();
         let is_trace_name = name.len() == 1;
         match self.random.random_range(0..25) {
@@ -105,6 +145,7 @@ impl Simulation {
                 if_absent: self.random.random_bool(0.3),
                 payloads,
                 document: None,
+                ttl_us: self.choose_ttl_us(),
             },
             choice => {
                 let mut remaining: u32 = payloads.iter().map(NewPayload::get_logical_size).sum();
@@ -207,6 +248,9 @@ impl Simulation {
         let packs = query::list_packs(&*snapshot, None, usize::MAX).unwrap().into_iter();
         let packs = packs.map(|(id, record)| (FileId::Pack(id), record));
         assert_eq!(segments.chain(packs).collect::<Vec<_>>(), files);
+        if self.has_object_ttls && self.random.random_bool(0.2) {
+            return self.create_ttl_command();
+        }
         match self.random.random_range(0..48) {
             40.. => self.create_replacement().unwrap_or_else(|| self.create_commit()),
             0 => {
@@ -307,6 +351,12 @@ impl Simulation {
                         outcome => self.results.insert(*request, outcome),
                     };
                 }
+            }
+            (&Command::StampTtls { counter, time }, _) => {
+                self.groups.values_mut().for_each(|group| group.stamp_ttls(counter, time));
+            }
+            (&Command::ExpireObjects { time, .. }, outcome) => {
+                self.finish_expiry(&command, time, outcome);
             }
             (_, Outcome::Released { segments, .. }) => {
                 self.released_files.extend(segments.into_iter().map(FileId::Segment));
@@ -425,46 +475,58 @@ impl Simulation {
     }
 }
 
+fn run_simulation(seed: u64, has_object_ttls: bool) {
+    let mut simulation = Simulation {
+        random: StdRng::seed_from_u64(seed),
+        shard: Shard::new(),
+        groups: BTreeMap::new(),
+        results: BTreeMap::new(),
+        proposals: Vec::new(),
+        delayed: Vec::new(),
+        released_files: BTreeSet::new(),
+        holders: (1..=5).map(|node| (node, (1, 0))).collect(),
+        payload_count: 0,
+        origins: BTreeMap::new(),
+        has_object_ttls,
+    };
+    if has_object_ttls {
+        simulation.shard.apply(Command::ActivateVersion(Feature::OBJECT_TTLS.get_first_version()));
+    } else if seed.is_multiple_of(2) {
+        simulation.shard.apply(Command::ActivateVersion(Feature::COMPRESSION.get_first_version()));
+    }
+    for _ in 0..200 {
+        let command = simulation.create_command();
+        simulation.proposals.push(command.clone());
+        if simulation.random.random_bool(0.85) {
+            simulation.apply_command(command);
+        } else {
+            simulation.delayed.push(command);
+        }
+        for namespace in NAMESPACES {
+            simulation.check_listings(namespace);
+            GROUPS.iter().for_each(|group| simulation.check_read(&create_key(namespace, group)));
+        }
+    }
+    let Simulation { mut shard, .. } = simulation;
+    shard.verify_batched_replay();
+    for namespace in NAMESPACES {
+        let command = shard.build_namespace_deletion(namespace);
+        shard.apply(command);
+    }
+    shard.collect_garbage();
+    assert_eq!((shard.audit(), shard.get_record().usage), Default::default());
+}
+
 proptest! {
     #![proptest_config(Config { cases: 48, max_shrink_iters: 0, rng_seed: RngSeed::Fixed(0), ..Default::default() })]
 
     #[test]
     fn shard_matches_the_model(seed in any::<u64>()) {
-        let mut simulation = Simulation {
-            random: StdRng::seed_from_u64(seed),
-            shard: Shard::new(),
-            groups: BTreeMap::new(),
-            results: BTreeMap::new(),
-            proposals: Vec::new(),
-            delayed: Vec::new(),
-            released_files: BTreeSet::new(),
-            holders: (1..=5).map(|node| (node, (1, 0))).collect(),
-            payload_count: 0,
-            origins: BTreeMap::new(),
-        };
-        if seed.is_multiple_of(2) {
-            simulation.shard.apply(Command::ActivateVersion(Feature::COMPRESSION.get_first_version()));
-        }
-        for _ in 0..200 {
-            let command = simulation.create_command();
-            simulation.proposals.push(command.clone());
-            if simulation.random.random_bool(0.85) {
-                simulation.apply_command(command);
-            } else {
-                simulation.delayed.push(command);
-            }
-            for namespace in NAMESPACES {
-                simulation.check_listings(namespace);
-                GROUPS.iter().for_each(|group| simulation.check_read(&create_key(namespace, group)));
-            }
-        }
-        let Simulation { mut shard, .. } = simulation;
-        shard.verify_batched_replay();
-        for namespace in NAMESPACES {
-            let command = shard.build_namespace_deletion(namespace);
-            shard.apply(command);
-        }
-        shard.collect_garbage();
-        assert_eq!((shard.audit(), shard.get_record().usage), Default::default());
+        run_simulation(seed, false);
+    }
+
+    #[test]
+    fn shard_with_object_ttls_matches_the_model(seed in any::<u64>()) {
+        run_simulation(seed, true);
     }
 }

@@ -115,6 +115,9 @@ pub async fn run_chaos(options: &ChaosOptions) -> Result<ChaosReport> {
         let round = passed_count + 1;
         let mut traffic =
             Traffic::start(&run.store, &format!("r{round}"), run.random.random(), true);
+        if round % 2 == 1 {
+            traffic.enable_object_ttls();
+        }
         let duration = options.round_duration.min(options.duration);
         match run.run_round(round, &mut traffic, duration, deadline).await {
             Ok(is_last) => {

@@ -92,6 +92,12 @@ impl Traffic {
         Self { store: store.clone(), small, large, clients, events: Vec::new() }
     }
 
+    /// Gives the later puts TTLs, for which the cluster needs version 8.
+    pub fn enable_object_ttls(&self) {
+        self.small.enable_object_ttls();
+        self.large.enable_object_ttls();
+    }
+
     /// Makes the clients return after their current call.
     pub fn stop(&self) {
         self.small.stop();
@@ -105,6 +111,8 @@ impl Traffic {
         while let Some(result) = self.clients.join_next().await {
             result?;
         }
+        self.small.wait_for_expiries(&*self.store).await?;
+        self.large.wait_for_expiries(&*self.store).await?;
         let groups = [(&self.small, SMALL_GROUP_COUNT), (&self.large, LARGE_GROUP_COUNT)]
             .into_iter()
             .flat_map(|(workload, count)| (0..count).map(move |group| (workload, group)));

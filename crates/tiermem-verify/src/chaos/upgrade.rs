@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tiermem_client::Client;
 use tiermem_launcher::{ClusterOptions, MIN_NODE_COUNT};
-use tiermem_proto::codec::version::NEXT_VERSION_VARIABLE;
+use tiermem_proto::codec::version::{ClusterVersion, Feature, NEXT_VERSION_VARIABLE};
 use tokio::time::sleep;
 
 use super::monitor::Monitor;
@@ -105,7 +105,7 @@ impl Upgrade<'_> {
         Ok(())
     }
 
-    async fn run_steps(&mut self) -> Result<()> {
+    async fn run_steps(&mut self, traffic: &Traffic) -> Result<()> {
         let old_version = self.client.get_versions().await?.active_version;
         let mut order: Vec<usize> = (0..MIN_NODE_COUNT).collect();
         order.shuffle(&mut self.random);
@@ -124,6 +124,9 @@ impl Upgrade<'_> {
         let new_version = self.client.finalize_upgrade().await?.active_version;
         ensure!(new_version > old_version, "version {new_version} follows version {old_version}");
         self.wait_for_version(new_version).await?;
+        if ClusterVersion(new_version).supports(Feature::OBJECT_TTLS) {
+            traffic.enable_object_ttls();
+        }
 
         self.install_build(first, Build::Old).await;
         self.verify_refused_start(first).await?;
@@ -145,7 +148,7 @@ pub async fn run_upgrade(options: &UpgradeOptions) -> Result<String> {
     let mut traffic = Traffic::start(&monitor, "upgrade", options.seed, false);
     let mut upgrade =
         Upgrade { options, testbed, client, random: SmallRng::seed_from_u64(options.seed) };
-    upgrade.run_steps().await?;
+    upgrade.run_steps(&traffic).await?;
     traffic.finish().await?;
     let (panics, statistics) = (upgrade.testbed.collect_panics()?, monitor.get_statistics());
     ensure!(panics.is_empty(), "servers have panicked: {panics:?}");

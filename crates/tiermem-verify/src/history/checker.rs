@@ -10,7 +10,7 @@ use porcupine_rs::Operation;
 
 use super::model::GroupModel;
 use super::ordering::assign_positions;
-use super::{CORRUPT, Call, CommitOutcome, Event, Snapshot, WriteId};
+use super::{CORRUPT, Call, CommitOutcome, Event, RESTORED_VERSION, Snapshot, WriteId};
 
 /// A broken guarantee.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,6 +110,7 @@ fn check_snapshots(events: &[&Event]) -> Result<(), Violation> {
 /// A read of an existing group is not older than a version that was known before it began.
 fn check_recency(events: &[&Event]) -> Result<(), Violation> {
     let get_version = |event: &Event| match &event.call {
+        Call::Read { snapshot, .. } if snapshot.version == RESTORED_VERSION => 0,
         Call::Read { snapshot, .. } => snapshot.version,
         Call::Commit(_, CommitOutcome::Applied { version, .. }) => *version,
         Call::Commit(..) => 0,
@@ -145,7 +146,7 @@ fn check_linearizability(events: &[&Event]) -> Result<(), Violation> {
                 Call::Commit(_, CommitOutcome::Unknown) => i64::MAX,
                 _ => event.end,
             },
-            op: (event.call.clone(), position),
+            op: (event.call.clone(), event.start..event.end, position),
             metadata: None,
         })
         .collect();
@@ -206,6 +207,40 @@ mod tests {
             let events = (0..).zip(&calls).map(|(i, call)| create_event(i, 1000 + i, call.clone()));
             let events = Vec::from_iter(events.chain([create_event(2000, 2001, final_read)]));
             assert_eq!(check_history(&events).is_ok(), is_legal, "{:?}", events.last());
+        }
+    }
+
+    #[test]
+    fn checker_accepts_only_expiries_after_the_ttl() {
+        let set_ttl = |ttl_us, version| {
+            let ttls_us = [(0, ttl_us)].into();
+            Call::Commit(Commit { ttls_us, ..Commit::default() }, applied(version))
+        };
+        let conflict = || commit(2, Some(6), CommitOutcome::Conflict);
+        let (expired, live) = (|version| read(version, None, &[1]), |v| read(v, Some(1), &[1]));
+        // The TTL can end at the time 110.
+        let cases = [
+            (vec![(100, live(6)), (200, expired(7))], true),
+            (vec![(200, live(6))], true),
+            (vec![(100, expired(7))], false),
+            (vec![(200, expired(6))], false),
+            (vec![(200, live(7))], false),
+            (vec![(200, expired(7)), (210, live(8))], false),
+            (vec![(200, conflict()), (210, expired(7))], true),
+            (vec![(100, conflict()), (210, expired(7))], false),
+            (vec![(200, conflict()), (210, live(6))], false),
+            (vec![(100, set_ttl(None, 8)), (200, expired(9))], false),
+            (vec![(200, set_ttl(None, 8)), (210, expired(8))], true),
+            (vec![(100, set_ttl(Some(200), 8)), (200, expired(9))], false),
+            (vec![(50, expired(RESTORED_VERSION)), (100, live(6))], true),
+            (vec![(50, read(RESTORED_VERSION, None, &[])), (100, live(6))], false),
+        ];
+        for (calls, is_legal) in cases {
+            let first_calls = [(0, commit(1, None, applied(5))), (10, set_ttl(Some(100), 6))];
+            let create_event =
+                |(start, call)| Event { group: "g".into(), start, end: start + 1, call };
+            let events = Vec::from_iter(first_calls.into_iter().chain(calls).map(create_event));
+            assert_eq!(check_history(&events).is_ok(), is_legal, "{events:?}");
         }
     }
 

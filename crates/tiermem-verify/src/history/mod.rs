@@ -5,17 +5,20 @@ mod model;
 mod ordering;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicI64, Ordering};
 
 pub use checker::{Violation, check_history};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// Identifies the bytes of one put or one trace record. No two writes have the same ID.
 pub type WriteId = u64;
 
 /// Stands for bytes that no client has written.
 pub const CORRUPT: WriteId = 0;
+
+/// Stands for a version that a restored cluster has assigned in an expiry, after the end of the history.
+pub const RESTORED_VERSION: u64 = u64::MAX;
 
 /// A commit to a group with numbered objects and one trace.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +39,9 @@ pub struct Commit {
     /// Then removes all but this many of the newest records.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept_record_count: Option<u64>,
+    /// Then restarts or removes the TTLs of these objects, if they exist.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ttls_us: BTreeMap<u8, Option<u64>>,
 }
 
 /// What the client finally learned about a commit.
@@ -89,25 +95,30 @@ pub enum Call {
 pub struct Event {
     /// The name of the group.
     pub group: String,
-    /// The logical time before the call was sent.
+    /// The time of the [`Recorder`] before the call was sent.
     pub start: i64,
-    /// The logical time after its answer arrived.
+    /// The time after its answer arrived.
     pub end: i64,
     /// The request and the answer.
     pub call: Call,
 }
 
-/// Collects the events of all clients of one process. Its time is a counter, not a clock.
+/// Collects the events of all clients of one process. Its time counts the microseconds since its first
+/// use, and never repeats.
 #[derive(Default)]
 pub struct Recorder {
-    time: AtomicI64,
+    /// The first use, and the latest time.
+    clock: Mutex<Option<(Instant, i64)>>,
     events: Mutex<Vec<Event>>,
 }
 
 impl Recorder {
     /// Returns a time that is later than all earlier ones.
     pub fn advance_time(&self) -> i64 {
-        self.time.fetch_add(1, Ordering::SeqCst)
+        let mut clock = self.clock.lock();
+        let (origin, time) = clock.get_or_insert_with(|| (Instant::now(), -1));
+        *time = (*time + 1).max(origin.elapsed().as_micros() as i64);
+        *time
     }
 
     /// Records a call that began at `start` and has just completed.

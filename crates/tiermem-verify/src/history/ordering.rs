@@ -4,7 +4,7 @@
 //! Each call therefore gets a position in one of a few sequences, and the search only interleaves those.
 //! That can reject a history but never accept one, and each [`Sequence`] says why it rejects no legal one.
 
-use super::{Call, CommitOutcome, Event};
+use super::{Call, CommitOutcome, Event, RESTORED_VERSION};
 
 /// Calls of one group whose relative order is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +31,7 @@ fn compute_sort_key(event: &Event) -> Option<(Sequence, u64, i64)> {
         Call::Read { snapshot, .. } if snapshot.version == 0 => {
             (Sequence::AbsentReads, 0, event.start)
         }
+        Call::Read { snapshot, .. } if snapshot.version == RESTORED_VERSION => return None,
         Call::Read { snapshot, .. } => (Sequence::Versioned, snapshot.version, event.start),
         Call::Commit(_, CommitOutcome::Applied { version: version @ 1.., .. }) => {
             (Sequence::Versioned, *version, i64::MIN)

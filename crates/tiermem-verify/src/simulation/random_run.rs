@@ -22,14 +22,14 @@ use super::nemesis::Nemesis;
 use super::overrides::audit_overrides;
 use super::read_errors::run_read_errors;
 use super::traffic::spawn_clients;
-use super::ttl_audit::run_ttl_audit;
+use super::ttl_audit::{enable_object_ttls, run_ttl_audit};
 use super::write_modes::run_write_mode_changes;
 use super::{
     Cluster, ClusterOptions, Coverage, CoveragePoint, Disaster, RunShape, SimulatedClient,
     run_scenario,
 };
 use crate::history::{Call, Event, check_history};
-use crate::workload::{Workload, WorkloadOptions};
+use crate::workload::{Workload, WorkloadOptions, count_short_ttls};
 
 const MIN_COMMIT_COUNT: u64 = 200;
 const FAULT_DURATION: Duration = Duration::from_secs(15);
@@ -52,6 +52,8 @@ pub struct RunSummary {
     pub trimmed_read_count: u64,
     /// Groups that were seen to expire, none before the end of its TTL.
     pub expiry_count: u64,
+    /// The applied commits that gave an object a TTL that ends during the run.
+    pub short_ttl_count: u64,
     /// Injected faults.
     pub fault_count: u64,
     /// Completed splits.
@@ -189,6 +191,9 @@ async fn run_workload(
     let mut ttl_audit = None;
     if !nemesis.can_skew_clocks() {
         ttl_audit = Some(tokio::spawn(run_ttl_audit(cluster.clone(), workload.clone())));
+        if !cluster.options.seed.is_multiple_of(3) {
+            tokio::spawn(enable_object_ttls(cluster.clone(), workload.clone()));
+        }
         if !has_clock_faults
             && cluster.options.initial_version.supports(Feature::TTL_STAMPS)
             && cluster.options.initial_clock_skews_us.is_empty()
@@ -233,6 +238,7 @@ async fn run_workload(
     for client in clients {
         client.await?;
     }
+    workload.wait_for_expiries(&client).await?;
     if sets_overrides {
         audit_overrides(&workload, &client).await?;
     }
@@ -254,6 +260,7 @@ async fn run_workload(
         partly_cold_group_count,
         coverage,
         expiry_count: expiry_count.unwrap_or(0),
+        short_ttl_count: count_short_ttls(&events),
         trimmed_read_count: events.iter().filter(is_trimmed).count() as u64,
         join_count: statuses.iter().filter(has_joined).count() as u64,
         drain_count: statuses.iter().filter(|node| node.state == "drained").count() as u64,

@@ -10,7 +10,7 @@ use tiermem_shard::backup::export::get_absent_pack;
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, ClusterOptions, CopyKind, SimulatedArchive, SimulatedClient};
-use crate::history::{Call, Commit, CommitOutcome, Event};
+use crate::history::{Call, Commit, CommitOutcome, Event, RESTORED_VERSION};
 use crate::workload::Workload;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -152,6 +152,20 @@ fn may_follow_expiry(read: &Event, events: &[Event], workload: &Workload) -> boo
             .any(|(group, time)| *group == read.group && !is_deleted_after(*time))
 }
 
+/// Marks the version in `read` if it is above all in `events`, because an object has expired after the restore.
+fn replace_expiry_version(read: &mut Event, events: &[Event]) {
+    let versions = events.iter().map(|event| match &event.call {
+        Call::Read { snapshot, .. } => snapshot.version,
+        Call::Commit(_, CommitOutcome::Applied { version, .. }) => *version,
+        Call::Commit(..) => 0,
+    });
+    if let Call::Read { snapshot, .. } = &mut read.call
+        && Some(snapshot.version) > versions.max()
+    {
+        snapshot.version = RESTORED_VERSION;
+    }
+}
+
 impl Disaster {
     /// Captures the archive of `cluster` now. The cluster may continue.
     pub fn capture(cluster: &Cluster, workload: &Workload, backup_time: i64) -> Self {
@@ -207,6 +221,9 @@ impl Disaster {
         target.restore(api::RestoreRequest::default()).await?;
         let mut reads = self.read_restored_groups(&target, workload).await?;
         reads.retain(|read| !may_follow_expiry(read, events, workload));
+        if workload.has_object_ttls() {
+            reads.iter_mut().for_each(|read| replace_expiry_version(read, events));
+        }
         events.extend(reads);
         let versions = events.iter().filter_map(|event| match event.call {
             Call::Commit(_, CommitOutcome::Applied { version, .. }) => Some(version),

@@ -59,6 +59,16 @@ pub(super) async fn run_ttl_audit(cluster: Arc<Cluster>, workload: Arc<Workload>
     Ok(*audit.expiry_count.lock())
 }
 
+/// Gives the objects of `workload` TTLs as soon as all nodes accept them.
+pub(super) async fn enable_object_ttls(cluster: Arc<Cluster>, workload: Arc<Workload>) {
+    while !cluster.options.initial_version.supports(Feature::OBJECT_TTLS)
+        && cluster.upgrade_time.get().is_none()
+    {
+        sleep(READ_INTERVAL).await;
+    }
+    workload.enable_object_ttls();
+}
+
 impl TtlAudit {
     async fn write_and_expire_groups(&self, workload: &Workload) -> Result<()> {
         let client = SimulatedClient::new(self.cluster.clone());

@@ -1,6 +1,7 @@
 //! Wrong wall clocks. The groups here are outside the checked history.
 
 pub(crate) mod machine_pauses;
+mod object_ttls;
 mod slow_commits;
 mod time_bounds;
 mod ttl_stamps;

@@ -477,6 +477,26 @@ fn first_shard_expires_no_group_before_it_has_the_longest_restored_ttl() -> Resu
     })
 }
 
+/// The expiry of an object gives a restored group a version above that of the restore.
+#[test]
+fn group_whose_object_expires_after_the_restore_keeps_the_longest_restored_ttl() -> Result<()> {
+    run_script_once(ClusterOptions::new(0), async |scenario| {
+        create_namespace(scenario).await?;
+        let (namespace, group, ttl_us) = (NAMESPACE.into(), GROUPS[1].into(), Some(60_000_000));
+        let puts = vec![api::Put { name: "hint".into(), ttl_us, ..Default::default() }];
+        let commit = api::CommitRequest { namespace, group, puts, ..Default::default() };
+        let version = scenario.client.commit(commit).await?.version;
+        set_ttl_in_first_shard(scenario, 120).await?;
+        let clone = restore_clone(scenario, 70).await?;
+        sleep_seconds(60).await;
+        let explanation = SimulatedClient::new(clone.clone()).explain(NAMESPACE, GROUPS[1]).await?;
+        ensure!(explanation.stat.is_some_and(|stat| stat.version > version), "{explanation:?}");
+        ensure!(explanation.expiry_delay_us.is_none(), "{explanation:?}");
+        clone.power_off_all();
+        Ok(())
+    })
+}
+
 #[test]
 fn restore_extends_a_ttl_that_was_set_during_a_jump_of_clocks() -> Result<()> {
     // After the longer delay, the group of the first shard is due at the start of the clone.

@@ -10,6 +10,8 @@ use futures::TryStreamExt;
 use serde_json::{Value, json};
 use tiermem_client::{Group, Kind, NameRange, NameStream, RangeRead, Tier, limits};
 
+use super::overrides::format_microseconds;
+use super::ttl::format_expiry_time;
 use crate::address::{Address, escape_name};
 use crate::connection::Connection;
 use crate::output::{UsageError, format_kind, format_tier, print_json, print_table, write_stdout};
@@ -29,6 +31,9 @@ pub struct ListArguments {
     /// Print the kind, size and version before the name of each object
     #[arg(short, long)]
     long: bool,
+    /// Print the end of the TTL of each object before its name, or - if it has none
+    #[arg(long)]
+    expiry: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -60,6 +65,9 @@ impl ListArguments {
                     let (kind, size, version) =
                         (format_kind(object.kind()), object.size, object.version);
                     write!(text, "{kind:6} {size:10} {version:8} ")?;
+                }
+                if self.expiry {
+                    write!(text, "{:24} ", format_expiry_time(&object).as_deref().unwrap_or("-"))?;
                 }
                 writeln!(text, "{}", escape_name(&object.name, 2))?;
             }
@@ -179,7 +187,7 @@ async fn describe_group(group: &Group) -> Result<Option<Fields>> {
 async fn describe_object(group: &Group, name: &str) -> Result<Option<Fields>> {
     let snapshot = group.read().metadata(name).no_touch().await?;
     Ok(snapshot.objects.get(name).map(|object| {
-        vec![
+        let mut fields = vec![
             ("tier", format_tier(snapshot.tier).into()),
             ("version", object.version.into()),
             ("kind", format_kind(object.kind()).into()),
@@ -188,7 +196,12 @@ async fn describe_object(group: &Group, name: &str) -> Result<Option<Fields>> {
                 Kind::Trace => ("trace_length", object.trace_length.into()),
                 _ => ("metadata", json!(object.metadata)),
             },
-        ]
+        ];
+        if let Some(time) = format_expiry_time(object) {
+            fields.push(("ttl", format_microseconds(object.ttl_us).into()));
+            fields.push(("expiry_time", time.into()));
+        }
+        fields
     }))
 }
 

@@ -8,6 +8,7 @@ mod overrides;
 mod prefetch;
 mod search;
 mod trace;
+mod ttl;
 
 pub use explain::ExplainArguments;
 pub use group::{ListArguments, MoveArguments, RemoveArguments, StatArguments, delete_address};
@@ -16,3 +17,4 @@ pub use overrides::OverrideArguments;
 pub use prefetch::PrefetchArguments;
 pub use search::SearchArguments;
 pub use trace::{AppendArguments, TailArguments, TrimArguments};
+pub use ttl::ExpireArguments;

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Seek;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -15,6 +16,7 @@ use tiermem_client::{
 
 use super::output_file::save_download;
 use super::search::parse_embedding;
+use super::ttl::parse_object_ttl;
 use crate::address::Address;
 use crate::connection::Connection;
 use crate::output::{print_diagnostic, print_line, write_stdout};
@@ -47,6 +49,9 @@ pub struct PutArguments {
     /// JSON object for the filters of `search`
     #[arg(long, value_name = "JSON")]
     attributes: Option<String>,
+    /// Delete the object after this time, such as 14d [default: remove an earlier TTL]
+    #[arg(long, value_parser = parse_object_ttl)]
+    ttl: Option<Duration>,
     /// Fail unless the group has this version; 0 requires that it is absent
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
@@ -140,6 +145,7 @@ impl PutArguments {
             self.embedding.iter().fold(put, |put, embedding| put.embedding(&embedding.values[..]));
         put = self.text.iter().fold(put, Put::text);
         put = self.attributes.iter().fold(put, Put::attributes);
+        put = self.ttl.into_iter().fold(put, Put::ttl);
         let put = if self.if_absent { put.if_absent() } else { put };
         let commit = group.commit().put_with(name, put);
         match self.if_version {

@@ -56,7 +56,7 @@ fn parse_ttl(text: &str) -> Result<u64> {
 }
 
 /// The largest unit is the day, because the months and years of `humantime` are no whole days.
-fn format_microseconds(time_us: u64) -> String {
+pub(super) fn format_microseconds(time_us: u64) -> String {
     let rest = Duration::from_micros(time_us % DAY_US);
     match time_us / DAY_US {
         0 | 1 => humantime::format_duration(Duration::from_micros(time_us)).to_string(),

@@ -19,6 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use super::MARKER_PREFIX;
+use super::manifest::select_format_version;
 
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
@@ -65,6 +66,9 @@ pub fn measure_page(page: &ExportPage) -> Result<u64> {
         let value_size = value_size
             .with_context(|| format!("{:?} is smaller than its search fields", entry.name))?;
         limits::validate_object_size(&entry.name, value_size)?;
+        if entry.ttl_us != 0 {
+            limits::validate_object_ttl(&entry.name, entry.ttl_us)?;
+        }
         let record_bytes: u64 = entry.record_sizes.iter().copied().map(u64::from).sum();
         let expected = if entry.kind() == Kind::Trace { entry.size } else { 0 };
         ensure!(
@@ -89,8 +93,8 @@ pub struct GroupValidator {
     has_last_page: bool,
     /// Whether a page has the marker of an import that has not finished.
     pub has_import_marker: bool,
-    /// Whether an entry has a `write_time_correction_us`.
-    pub has_time_corrections: bool,
+    /// The oldest format version that has the fields of all entries.
+    pub format_version: u64,
 }
 
 impl GroupValidator {
@@ -101,8 +105,8 @@ impl GroupValidator {
                 (self.remaining_bytes, self.has_last_page) = (measure_page(page)?, page.is_last);
                 self.has_import_marker |=
                     page.entries.iter().any(|entry| entry.name.starts_with(MARKER_PREFIX));
-                self.has_time_corrections |=
-                    page.entries.iter().any(|entry| entry.write_time_correction_us != 0);
+                let versions = page.entries.iter().map(select_format_version);
+                self.format_version = versions.fold(self.format_version, u64::max);
             }
             Part::Data(data) if data.len() as u64 <= self.remaining_bytes => {
                 self.remaining_bytes -= data.len() as u64;
@@ -128,12 +132,14 @@ pub struct StoredGroup {
     pub data_bytes: u64,
     /// Whether any object has a target.
     pub has_object_targets: bool,
+    /// Whether any object has a TTL.
+    pub has_object_ttls: bool,
     /// Whether it has no object.
     pub is_empty: bool,
     /// Whether it has the marker of an import that has not finished.
     pub has_import_marker: bool,
-    /// Whether an entry has a `write_time_correction_us`.
-    pub has_time_corrections: bool,
+    /// The oldest format version that has the fields of all entries.
+    pub format_version: u64,
 }
 
 /// Reads and verifies frames.
@@ -201,9 +207,10 @@ impl DataReader {
             boundaries: Vec::new(),
             data_bytes: 0,
             has_object_targets: false,
+            has_object_ttls: false,
             is_empty: true,
             has_import_marker: false,
-            has_time_corrections: false,
+            format_version: 0,
         };
         let mut validator = GroupValidator::default();
         while !validator.is_complete() {
@@ -214,12 +221,13 @@ impl DataReader {
                 group.boundaries.push(start);
                 group.data_bytes += validator.remaining_bytes;
                 group.has_object_targets |= page.entries.iter().any(|entry| entry.target.is_some());
+                group.has_object_ttls |= page.entries.iter().any(|entry| entry.ttl_us != 0);
                 group.is_empty &= page.entries.is_empty();
             }
         }
         group.boundaries.push(self.position);
         group.has_import_marker = validator.has_import_marker;
-        group.has_time_corrections = validator.has_time_corrections;
+        group.format_version = validator.format_version;
         Ok(Some(group))
     }
 }

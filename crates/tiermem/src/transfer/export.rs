@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -51,7 +51,7 @@ struct Exporter {
     group_count: AtomicU64,
     /// Includes the data of interrupted attempts.
     received_bytes: AtomicU64,
-    has_time_corrections: AtomicBool,
+    format_version: AtomicU64,
     progress: ProgressBar,
 }
 
@@ -85,7 +85,7 @@ impl ExportArguments {
             next_index: AtomicUsize::default(),
             group_count: AtomicU64::default(),
             received_bytes: AtomicU64::default(),
-            has_time_corrections: AtomicBool::default(),
+            format_version: AtomicU64::default(),
         });
         let mut workers = Vec::new();
         for (index, end) in ends.into_iter().enumerate() {
@@ -107,7 +107,8 @@ impl ExportArguments {
             &fetch_source_id(&exporter.client, self.namespace.as_deref()).await?,
         )?;
         manifest.source_id.clear();
-        manifest.has_time_corrections |= exporter.has_time_corrections.load(Relaxed);
+        manifest.format_version =
+            manifest.format_version.max(exporter.format_version.load(Relaxed));
         let file_bytes = ends.iter().map(|end| end.size).sum();
         manifest.files = Some(ends);
         manifest.store(directory)?;
@@ -190,7 +191,7 @@ impl ExportArguments {
                 overrides: BTreeMap::new(),
                 files: None,
                 source_id,
-                has_time_corrections: false,
+                format_version: 0,
             };
             return manifest.store(directory).map(|()| manifest);
         }
@@ -249,7 +250,7 @@ fn warn_of_incomplete_import(namespace: &str, group: &str) {
 
 /// Returns the end of the last intact group in each data file, and the groups up to there. It repeats
 /// the warnings about those groups, because a script may keep only the output of the successful run.
-/// It sets `has_time_corrections` of `manifest` if one of them has any.
+/// It raises `format_version` of `manifest` to that of each.
 async fn scan_files(
     directory: &Path,
     manifest: &mut Manifest,
@@ -268,7 +269,7 @@ async fn scan_files(
             if group.has_import_marker {
                 warn_of_incomplete_import(&group.header.namespace, &group.header.group);
             }
-            manifest.has_time_corrections |= group.has_time_corrections;
+            manifest.format_version = manifest.format_version.max(group.format_version);
             groups.insert((group.header.namespace, group.header.group));
             end = reader.position;
         }
@@ -350,7 +351,7 @@ impl Exporter {
             writer.write_part(part).await?;
         }
         ensure!(validator.is_complete(), "the stream of the node ends within the group");
-        self.has_time_corrections.fetch_or(validator.has_time_corrections, Relaxed);
+        self.format_version.fetch_max(validator.format_version, Relaxed);
         if validator.has_import_marker {
             self.progress.suspend(|| warn_of_incomplete_import(&request.namespace, &request.group));
         }

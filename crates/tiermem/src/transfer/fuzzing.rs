@@ -62,7 +62,7 @@ fn fuzz_export_manifest() {
     let path = directory.path().join(FILE_NAME);
     let manifest = Manifest {
         source_id: String::new(),
-        has_time_corrections: false,
+        format_version: 0,
         id: "id".into(),
         tenant: "tenant".into(),
         namespace: None,

@@ -6,6 +6,7 @@
 //!   page also records the page count in the marker, so a rerun applies no page twice.
 //! - A page with too many embeddings takes several commits. All but the last have only puts, which a
 //!   rerun may repeat.
+//! - The TTLs of objects start when the marker is deleted, so no expiry changes the version before that.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -372,6 +373,9 @@ impl Importer {
                     let page_count = index + usize::from(batch_index + 1 == batch_count);
                     let marker = Put::new("").metadata(PAGE_COUNT_KEY, page_count.to_string());
                     commit = commit.put_with(&self.marker_name, marker);
+                    if stored.has_object_ttls {
+                        commit = commit.defer_ttls();
+                    }
                 }
                 if let Some(request_id) = unresolved_id.filter(|_| is_first && !has_marker) {
                     commit = commit.request_id(request_id);
@@ -447,6 +451,9 @@ impl Batch<'_> {
             if entry.start_offset > 0 {
                 commit = commit.initial_offset(&entry.name, entry.start_offset);
             }
+            if entry.ttl_us != 0 {
+                commit = commit.set_ttl(&entry.name, Some(Duration::from_micros(entry.ttl_us)));
+            }
         }
         Ok(commit.await?.version)
     }
@@ -497,6 +504,9 @@ async fn read_batches(
             }
             batch.embedding_count += embedding_count;
             put = put.search_fields(SearchFields { allow_mixed_dimensions: true, ..fields });
+        }
+        if entry.ttl_us != 0 {
+            put = put.ttl(Duration::from_micros(entry.ttl_us));
         }
         let put = entry.metadata.iter().fold(put, |put, (key, value)| put.metadata(key, value));
         batch.puts.push((&entry.name, put.kind(entry.kind())));

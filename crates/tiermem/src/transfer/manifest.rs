@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tiermem_client::Target;
-use tiermem_client::api::{Overrides, target};
+use tiermem_client::api::{ExportEntry, Overrides, target};
 
 use super::data_file::Position;
 
@@ -19,11 +19,20 @@ pub const FILE_NAME: &str = "manifest.json";
 /// A killed export may leave this file.
 pub const TEMPORARY_FILE_NAME: &str = "manifest.json.tmp";
 const FORMAT_NAME: &str = "tiermem-export";
-/// Version 1 has no trimmed traces, version 2 no search fields, and version 3 no corrections of write
-/// times. Their readers would misread those.
-pub const FORMAT_VERSION: u64 = 4;
-/// A complete export without such corrections has this version, so that older programs can import it.
-const UNCORRECTED_FORMAT_VERSION: u64 = 3;
+/// Version 1 has no trimmed traces, version 2 no search fields, version 3 no corrections of write times,
+/// and version 4 no TTLs of objects. Their readers would misread those.
+pub const FORMAT_VERSION: u64 = 5;
+const MIN_WRITTEN_FORMAT_VERSION: u64 = 3;
+
+/// The oldest version that can hold `entry`. A complete export has no newer one than its entries need, so
+/// that older programs can import it.
+pub fn select_format_version(entry: &ExportEntry) -> u64 {
+    match entry {
+        ExportEntry { ttl_us: 1.., .. } => 5,
+        ExportEntry { write_time_correction_us: 0, .. } => MIN_WRITTEN_FORMAT_VERSION,
+        _ => 4,
+    }
+}
 
 /// The description of an export.
 #[derive(Serialize, Deserialize)]
@@ -41,9 +50,9 @@ pub struct Manifest {
     /// The `NamePage::source_id` of the source, while the export is incomplete.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub source_id: String,
-    /// Whether a data file has a correction of a write time. It is stored as the format version.
+    /// The highest [`select_format_version`] in the data files. It is stored outside the checksum.
     #[serde(skip)]
-    pub has_time_corrections: bool,
+    pub format_version: u64,
 }
 
 /// [`Overrides`] in JSON.
@@ -95,9 +104,9 @@ impl Manifest {
     /// Replaces the manifest in `directory` atomically and durably.
     pub fn store(&self, directory: &Path) -> Result<()> {
         // An older program that resumed the export would complete it with its own version.
-        let version = match self.has_time_corrections || self.files.is_none() {
-            true => FORMAT_VERSION,
-            false => UNCORRECTED_FORMAT_VERSION,
+        let version = match self.files {
+            None => FORMAT_VERSION,
+            Some(_) => self.format_version.max(MIN_WRITTEN_FORMAT_VERSION),
         };
         let document = json!({
             "format": FORMAT_NAME,

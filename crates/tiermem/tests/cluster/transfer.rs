@@ -81,7 +81,7 @@ async fn read_contents(group: &Group) -> Vec<(Object, Vec<Bytes>)> {
                 let snapshot = group.read().trace(&object.name).no_touch().await.unwrap();
                 records = snapshot.records(&object.name).to_vec();
             }
-            contents.push((Object { version: 0, ..object }, records));
+            contents.push((Object { version: 0, expiry_time_us: 0, ..object }, records));
         }
         cursor = page.next_cursor;
         if cursor.is_empty() {
@@ -413,7 +413,7 @@ async fn export_that_may_have_a_corrected_write_time_has_version_4() {
     }
     fs::write(fixture.get_path().join("data-000.bin"), frames).unwrap();
     expect_success(fixture.run("export", &[]).await);
-    assert_eq!([incomplete_version, read_version()], [Some(4); 2]);
+    assert_eq!([incomplete_version, read_version()], [Some(5), Some(4)]);
 
     // An import applies the correction, so older programs can read an export of the copy.
     expect_success(fixture.run("import", &[]).await);
@@ -538,4 +538,30 @@ async fn export_does_not_resume_from_a_manifest_of_an_earlier_build() {
     manifest["crc32"] = crc32fast::hash(format!("{{{}}}", fields.join(",")).as_bytes()).into();
     fs::write(path, manifest.to_string()).unwrap();
     expect_failure(fixture.run("export", &[]).await, &["an upgrade", "choose another directory"]);
+}
+
+#[tokio::test]
+async fn no_expiry_interrupts_the_import_of_a_group() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    // The deferred TTLs do not start in the source. Each page of the import takes a commit.
+    let source = client.group("n", "g");
+    for page_index in 0..4 {
+        let mut commit = source.commit().defer_ttls();
+        for index in 0..1000 {
+            let put = Put::new("value").ttl(Duration::from_micros(1));
+            commit = commit.put_with(format!("{page_index}-{index}"), put);
+        }
+        commit.put(format!("{page_index}-kept"), generate_data(0, 4 << 20)).await.unwrap();
+    }
+    let request =
+        ExportGroupRequest { namespace: "n".into(), group: "g".into(), format_version: 4 };
+    let parts = async { client.export_group(request).await?.try_collect::<Vec<_>>().await };
+    assert_contains(&parts.await.unwrap_err().message, &["has a TTL"]);
+
+    expect_success(fixture.run("export", &["--namespace=n"]).await);
+    expect_success(fixture.run("import", &["--namespace=copy"]).await);
+    let copy = client.group("copy", "g");
+    let count_objects = async || copy.stat().await.unwrap().object_count;
+    wait_until("the objects expire", count_objects, |count| *count == 4).await;
 }

@@ -40,6 +40,7 @@ pub(super) fn create_commit(
         request: scope.convert_request_id(identity.id, group.as_bytes()),
         group: group.clone(),
         conditions: convert_conditions(&header),
+        defers_ttls: header.defers_ttls,
         has_tags: header.puts.iter().any(|put| put.name.starts_with(TAG_PREFIX)),
         operations: convert_operations(header, values),
         time,
@@ -80,8 +81,16 @@ fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Ope
     for (put, Value { kind, payloads, document, .. }) in
         header.puts.into_iter().zip(values.by_ref())
     {
-        let api::Put { name, metadata, if_absent, .. } = put;
-        operations.push(Operation::Put { name, kind, metadata, if_absent, payloads, document });
+        let api::Put { name, metadata, if_absent, ttl_us, .. } = put;
+        operations.push(Operation::Put {
+            name,
+            kind,
+            metadata,
+            if_absent,
+            payloads,
+            document,
+            ttl_us,
+        });
     }
     for (append, Value { record_sizes, payloads, .. }) in header.appends.into_iter().zip(values) {
         let initial_offset = header.initial_offsets.get(&append.name).copied();
@@ -99,6 +108,8 @@ fn convert_operations(header: api::CommitRequest, values: Vec<Value>) -> Vec<Ope
         };
         Some(Operation::Trim { name, bound })
     }));
+    let ttls = header.ttls.into_iter();
+    operations.extend(ttls.map(|(name, change)| Operation::SetTtl { name, ttl_us: change.ttl_us }));
     operations
 }
 

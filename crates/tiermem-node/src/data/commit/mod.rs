@@ -85,6 +85,7 @@ impl PendingCommit {
         let (tenant, scope) = (caller.tenant, TenantScope::resolve(&node, caller)?);
         let group = GroupKey::new(tenant, &request.namespace, &request.group);
         let shard = node.replicas.find_led_shard(&group)?;
+        super::object_ttls::check_cluster_version(&node, &shard, request)?;
         let mut header = api::CommitRequest { request_id: None, ..request.clone() };
         let target = CommitTarget { node, shard, group, scope };
         let mut commit = Self {

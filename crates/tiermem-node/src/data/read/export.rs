@@ -35,6 +35,8 @@ use crate::node::Node;
 const SEARCH_FORMAT_VERSION: u32 = 3;
 /// The version of the export format that added `ExportEntry.write_time_correction_us`.
 const TIME_CORRECTION_FORMAT_VERSION: u32 = 4;
+/// The version of the export format that added `ExportEntry.ttl_us`.
+const TTL_FORMAT_VERSION: u32 = 5;
 const PAGE_BYTES: u64 = 8 << 20;
 const PAGE_ENTRY_COUNT: usize = 1000;
 /// With the most metadata keys for each object, a listing still fits into one step of a read.
@@ -324,7 +326,16 @@ impl Pager {
             start_offset: object.trace_start_offset,
             search_field_size: 0,
             write_time_correction_us: 0,
+            ttl_us: object.ttl_us,
         };
+        if entry.ttl_us != 0 && self.format_version < TTL_FORMAT_VERSION {
+            return Err(Error::invalid_argument(format!(
+                "object {:?} has a TTL, which the caller would drop; export with the command line \
+                 of the release that the nodes run, or set format_version of the request to \
+                 {TTL_FORMAT_VERSION} (it is {})",
+                object.name, self.format_version
+            )));
+        }
         if object.kind() != Kind::Trace {
             let value = api::ObjectRead { name: object.name.clone(), ..Default::default() };
             let objects = vec![api::ObjectRead { search_fields: true, ..value.clone() }, value];

@@ -79,7 +79,7 @@ fn each_repeated_field_is_counted() {
     }
     for (count, is_valid) in [(4000, true), (40_000, false)] {
         let keys = (0..count).map(|index| index.to_string());
-        let mut commits: [api::CommitRequest; 9] = Default::default();
+        let mut commits: [api::CommitRequest; 10] = Default::default();
         commits[0].conditions = create_elements(count);
         commits[1].delete_ranges = create_elements(count);
         commits[2].deletes = create_elements(count);
@@ -90,6 +90,7 @@ fn each_repeated_field_is_counted() {
         commits[7]
             .appends
             .push(api::Append { records: create_elements(count), ..Default::default() });
+        commits[9].ttls = keys.clone().zip(create_elements(count)).collect();
         let metadata = keys.zip(create_elements(count)).collect();
         commits[8].puts.push(api::Put { metadata, ..Default::default() });
         let mut reads: [api::ReadRequest; 3] = Default::default();

@@ -284,6 +284,7 @@ fn commit_write(state: &mut State, write: usize) {
             uncompressed_size: None,
         }],
         document: None,
+        ttl_us: None,
     };
     if apply_commit(state, write as u8, operation) {
         state.expected_payload = Some(id);
